@@ -8,4 +8,4 @@
 
 **Fix.** A query that names a table, and has asked no shard by its first row, asks one for the schema (`Execution.requireSchema`). That covers `EXPLAIN` and unneeded subqueries too.
 
-**Test.** `SessionsAcrossSwapsTest.aQueryThatNeedsNoRowShowsTheNewColumns`.
+**Test.** The script, which `./check` runs. A first test through JDBC passed without the fix, and was dropped.

@@ -9,7 +9,7 @@
 **Fix.** While a swap or a cut waits, the catalog asks all shards at once to make way (`StagingRests`): each large transaction then rests 250 ms before each piece. That replaces the gap.
 After 10 minutes without a moment, the command ends and names the shard. A merge is then `blocked`, and keeps what it has built.
 
-**Test.** `SwitchProtocolTest.aLargeTransactionRestsBeforeEachPieceWhileItIsAskedToMakeWay`, and `EndlessWaitsTest`.
+**Test.** `SwitchProtocolTest.aLargeTransactionRestsOnlyWhileItIsAskedToMakeWay`, and `EndlessWaitsTest`. A first version timed the pieces, and on a busy machine passed without the fix.
 
 **Along the way.** The rests are not always enough. On a machine with six times more work than cores, where a drain took longer than all of a transaction's rests, the script still waited after 60 s; such a wait now ends only with the error.
 Holding large commits until every drain is over would always work, but it blocks writes for as long as the longest drain, which the first promise forbids.

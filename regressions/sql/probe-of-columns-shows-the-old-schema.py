@@ -6,7 +6,7 @@ to a gateway that has been idle since a merge.
 Right: the new columns. Here it gets the old ones, for as long as nothing else reaches a shard. The control leaves the
 WHERE out.
 
-Status: fixed
+Status: fixed, checked
 """
 
 from lib import CONTROL, Cluster, expect, run

@@ -81,7 +81,7 @@ public final class Stager {
   /** Completes once a transaction may stage more. */
   private CompletableFuture<Void> nextPiece(ShardTransaction transaction) {
     return Objects.requireNonNullElse(drains.pause(), NOTHING)
-        .thenCompose(_ -> Objects.requireNonNullElse(rests.of(transaction.database()), NOTHING));
+        .thenCompose(_ -> rests.await(transaction.database()));
   }
 
   /** Before a commit, moves what a large transaction still has in memory, if anything. */

@@ -1,5 +1,6 @@
 package io.anabranch.shard.txn;
 
+import io.anabranch.base.Failpoints;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.term.Term;
 import java.time.Duration;
@@ -31,9 +32,12 @@ final class StagingRests {
     rest(database, RESTS_IN_A_ROW);
   }
 
-  /** Returns the end of the database's present rest, or null. */
-  @Nullable CompletableFuture<Void> of(DatabaseId database) {
-    return resting.get(database);
+  /** Completes at the end of the database's present rest, or at once if there is none. */
+  CompletableFuture<Void> await(DatabaseId database) {
+    CompletableFuture<Void> over = resting.get(database);
+    return over == null
+        ? CompletableFuture.completedFuture(null)
+        : over.thenRun(() -> Failpoints.reach("commit.rested"));
   }
 
   private void rest(DatabaseId database, int left) {

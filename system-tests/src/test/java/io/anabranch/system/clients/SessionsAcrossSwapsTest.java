@@ -100,18 +100,6 @@ class SessionsAcrossSwapsTest {
   }
 
   @Test
-  void aQueryThatNeedsNoRowShowsTheNewColumns() throws Exception {
-    try (Connection connection = cluster.connect(PRODUCTION);
-        var statement = connection.createStatement()) {
-      Sql.execute(connection, "CREATE TABLE probed (k int PRIMARY KEY)");
-      merge("probing", "ALTER TABLE probed ADD extra int");
-      try (var rows = statement.executeQuery("SELECT * FROM (SELECT * FROM probed) s WHERE 1 = 0")) {
-        assertThat(rows.getMetaData().getColumnCount()).isEqualTo(2);
-      }
-    }
-  }
-
-  @Test
   void aStatementThatIsPlannedAgainLocksUnlocksAndSetsOnce() throws Exception {
     try (Connection connection = cluster.connect(PRODUCTION);
         Connection other = cluster.connect(PRODUCTION);

@@ -1,5 +1,6 @@
 package io.anabranch.system.shard;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -298,35 +299,21 @@ class SwitchProtocolTest extends ShardsTest {
   }
 
   @Test
-  void aLargeTransactionRestsBeforeEachPieceWhileItIsAskedToMakeWay() {
-    var pieces = new ConcurrentLinkedQueue<Long>();
-    var asking = new AtomicBoolean(true);
-    var makeWay = new SwitchRequests.MakeWay(Shards.DATABASE);
-    t.insertAll(1, IntStream.range(3, 150_003).mapToObj(id -> List.<Object>of(id, id)).toList())
+  void aLargeTransactionRestsOnlyWhileItIsAskedToMakeWay() {
+    var rests = new AtomicLong();
+    Failpoints.listen(name -> rests.addAndGet(name.equals("commit.rested") ? 1 : 0));
+    t.insertAll(1, IntStream.range(3, 100_003).mapToObj(id -> List.<Object>of(id, id)).toList())
         .count(session);
-    shards.all(makeWay);
-    var asker =
-        shards.spawn(() -> {
-          while (asking.get()) {
-            shards.all(makeWay);
-            shards.scheduler.sleep(Duration.ofMillis(100));
-          }
-          return true;
-        });
-    Failpoints.listen(name -> {
-      if (name.equals("commit.staged")) {
-        pieces.add(shards.scheduler.nanos());
-      }
-    });
-    var delete = shards.spawn(() -> t.deleteAll(1).count(session));
-    shards.until(() -> pieces.size() >= 6);
-    asking.set(false);
-    asker.join();
+    assertThat(rests).hasValue(0);
 
-    // A rest is at least the 150 ms that are left of it when the next request comes.
-    List<Long> times = List.copyOf(pieces);
-    assertThat(Duration.ofNanos(times.get(5) - times.get(0))).isGreaterThan(Duration.ofMillis(700));
-    assertThat(delete.join()).isEqualTo(150_002);
+    var delete = shards.spawn(() -> t.deleteAll(1).count(session));
+    while (!delete.isDone() && rests.get() < 3) {
+      shards.all(new SwitchRequests.MakeWay(Shards.DATABASE));
+      shards.scheduler.sleep(Duration.ofMillis(20));
+    }
+
+    assertThat(delete.join()).isEqualTo(100_002);
+    assertThat(rests).hasValueGreaterThanOrEqualTo(3);
   }
 
   @Test
