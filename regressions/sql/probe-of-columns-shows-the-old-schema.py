@@ -14,7 +14,9 @@ from lib import CONTROL, Cluster, expect, run
 
 def main():
     cluster = Cluster()
-    cluster.sql("production", "CREATE TABLE invoices (id int PRIMARY KEY, dollars int)", "INSERT INTO invoices VALUES (1, 5)")
+    cluster.sql(
+        "production", "CREATE TABLE invoices (id int PRIMARY KEY, dollars int)", "INSERT INTO invoices VALUES (1, 5)"
+    )
     cluster.branch("cents", "ALTER TABLE invoices ADD cents int USING dollars * 100, DROP dollars")
     cluster.merge("cents")
     with cluster.connect().cursor() as cursor:

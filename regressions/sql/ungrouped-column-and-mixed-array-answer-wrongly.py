@@ -11,7 +11,10 @@ Status: fixed
 import psycopg2
 from lib import CONTROL, Bug, Cluster, Postgres, rows, run
 
-TABLE = ["CREATE TABLE t (id int PRIMARY KEY, at timestamp)", "INSERT INTO t VALUES (1, '2024-03-10'), (2, '2024-03-10 00:30')"]
+TABLE = [
+    "CREATE TABLE t (id int PRIMARY KEY, at timestamp)",
+    "INSERT INTO t VALUES (1, '2024-03-10'), (2, '2024-03-10 00:30')",
+]
 STATEMENTS = [
     "SELECT g % 2, (SELECT count(*) FROM t WHERE id > g % 2) FROM generate_series(0, 1) g GROUP BY "
     + ("g" if CONTROL else "1")
@@ -32,7 +35,9 @@ def main():
     rows(reference, *TABLE)
     rows(db, *TABLE)
     answers = [(statement, answer(db, statement), answer(reference, statement)) for statement in STATEMENTS]
-    wrong = [f"{statement}: got {got}, right is {right}" for statement, got, right in answers if got not in (right, "0A000")]
+    wrong = [
+        f"{statement}: got {got}, right is {right}" for statement, got, right in answers if got not in (right, "0A000")
+    ]
     if wrong:
         raise Bug("; ".join(wrong))
 

@@ -25,6 +25,7 @@ import io.anabranch.sql.bind.Scope;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,12 +43,18 @@ import org.jspecify.annotations.Nullable;
 final class Grouping implements Scope {
   private static final String ARRAY_AGG = "array_agg";
 
+  private record Hidden(Term term, List<Names.Attribute> columns) {}
+
   final List<Expr> keys = new ArrayList<>();
   final List<Aggregate> aggregates = new ArrayList<>();
   private final List<Expr.Parameter> keyRegisters = new ArrayList<>();
   private final List<Expr.Parameter> aggregateRegisters = new ArrayList<>();
   private final Map<Term.Call, Expr.Parameter> orderedRegisters = new LinkedHashMap<>();
   private final List<OrderedAggregate> ordered = new ArrayList<>();
+
+  /** The columns that each value of the gateway's own, such as a subquery, reads unseen. */
+  private final Map<Expr, Hidden> hiddenColumns = new HashMap<>();
+
   private final Names names;
 
   Grouping(Names names) {
@@ -66,19 +73,24 @@ final class Grouping implements Scope {
 
   @Override
   public @Nullable Expr intercept(Term term, Binder binder) {
+    int own = names.ownMentions();
     if (!(term instanceof Term.Call call && isAggregate(call))) {
-      return names.intercept(term, binder);
+      Expr bound = names.intercept(term, binder);
+      if (bound != null) {
+        hiddenColumns.put(bound, new Hidden(term, names.mentionsAfter(own)));
+      }
+      return bound;
     }
     if (call.children().stream().anyMatch(child -> child.contains(Grouping::isAggregate))) {
       throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
     }
-    int own = names.ownMentions();
     int outer = names.outerMentions();
     Expr result = aggregate(call);
     // It would belong to the outer query, and make one group of that query's rows.
     if (names.outerMentions() > outer && names.ownMentions() == own) {
       throw SqlException.unsupported("an aggregate of nothing but an outer query's columns");
     }
+    names.forgetMentionsAfter(own);
     return result;
   }
 
@@ -211,6 +223,16 @@ final class Grouping implements Scope {
           "column \""
               + column.get().column().name()
               + "\" must appear in the GROUP BY clause or be used in an aggregate function");
+    }
+    Hidden hidden = expr instanceof Expr.Parameter ? hiddenColumns.get(expr) : null;
+    if (hidden != null) {
+      for (Names.Attribute read : hidden.columns()) {
+        // PostgreSQL takes these where the column is inside an expression that is grouped by.
+        if (!(hidden.term() instanceof Term.Subquery) && !keys.contains(read.value())) {
+          throw SqlException.unsupported("this use of a column that is not itself grouped by");
+        }
+        overGroups(read.value(), table);
+      }
     }
     return Exprs.withChildren(
         expr, Exprs.children(expr).stream().map(child -> overGroups(child, table)).toList());

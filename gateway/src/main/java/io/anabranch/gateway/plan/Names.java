@@ -44,11 +44,11 @@ final class Names implements Scope {
   private final Map<String, CommonQuery> common = new HashMap<>();
   private final Map<Term, Expr> boundTerms = new HashMap<>();
   private final Set<Term> toBindOnce = new HashSet<>();
+  private final List<Attribute> ownMentions = new ArrayList<>();
   private boolean correlated;
   private boolean onShards;
   private boolean limited;
   private boolean inExists;
-  private int ownMentions;
   private int outerMentions;
 
   Names(Planning planning) {
@@ -110,7 +110,16 @@ final class Names implements Scope {
 
   /** Returns how many mentions of this level's columns have been bound so far. */
   int ownMentions() {
-    return ownMentions;
+    return ownMentions.size();
+  }
+
+  /** Returns the columns of this level that were mentioned after so many mentions. */
+  List<Attribute> mentionsAfter(int count) {
+    return List.copyOf(ownMentions.subList(count, ownMentions.size()));
+  }
+
+  void forgetMentionsAfter(int count) {
+    ownMentions.subList(count, ownMentions.size()).clear();
   }
 
   @Nullable OuterCondition outerCondition() {
@@ -263,7 +272,7 @@ final class Names implements Scope {
   public Expr column(Term.Name name) {
     Optional<Attribute> own = find(name);
     if (own.isPresent()) {
-      ownMentions++;
+      ownMentions.add(own.get());
       return own.get().value();
     }
     if (name.qualifier() != null
