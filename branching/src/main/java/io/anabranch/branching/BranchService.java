@@ -277,7 +277,8 @@ final class BranchService {
         merge != null
             ? MergeMisfits.list(branch, merge, store, limit)
             : TableMisfits.list(
-                branch.misfits(store, table -> clashes.search(branch, table, store)), limit));
+                branch.misfits(store, table -> clashes.search(branch, table, store, limit)),
+                limit));
   }
 
   private long diskBytes(Set<TreeId> trees) {

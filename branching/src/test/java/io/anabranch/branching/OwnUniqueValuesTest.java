@@ -9,6 +9,7 @@ import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Misfit;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -112,6 +113,28 @@ final class OwnUniqueValuesTest {
         .isEmpty();
     feed("7,2,same");
     assertMisfits("2");
+  }
+
+  @Test
+  void aRowThatClashesInSeveralIndexesCountsOnce() {
+    assertThat(pair.ddl(branch, "CREATE UNIQUE INDEX ON t (k, length(v))")).isEmpty();
+    feed("7,2,same");
+    assertMisfits("2");
+    feed("7,3,four");
+    assertMisfits("2", "3");
+  }
+
+  @Test
+  void allAreCountedHoweverManyThereAre() {
+    int rows = 10_050;
+    pair.insertTogether(branch, IntStream.range(10, 10 + rows).mapToObj(k -> k + ",1,v").toList());
+    pair.insertTogether(IntStream.range(10, 10 + rows).mapToObj(k -> k + ",2,v").toList());
+    pair.await(branch);
+
+    Misfit.Listing listing = pair.ask(new BranchRequests.ListMisfits(branch, 5));
+    assertThat(listing.count()).isEqualTo(rows);
+    assertThat(listing.first()).hasSize(5);
+    pair.until(() -> pair.ask(new BranchRequests.Await(branch, 0, 0)).misfitRows() == rows);
   }
 
   @Test

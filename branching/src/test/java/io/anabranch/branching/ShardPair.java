@@ -246,9 +246,14 @@ final class ShardPair implements AutoCloseable {
 
   /** Inserts rows of table t into production in one commit. */
   void insertTogether(List<String> rows) {
-    Table table = schema(PRODUCTION).table("t");
+    insertTogether(PRODUCTION, rows);
+  }
+
+  void insertTogether(DatabaseId id, List<String> rows) {
+    Table table = schema(id).table("t");
     List<RowChange> changes = rows.stream().map(text -> row(table, text)).toList();
-    production.step(batch -> production.role.commit(batch, PRODUCTION, changes, 0));
+    LoneShard shard = shardOf(id);
+    shard.step(batch -> shard.role.commit(batch, id, changes, 0));
   }
 
   /** Waits until a branch that is fed has all of production. */

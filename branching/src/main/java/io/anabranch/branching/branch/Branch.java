@@ -236,7 +236,7 @@ public record Branch(
 
   /** Returns each table's misfits, given its rows that share a unique value with an own row. */
   public List<TableMisfits> misfits(
-      StoreReader store, Function<Table, List<TableMisfits.Found>> clashes) {
+      StoreReader store, Function<Table, TableMisfits.Others> clashes) {
     List<TableMisfits> misfits = new ArrayList<>();
     for (Table table : schema().tables()) {
       BaseTable base = base().tables().get(table.id());

@@ -68,7 +68,7 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch cl
     }
     Table shown = schema().table(table);
     return base.misfits(shown, branch.baseTrees(store)).any()
-        || !clashes.known(branch, shown, store).isEmpty();
+        || clashes.known(branch, shown, store).count() > 0;
   }
 
   @Override

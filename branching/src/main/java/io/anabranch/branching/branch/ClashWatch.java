@@ -12,22 +12,24 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
- * Remembers the {@link Clashes} of a shard's branches, for queries and reports, which cannot wait
- * for a long search. A table with few own values is searched on the spot. The others are searched
- * in the background after each change, and until that ends the last result stands.
+ * Remembers the number of {@link Clashes} of a shard's branches, for queries and reports, which
+ * cannot wait for a long search. A table with few own values is searched on the spot. The others
+ * are searched in the background after each change, and until that ends the last result stands.
  */
 public final class ClashWatch {
   private static final int VALUES_SEARCHED_AT_ONCE = 100;
+  private static final int DUPLICATES_SEARCHED_AT_ONCE = 10_000;
   private static final Duration SHORTEST_REST = Duration.ofMillis(100);
 
   /** Keeps the background searches of a shard to a tenth of one core. */
   private static final int REST_PER_WORK = 9;
 
-  private record Result(List<Object> fingerprint, List<TableMisfits.Found> found) {}
+  private record Result(List<Object> fingerprint, long count) {}
 
   /** The tree of a table's own rows names the table and its branch at once. */
   private final Map<TreeId, Result> results = new ConcurrentHashMap<>();
@@ -48,24 +50,26 @@ public final class ClashWatch {
     this.watched = watched;
   }
 
-  /** Returns a table's clashes as last seen, in a short time. Any thread. */
-  public List<TableMisfits.Found> known(Branch branch, Table table, StoreReader reader) {
+  /** Counts a table's clashes as last seen, in a short time. Any thread. */
+  public TableMisfits.Others known(Branch branch, Table table, StoreReader reader) {
     Clashes clashes = branch.clashes(table, reader);
-    long values = clashes == null ? 0 : clashes.ownValues();
-    if (clashes == null || values == 0) {
-      return List.of();
+    if (clashes == null || clashes.ownValues() == 0) {
+      return TableMisfits.Others.NONE;
     }
     TreeId name = name(branch, table);
-    Result result = values <= VALUES_SEARCHED_AT_ONCE ? refresh(name, clashes) : results.get(name);
-    return result == null ? List.of() : result.found();
+    Result result = isLarge(clashes) ? results.get(name) : refresh(name, clashes);
+    return new TableMisfits.Others(result == null ? 0 : result.count(), List.of());
   }
 
-  /** Returns a table's clashes as they are in a snapshot. Not for the loop. */
-  public List<TableMisfits.Found> search(Branch branch, Table table, StoreReader snapshot) {
+  /** Counts a table's clashes as they are in a snapshot, and gives the first. Not for the loop. */
+  public TableMisfits.Others search(Branch branch, Table table, StoreReader snapshot, int limit) {
     Clashes clashes = branch.clashes(table, snapshot);
-    return clashes == null || clashes.ownValues() == 0
-        ? List.of()
-        : refresh(name(branch, table), clashes).found();
+    if (clashes == null || clashes.ownValues() == 0) {
+      return TableMisfits.Others.NONE;
+    }
+    TableMisfits.Others found = clashes.search(limit);
+    results.put(name(branch, table), new Result(clashes.fingerprint(), found.count()));
+    return found;
   }
 
   /** Notes that rows may have changed. Only for the loop. */
@@ -83,8 +87,7 @@ public final class ClashWatch {
     for (Branch branch : branches) {
       for (Table table : branch.schema().tables()) {
         Clashes clashes = branch.clashes(table, store.get());
-        large.put(
-            name(branch, table), clashes != null && clashes.ownValues() > VALUES_SEARCHED_AT_ONCE);
+        large.put(name(branch, table), clashes != null && isLarge(clashes));
       }
     }
     results.keySet().retainAll(large.keySet());
@@ -101,7 +104,10 @@ public final class ClashWatch {
               for (Branch branch : branches) {
                 branch.schema().tables().stream()
                     .filter(table -> large.getOrDefault(name(branch, table), false))
-                    .forEach(table -> search(branch, table, snapshot));
+                    .forEach(table ->
+                        refresh(
+                            name(branch, table),
+                            Objects.requireNonNull(branch.clashes(table, snapshot))));
               }
               return Duration.ofNanos(scheduler.nanos() - start);
             })
@@ -121,11 +127,17 @@ public final class ClashWatch {
         });
   }
 
+  private static boolean isLarge(Clashes clashes) {
+    long values = clashes.ownValues();
+    return values > VALUES_SEARCHED_AT_ONCE
+        || (values > 0 && clashes.duplicates() > DUPLICATES_SEARCHED_AT_ONCE);
+  }
+
   private Result refresh(TreeId name, Clashes clashes) {
     List<Object> fingerprint = clashes.fingerprint();
     Result result = results.get(name);
     if (result == null || !result.fingerprint().equals(fingerprint)) {
-      result = new Result(fingerprint, clashes.search());
+      result = new Result(fingerprint, clashes.search(0).count());
       results.put(name, result);
     }
     return result;

@@ -1,6 +1,7 @@
 package io.anabranch.branching.branch;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.read.TableMisfits;
@@ -19,6 +20,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,14 +31,12 @@ import org.jspecify.annotations.Nullable;
  * branches share production's trees and each has its own rows.
  */
 final class Clashes {
-  /** A search ends at this many, so a count is a lower bound past it. */
-  private static final int MAX_FOUND = 10_000;
-
   private final Overlay overlay;
   private final Table table;
   private final BaseTable base;
   private final Placement own;
   private final Trees trees;
+  private final TableMisfits listed;
   private final StoreReader store;
   private final List<Index> uniques;
   private final boolean notesInserts;
@@ -47,6 +48,7 @@ final class Clashes {
     overlay = branch.overlay();
     own = overlay.rows().placement(table.id());
     trees = branch.baseTrees(store);
+    listed = base.misfits(table, trees);
     uniques = table.indexes().stream().filter(Index::unique).toList();
     notesInserts = HiddenKeys.notesInserts(table, overlay.identity(table.id(), base));
   }
@@ -55,6 +57,13 @@ final class Clashes {
   long ownValues() {
     return uniques.stream().mapToLong(index -> live(own.index(index.id())).count()).sum()
         + (notesInserts ? live(overlay.hidden(table.id())).count() : 0);
+  }
+
+  /** Returns how many more rows than own values a search may meet, since they repeat a value. */
+  long duplicates() {
+    return uniques.stream()
+        .mapToLong(index -> trees.open(base.placement().index(index.id())).misfitCount())
+        .sum();
   }
 
   /** Returns a value that stays equal for only as long as a search would find the same rows. */
@@ -73,6 +82,11 @@ final class Clashes {
     if (notesInserts) {
       parts.add(trees.open(base.sourceRows()).digest());
     }
+    if (listed.any()) {
+      // A change of any column may make a clashing row one that a tree lists, or end that.
+      parts.add(trees.open(base.placement().rows()).digest());
+      base.placement().trees().forEach(tree -> parts.add(trees.open(tree).misfitCount()));
+    }
     if (!base.keepsKey()) {
       // Under a new key, the rows themselves decide which of production's show.
       parts.add(live(own.rows()).digest());
@@ -81,21 +95,40 @@ final class Clashes {
     return parts;
   }
 
-  List<TableMisfits.Found> search() {
-    List<TableMisfits.Found> found = new ArrayList<>();
-    uniques.forEach(index -> search(index, found));
-    if (notesInserts) {
-      searchInserts(found);
+  /** Counts the rows that are misfits for no other reason, and keeps the first few. */
+  TableMisfits.Others search(int limit) {
+    var count = new AtomicLong();
+    List<TableMisfits.Found> first = new ArrayList<>();
+    boolean othersListed = listed.any();
+    Consumer<TableMisfits.Found> note =
+        found -> {
+          boolean isListed =
+              othersListed
+                  && listed.contains(found.sourceKey(), () -> Optional.ofNullable(found.key()));
+          if (!isListed && count.incrementAndGet() <= limit) {
+            first.add(found);
+          }
+        };
+    List<OwnValues> searched = new ArrayList<>();
+    for (Index index : uniques) {
+      search(index, searched, note);
+      searched.add(
+          new OwnValues(
+              new EntryEncoder(table.layout(), index.parts(), index.predicate()),
+              live(own.index(index.id()))));
     }
-    return found;
+    if (notesInserts) {
+      searchInserts(note);
+    }
+    return new TableMisfits.Others(count.get(), first);
   }
 
-  private void searchInserts(List<TableMisfits.Found> found) {
+  private void searchInserts(Consumer<TableMisfits.Found> found) {
     TableReader production = base.reader(table, trees);
     try (RowCursor held = live(overlay.hidden(table.id())).scan(KeyRange.ALL, false)) {
-      while (found.size() < MAX_FOUND && held.next()) {
+      while (held.next()) {
         if (held.value().equals(HoldNote.INSERTED) && production.get(held.key()) != null) {
-          found.add(
+          found.accept(
               new TableMisfits.Found(
                   base.sourceKeys(held.key(), trees).getFirst(),
                   held.key(),
@@ -108,13 +141,14 @@ final class Clashes {
     }
   }
 
-  private void search(Index index, List<TableMisfits.Found> found) {
+  /** Leaves out the rows that clash in an index that was searched before, so none comes twice. */
+  private void search(Index index, List<OwnValues> searched, Consumer<TableMisfits.Found> found) {
     var reader = new OverlaidReader(table.id(), overlay, base, trees, store, null);
     var encoder = new EntryEncoder(table.layout(), index.parts(), null);
     TreeReader ownRows = live(own.rows());
     try (RowCursor mine = live(own.index(index.id())).scan(KeyRange.ALL, false);
         var production = new Holders(trees.open(base.placement().index(index.id())))) {
-      while (found.size() < MAX_FOUND && mine.next()) {
+      while (mine.next()) {
         Bytes ownKey = mine.value();
         byte[] entry = mine.key().array();
         Bytes value = Bytes.wrap(Arrays.copyOf(entry, entry.length - ownKey.length()));
@@ -127,10 +161,9 @@ final class Clashes {
         production.take(
             value,
             key -> {
-              if (found.size() < MAX_FOUND
-                  && reader.showsProductionAt(key)
-                  && reader.productionRow(key) != null) {
-                found.add(
+              Bytes row = reader.showsProductionAt(key) ? reader.productionRow(key) : null;
+              if (row != null && searched.stream().noneMatch(values -> values.clashWith(row))) {
+                found.accept(
                     new TableMisfits.Found(
                         base.sourceKeys(key, trees).getFirst(),
                         key,
@@ -139,6 +172,25 @@ final class Clashes {
                         index));
               }
             });
+      }
+    }
+  }
+
+  /** The values that the own rows have in one unique index. */
+  private record OwnValues(EntryEncoder encoder, TreeReader entries) {
+    boolean clashWith(Bytes row) {
+      EntryEncoder.Entry entry;
+      try {
+        entry = encoder.encode(Bytes.EMPTY, row);
+      } catch (SqlException _) {
+        // A row on which the expression fails is not in the index.
+        return false;
+      }
+      if (entry == null || entry.hasNull()) {
+        return false;
+      }
+      try (RowCursor same = entries.scan(KeyCodec.startingWith(entry.bytes()), false)) {
+        return same.next();
       }
     }
   }

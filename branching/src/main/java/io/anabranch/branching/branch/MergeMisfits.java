@@ -38,7 +38,7 @@ public final class MergeMisfits {
         branch.base().productionVersion() <= branch.anchor().productionVersion();
     long count = 0;
     List<Misfit> first = new ArrayList<>();
-    for (TableMisfits all : branch.misfits(store, _ -> List.of())) {
+    for (TableMisfits all : branch.misfits(store, _ -> TableMisfits.Others.NONE)) {
       if (!(merge.find(all.table().id()).orElse(null) instanceof TableChange.Altered change)) {
         continue;
       }

@@ -31,15 +31,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param source the table whose keys name the rows
  * @param keepsKey whether a row's key in the table is its key in the source
- * @param others misfits that no tree of the table holds
+ * @param others the rows that are misfits although no tree of the table says so
  */
 public record TableMisfits(
-    Table source,
-    Table table,
-    Placement placement,
-    boolean keepsKey,
-    Trees trees,
-    List<Found> others) {
+    Table source, Table table, Placement placement, boolean keepsKey, Trees trees, Others others) {
   /** Telling rows apart takes memory, so a count over several trees is a lower bound past this. */
   private static final int MAX_DISTINCT = 1_000_000;
 
@@ -56,17 +51,22 @@ public record TableMisfits(
     }
   }
 
-  public TableMisfits(
-      Table source, Table table, Placement placement, boolean keepsKey, Trees trees) {
-    this(source, table, placement, keepsKey, trees, List.of());
+  /** A number of rows, and the first few of them. */
+  public record Others(long count, List<Found> first) {
+    public static final Others NONE = new Others(0, List.of());
   }
 
-  public TableMisfits and(List<Found> others) {
+  public TableMisfits(
+      Table source, Table table, Placement placement, boolean keepsKey, Trees trees) {
+    this(source, table, placement, keepsKey, trees, Others.NONE);
+  }
+
+  public TableMisfits and(Others others) {
     return new TableMisfits(source, table, placement, keepsKey, trees, others);
   }
 
   public boolean any() {
-    return !others.isEmpty() || counts().anyMatch(count -> count > 0);
+    return others.count() > 0 || counts().anyMatch(count -> count > 0);
   }
 
   /** Returns whether the source's row with this key is a misfit. */
@@ -82,8 +82,12 @@ public record TableMisfits(
 
   /** Counts rows, each once however many constraints it breaks. */
   public long count() {
+    return others.count() + and(Others.NONE).countInTrees();
+  }
+
+  private long countInTrees() {
     long largest = counts().max().orElse(0);
-    if (others.isEmpty() && counts().sum() == largest) {
+    if (counts().sum() == largest) {
       return largest;
     }
     Set<Bytes> rows = new HashSet<>();
@@ -96,7 +100,7 @@ public record TableMisfits(
 
   /** Gives each misfit to the visitor until it returns false. A row may come more than once. */
   public void visit(Predicate<Found> visitor) {
-    AtomicBoolean going = new AtomicBoolean(others.stream().allMatch(visitor));
+    AtomicBoolean going = new AtomicBoolean(others.first().stream().allMatch(visitor));
     BiConsumer<TreeId, java.util.function.Function<TreeMisfit, Found>> visitTree =
         (tree, explain) -> {
           if (going.get() && trees.open(tree).misfitCount() > 0) {
