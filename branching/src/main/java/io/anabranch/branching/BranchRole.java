@@ -1,5 +1,6 @@
 package io.anabranch.branching;
 
+import java.time.Duration;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.branching.branch.Branch;
@@ -48,6 +49,8 @@ public final class BranchRole implements ShardRole {
       Feeder feeder, Verifier verifier, Quota quota, BuildWatch builds, KeyMoveDriver moves) {}
 
   private record Decoded(Bytes bytes, MirrorCommand command) {}
+
+  private static final Duration UPGRADE_RETRY = Duration.ofMillis(100);
 
   private final MirrorHost host;
   private final ProductionLink production;
@@ -292,10 +295,7 @@ public final class BranchRole implements ShardRole {
 
   @Override
   public void startLeading() {
-    if (data().rules() != Rules.CURRENT) {
-      // This comes before all else that the term logs, and fails only if the term ends.
-      var _ = host.shard().propose(new MirrorCommand.Upgrade(Rules.CURRENT).encode());
-    }
+    upgradeRules();
     copier.setLeading(true);
     Feeder feeder = new Feeder(host, production, copier);
     leadership =
@@ -309,6 +309,26 @@ public final class BranchRole implements ShardRole {
     leadership.builds().stateChanged();
     leadership.moves().stateChanged();
     clashes.stateChanged();
+  }
+
+  /** This comes before all else that a term logs. A handover that is given up may refuse it. */
+  private void upgradeRules() {
+    if (data().rules() != Rules.CURRENT) {
+      var _ =
+          host.shard()
+              .propose(new MirrorCommand.Upgrade(Rules.CURRENT).encode())
+              .whenComplete((_, failure) -> {
+                if (failure != null) {
+                  host.shard().loop().schedule(UPGRADE_RETRY, this::upgradeRulesIfLeading);
+                }
+              });
+    }
+  }
+
+  private void upgradeRulesIfLeading() {
+    if (leadership != null) {
+      upgradeRules();
+    }
   }
 
   @Override
