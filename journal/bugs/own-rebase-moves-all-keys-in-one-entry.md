@@ -13,7 +13,7 @@ The keys moved in place, so they had to move at once.
 ## Fix
 
 A pending switch has a `KeyMove` for each such table: a new tree, which `MoveKeys` entries fill with 1,000 keys or 5,000 searched rows at a time. It starts once the switch's trees are built, and the switch is ready when it ends.
-A write that commits meanwhile moves its own key. If that needs a search and the search has begun, the swap makes one; that can read the whole table, and is the one step left without a bound.
+A write that commits meanwhile moves its own key. If it replaces a row that production has moved or deleted, and the search has begun, the swap makes another. That reads the whole table, and is the one step left without a bound. Starting the slices again instead would let such writes starve the rebase.
 
 A key is right for the moment of its slice. If production changes the row's new key between that and the swap, the result is as if the change had come just after the rebase.
 

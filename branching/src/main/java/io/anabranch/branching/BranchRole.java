@@ -1,6 +1,5 @@
 package io.anabranch.branching;
 
-import java.time.Duration;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.branching.branch.Branch;
@@ -35,6 +34,7 @@ import io.anabranch.shard.role.ShardRole;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

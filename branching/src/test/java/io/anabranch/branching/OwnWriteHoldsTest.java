@@ -142,6 +142,27 @@ class OwnWriteHoldsTest {
   }
 
   @Test
+  void aMergeOfTheKeyOfManyOwnWritesMovesThemInSlicesToo() {
+    List<String> rows =
+        IntStream.range(100, 6_100).mapToObj(i -> "1," + i + "," + i + ",p").toList();
+    pair.insertTogether(rows);
+    pair.ddl(branch, BY_CODE);
+    pair.await(branch);
+    pair.deleteTogether(branch, rows);
+    pair.branches.watchWrites();
+    pair.alterProduction(BY_CODE);
+    pair.await(branch);
+    pair.rebaseAround(
+        branch,
+        () -> {
+          pair.delete(branch, "1,1,10,p");
+          pair.put(branch, "1,7,20,own", "1,8,80,own");
+        });
+    assertThat(pair.branches.mostWrites()).isBetween(1, 10_001);
+    assertShows("1,7,20,own", "1,3,30,p", "1,8,80,own");
+  }
+
+  @Test
   void anOwnInsertThatHidesARowByItsSerialKeyIsListed() {
     pair.alterProduction("DROP TABLE t");
     pair.alterProduction("CREATE TABLE t (id serial PRIMARY KEY, v text)");

@@ -271,7 +271,13 @@ public record Branch(
         KeyMove.Route route =
             routes.computeIfAbsent(
                 table, _ -> new Identities(history, store).route(batch, this, table));
-        move.follow(batch, route, overlay.hidden(table), held, change.after());
+        move.follow(
+            batch,
+            route,
+            overlay.hidden(table),
+            held,
+            before == null ? change.before() : null,
+            change.after());
       }
     }
   }

@@ -132,20 +132,37 @@ public record KeyMove(
     };
   }
 
-  /** Moves the hold of a write that is committed meanwhile, since the slices may have passed it. */
-  void follow(Batch batch, Route route, TreeId hidden, Optional<Bytes> held, @Nullable Bytes row) {
+  /**
+   * Moves the hold of a write that is committed meanwhile, since the slices may have passed it. One
+   * that replaces no row of production's is not worth a search: it counts as made after the swap.
+   *
+   * @param replaced production's row as the write found it, if it found one
+   */
+  void follow(
+      Batch batch,
+      Route route,
+      TreeId hidden,
+      Optional<Bytes> held,
+      @Nullable Bytes replaced,
+      @Nullable Bytes row) {
     if (row != null) {
       holdOwn(batch, route, row);
     }
+    KeyMover mover = route.mover();
     held.ifPresent(key -> {
       Bytes note = Objects.requireNonNull(batch.get(hidden, key));
-      if (route.mover().lookUp(key, note, sink(batch))) {
-        return;
-      }
-      if (phase.compareTo(Phase.SEARCH) < 0) {
-        miss(batch, route.mover(), key, note);
-      } else {
-        HiddenKeys.hide(batch, late, key, note);
+      Optional<Bytes> unmoved =
+          Optional.ofNullable(replaced)
+              .flatMap(route.ownRows())
+              .filter(next -> mover.isAt(next, key));
+      if (unmoved.isPresent()) {
+        sink(batch).accept(unmoved.get(), note);
+      } else if (!mover.lookUp(key, note, sink(batch))) {
+        if (phase.compareTo(Phase.SEARCH) < 0) {
+          miss(batch, mover, key, note);
+        } else if (replaced != null || mover.searched() == null) {
+          HiddenKeys.hide(batch, late, key, note);
+        }
       }
     });
   }

@@ -126,7 +126,7 @@ final class KeyMover {
           Stream.concat(
                   hints.formerKeys(key, note).stream().filter(found::contains), found.stream())
               .toList();
-    } else if (searched != null && searched.newKey().keepsKey()) {
+    } else if (searched != null) {
       found =
           Stream.concat(
                   found.stream(),
@@ -137,11 +137,14 @@ final class KeyMover {
     return !found.isEmpty();
   }
 
-  private boolean isAt(Bytes newKey, Bytes oldKey) {
-    return Optional.ofNullable(Objects.requireNonNull(searched).reader().get(newKey))
-        .flatMap(searchedKeys.get())
-        .filter(found -> inRows(oldKey).equals(Optional.of(found)))
-        .isPresent();
+  /** Returns whether a search would find the row of an old key under a new one. */
+  boolean isAt(Bytes newKey, Bytes oldKey) {
+    return searched != null
+        && searched.newKey().keepsKey()
+        && Optional.ofNullable(searched.reader().get(newKey))
+            .flatMap(searchedKeys.get())
+            .filter(found -> inRows(oldKey).equals(Optional.of(found)))
+            .isPresent();
   }
 
   /** Returns whether the later rows give a hidden key only in a converted form. */
