@@ -10,4 +10,4 @@
 
 **Test.** `SchemaLimitsTest.aSchemaGrowsOnlyAsFarAsTheNodesCanHoldIt`, for production, a branch and a merge.
 
-**Along the way.** The weights were fitted to that one crash, with about half left as slack, and not measured on a heap. The shards still share nothing, so a folder that already has too many tables opens only with more `memory`. The limit is for one schema: it does not add up those of many branches, and a rebase is not checked.
+**Along the way.** The weights were fitted to that one crash, with about half left as slack, and not measured on a heap. The limit is for one schema: it does not add up those of many branches, and a rebase is not checked.

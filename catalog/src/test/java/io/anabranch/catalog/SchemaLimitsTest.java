@@ -81,16 +81,18 @@ class SchemaLimitsTest extends CatalogFixture {
       }
     });
     var request = catalog.request("production", "admin", "CREATE TABLE fatal (id int PRIMARY KEY)");
-    catalog.send(catalog.productionGateway, request);
-    for (int leaders = 0; leaders < 5; leaders++) {
-      begun.drainPermits();
-      begun.acquireUninterruptibly(2);
-      catalog.restartAll();
-    }
     assertSqlError(
         SqlState.INSUFFICIENT_RESOURCES,
         "given up",
-        () -> catalog.finish(catalog.productionGateway, request));
+        () -> {
+          for (int leaders = 0; leaders <= 5; leaders++) {
+            begun.drainPermits();
+            catalog.await(() ->
+                !catalog.send(catalog.productionGateway, request).finished()
+                    && begun.availablePermits() > 1);
+            catalog.restartAll();
+          }
+        });
     Failpoints.listen(null);
     catalog.ddl("production", "CREATE TABLE fatal (id int PRIMARY KEY)");
   }

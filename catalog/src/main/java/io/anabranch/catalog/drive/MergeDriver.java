@@ -65,6 +65,7 @@ final class MergeDriver implements SwitchDriver.Owner {
     MergePlanner.Plan plan = MergePlanner.plan(leader, state, branch(state));
     SchemaChange change = plan.diff().forProduction();
     leader.schemaLimit().require(state.schema(DatabaseId.PRODUCTION), change);
+    SchemaLimit.requireRoomInHistory(state);
     long seed = leader.scheduler().random().nextLong();
     awaitTurn(change);
     buildingSinceNanos = leader.scheduler().nanos();

@@ -78,6 +78,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
         term.update(draft ->
             draft.end(task.done(draft.state().schema(database).version(), result.notices())));
       } else if (database.equals(DatabaseId.PRODUCTION)) {
+        SchemaLimit.requireRoomInHistory(term.state());
         planOnProduction(result);
       } else {
         Branch.Definition now = term.state().branch(database).definition();

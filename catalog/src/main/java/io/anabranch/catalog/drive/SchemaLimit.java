@@ -3,6 +3,8 @@ package io.anabranch.catalog.drive;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
+import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
@@ -15,6 +17,7 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -31,6 +34,7 @@ public record SchemaLimit(long heapBytes) {
   private static final long HEAP_PER_COLUMN = 400;
   private static final long HEAP_PER_ENCODED_BYTE = 6;
 
+  private static final long HEAP_PER_HISTORY_BYTE = 4;
   private static final int MOST_UNBOUNDED_VALUES = 256;
 
   /** Throws {@link Stopped} if the change makes the schema too large. It may always shrink. */
@@ -44,6 +48,29 @@ public record SchemaLimit(long heapBytes) {
                   ("the schema would take %d MB of heap on each shard, and the smallest node has %d MB for it;"
                           + " drop tables or comments, or give the nodes more memory")
                       .formatted(Math.ceilDiv(needed, 1 << 20), heapBytes >> 20))));
+    }
+  }
+
+  /**
+   * Throws {@link Stopped} if the catalog cannot keep another change of production for the branch
+   * with the oldest base, which needs them all for its merge or rebase.
+   */
+  static void requireRoomInHistory(CatalogState state) {
+    Branch oldest =
+        state.branches().values().stream()
+            .min(Comparator.comparingLong(branch -> branch.definition().baseVersion()))
+            .orElse(null);
+    if (oldest != null
+        && HEAP_PER_HISTORY_BYTE
+                * state.production().encodedBytesSince(oldest.definition().baseVersion())
+            > Runtime.getRuntime().maxMemory() / 3) {
+      throw new Stopped(
+          Failure.of(
+              new SqlException(
+                  SqlState.PROGRAM_LIMIT_EXCEEDED,
+                  ("the catalog has no room for more of production's changes since the base of branch \"%s\";"
+                          + " rebase or drop that branch, or give the catalog more memory")
+                      .formatted(oldest.name()))));
     }
   }
 

@@ -1,7 +1,9 @@
 package io.anabranch.catalog.state;
 
+import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.Wire;
 import io.anabranch.model.change.Reversal;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -52,6 +54,12 @@ public record ProductionHistory(Schema oldest, List<SchemaChange> changes, Schem
                         && !altered.rows().isIdentity()))
         .map(Table::name)
         .toList();
+  }
+
+  public long encodedBytesSince(long version) {
+    return changesSince(version).stream()
+        .mapToLong(change -> Bytes.totalLength(Wire.encodeInPieces(SchemaChange.class, change)))
+        .sum();
   }
 
   ProductionHistory then(SchemaChange change) {

@@ -1,6 +1,7 @@
 package io.anabranch.catalog.state;
 
 import io.anabranch.api.AuditLog;
+import io.anabranch.base.SqlNotice;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.DatabaseId;
 import java.util.Collections;
@@ -16,6 +17,12 @@ final class Replay {
 
   private static final int KEPT_MERGES = 5_000;
   private static final int KEPT_AUDIT_ENTRIES = 10_000;
+
+  /** Results and merges may each hold megabytes of text, so their number is no bound. */
+  private static final long KEPT_RESULT_CHARACTERS = 4 << 20;
+
+  private static final long KEPT_MERGE_CHARACTERS = 16 << 20;
+  private static final int CHARACTERS_PER_TEXT = 64;
 
   private long lastNumber;
   private ProductionHistory production;
@@ -72,19 +79,14 @@ final class Replay {
           production = trimmed(production.then(change));
       case Edit.PutBranch(Branch branch) -> branches = with(branches, branch.id(), branch);
       case Edit.RemoveBranch(DatabaseId id) -> branches = without(branches, id);
-      case Edit.PutMerge(Merge merge) ->
-          merges =
-              bounded(
-                  with(merges, merge.id(), merge),
-                  KEPT_MERGES,
-                  old -> !old.isOpen() && !windows.containsKey(old.id()));
+      case Edit.PutMerge(Merge merge) -> putMerge(merge);
       case Edit.PutWindow(RevertWindow window) -> windows = with(windows, window.mergeId(), window);
       case Edit.RemoveWindow(long mergeId) -> windows = without(windows, mergeId);
       case Edit.PutTask(Task task) -> tasks = with(tasks, task.id(), task);
       case Edit.EndTask(Task.Result result) -> {
         tasks = without(tasks, result.id());
         switches = without(switches, result.id());
-        results = bounded(with(results, result.id(), result), KEPT_RESULTS, _ -> true);
+        results = abridged(bounded(with(results, result.id(), result), KEPT_RESULTS, _ -> true));
       }
       case Edit.PutSwitch put -> {
         String task =
@@ -109,6 +111,44 @@ final class Replay {
       case Edit.Audit(AuditLog.Entry entry) ->
           audit = bounded(with(audit, entry.sequence(), entry), KEPT_AUDIT_ENTRIES, _ -> true);
     }
+  }
+
+  private void putMerge(Merge merge) {
+    Predicate<Merge> mayGo = old -> !old.isOpen() && !windows.containsKey(old.id());
+    merges = bounded(with(merges, merge.id(), merge), KEPT_MERGES, mayGo);
+    long characters = merges.values().stream().filter(mayGo).mapToLong(Replay::charactersOf).sum();
+    for (Merge old : merges.values()) {
+      if (characters > KEPT_MERGE_CHARACTERS && mayGo.test(old) && old.id() != merge.id()) {
+        characters -= charactersOf(old);
+        merges = without(merges, old.id());
+      }
+    }
+  }
+
+  private static long charactersOf(Merge merge) {
+    return merge.proposal().changes().stream()
+        .mapToLong(change -> CHARACTERS_PER_TEXT + change.sql().length())
+        .sum();
+  }
+
+  /**
+   * Older results lose their notices and the end of a long error, but still tell a repeated request
+   * how it ended.
+   */
+  private static SequencedMap<String, Task.Result> abridged(
+      SequencedMap<String, Task.Result> results) {
+    var kept = new LinkedHashMap<>(results);
+    long characters = 0;
+    for (Task.Result result : results.sequencedValues().reversed()) {
+      if (characters > KEPT_RESULT_CHARACTERS) {
+        kept.put(result.id(), result.abridged());
+      }
+      for (SqlNotice notice : result.notices()) {
+        characters += CHARACTERS_PER_TEXT + notice.message().length();
+      }
+      characters += result.failure() == null ? 0 : result.failure().message().length();
+    }
+    return Collections.unmodifiableSequencedMap(kept);
   }
 
   private ProductionHistory trimmed(ProductionHistory history) {

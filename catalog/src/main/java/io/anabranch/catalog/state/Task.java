@@ -1,5 +1,6 @@
 package io.anabranch.catalog.state;
 
+import com.google.common.base.Ascii;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
@@ -101,7 +102,20 @@ public record Task(
       String databaseName,
       long schemaVersion,
       List<SqlNotice> notices,
-      @Nullable Failure failure) {}
+      @Nullable Failure failure) {
+    private static final int ABRIDGED_CHARACTERS = 1_000;
+
+    Result abridged() {
+      Failure brief =
+          failure == null || failure.message().length() <= ABRIDGED_CHARACTERS
+              ? failure
+              : new Failure(
+                  failure.kind(),
+                  failure.state(),
+                  Ascii.truncate(failure.message(), ABRIDGED_CHARACTERS, "..."));
+      return new Result(id, databaseName, schemaVersion, List.of(), brief);
+    }
+  }
 
   public Task(String id, Branch branch, String user, Command command) {
     this(id, branch.id(), branch.name(), user, command, false);

@@ -22,6 +22,9 @@ public final class Limits {
   /** Prepared statements, and portals, of one connection. */
   public static final int NAMED_OBJECTS = 10_000;
 
+  /** The settings that differ from each savepoint of a transaction to the next, together. */
+  public static final int SAVED_SETTING_CHARACTERS = 2_000_000;
+
   /** What one sort holds in memory before it spills to disk. */
   public static final int SORT_MEMORY_BYTES = 32 << 20;
 

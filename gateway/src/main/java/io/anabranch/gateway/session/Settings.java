@@ -45,6 +45,14 @@ public final class Settings {
     return new Settings(copy);
   }
 
+  /** Returns the length of the values that differ from the earlier ones. */
+  long charactersBeyond(Settings earlier) {
+    return changed.entrySet().stream()
+        .filter(entry -> !entry.getValue().equals(earlier.changed.get(entry.getKey())))
+        .mapToLong(entry -> entry.getValue().length())
+        .sum();
+  }
+
   public Zone zone() {
     return zone;
   }

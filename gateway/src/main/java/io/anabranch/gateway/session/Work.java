@@ -59,7 +59,8 @@ public final class Work {
       PendingDdl.Mark ddl,
       boolean wroteRows,
       Settings current,
-      Settings lasting) {}
+      Settings lasting,
+      long settingCharacters) {}
 
   private static final int NO_MARK = -1;
 
@@ -381,7 +382,21 @@ public final class Work {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction may hold at most " + Limits.NAMED_OBJECTS + " savepoints");
     }
-    savepoints.add(new Savepoint(name, mark(), ddl.mark(), wroteRows, current, lasting));
+    long characters = 0;
+    if (!savepoints.isEmpty()) {
+      Savepoint last = savepoints.getLast();
+      characters =
+          last.settingCharacters()
+              + current.charactersBeyond(last.current())
+              + lasting.charactersBeyond(last.lasting());
+    }
+    if (characters > Limits.SAVED_SETTING_CHARACTERS) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the savepoints of a transaction keep too many long settings");
+    }
+    savepoints.add(
+        new Savepoint(name, mark(), ddl.mark(), wroteRows, current, lasting, characters));
   }
 
   public void release(String name) {

@@ -1,6 +1,7 @@
 package io.anabranch.model.change;
 
 import io.anabranch.base.EncodedOnce;
+import io.anabranch.base.Shared;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Hidden;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param reversal set if the change reverts a merge
  */
 @EncodedOnce
+@Shared
 public record SchemaChange(
     List<TableChange> tables,
     @Nullable Map<TableId, ColumnLineage> lineages,

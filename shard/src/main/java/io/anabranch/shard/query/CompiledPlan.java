@@ -27,10 +27,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A plan's expressions, compiled for its table. Any thread may evaluate them. */
 public final class CompiledPlan {
+
+  private static final int MANY_NODES = 5_000;
+  private static final long HEAP_PER_NODE = 150;
 
   private final Plan.Definition definition;
   private final Layout layout;
@@ -48,6 +52,9 @@ public final class CompiledPlan {
   private final ComputedFields setters;
   private final boolean assignsShardKey;
   private final boolean volatileCondition;
+  private final long heapBytes;
+  private final MemoryAccount memory = new MemoryAccount();
+  private int scans;
 
   /** The expressions of an operation, by the part that they play. */
   private record Parts(
@@ -67,6 +74,18 @@ public final class CompiledPlan {
         List<Expr> returning,
         List<Assignment> assignments) {
       return new Parts(source, condition, returning, List.of(), List.of(), assignments);
+    }
+
+    long nodes() {
+      return Stream.of(
+              Stream.ofNullable(condition),
+              output.stream(),
+              keys.stream(),
+              aggregated.stream(),
+              assignments.stream().map(Assignment::value))
+          .flatMap(expressions -> expressions)
+          .flatMap(Exprs::walk)
+          .count();
     }
 
     static Parts of(Operation operation) {
@@ -108,6 +127,8 @@ public final class CompiledPlan {
 
   CompiledPlan(Plan.Definition definition, TableRules rules) {
     Parts parts = Parts.of(definition.operation());
+    long nodes = parts.nodes();
+    this.heapBytes = nodes < MANY_NODES ? 0 : HEAP_PER_NODE * nodes;
     this.definition = definition;
     this.layout = rules.layout();
     this.codec = rules.codec();
@@ -129,6 +150,26 @@ public final class CompiledPlan {
             parts.assignments().stream()
                 .collect(
                     Collectors.toMap(Assignment::column, Assignment::value, (_, last) -> last)));
+  }
+
+  /** Counts a large plan once, for as long as scans on any of the node's shards use it. */
+  void scanOpened() {
+    if (heapBytes > 0) {
+      synchronized (memory) {
+        memory.add(scans == 0 ? heapBytes : 0);
+        scans++;
+      }
+    }
+  }
+
+  void scanClosed() {
+    if (heapBytes > 0) {
+      synchronized (memory) {
+        if (--scans == 0) {
+          memory.close();
+        }
+      }
+    }
   }
 
   public Operation operation() {

@@ -47,6 +47,7 @@ public final class Scan implements AutoCloseable {
   private final Sink sink;
   private final boolean filters;
   private boolean ended;
+  private boolean planCounted;
   private long heldPageBytes;
   private volatile boolean cancelled;
 
@@ -81,6 +82,10 @@ public final class Scan implements AutoCloseable {
 
   private Slice slice(LongSupplier nanos) {
     requireWanted();
+    if (!planCounted) {
+      plan.scanOpened();
+      planCounted = true;
+    }
     long start = nanos.getAsLong();
     long scanned = 0;
     for (int count = 1; !ended && scanned < SLICE_BYTES && !sink.full(); count++) {
@@ -121,6 +126,10 @@ public final class Scan implements AutoCloseable {
   public void close() {
     rows.close();
     memory.close();
+    if (planCounted) {
+      planCounted = false;
+      plan.scanClosed();
+    }
   }
 
   private static Sink sink(CompiledPlan plan, Arguments arguments, MemoryAccount memory) {

@@ -1,5 +1,6 @@
 package io.anabranch.shard.staging;
 
+import com.google.common.collect.Lists;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
@@ -51,13 +52,11 @@ public final class StagedRows {
 
   /** Returns its write of a row as of the end of a step, or null if it had made none by then. */
   public @Nullable RowVersion writeThrough(TableId table, Bytes key, int step) {
-    RowVersion latest = write(table, key);
-    return latest == null
-        ? null
-        : upTo(table, key, latest).reversed().stream()
-            .filter(version -> version.origin().step() <= step)
-            .findFirst()
-            .orElse(null);
+    RowVersion version = write(table, key);
+    while (version != null && version.origin().step() > step) {
+      version = writeBefore(table, key, version);
+    }
+    return version;
   }
 
   /** Returns the keys of the rows of which any version, even one that is undone, is in a range. */
@@ -156,15 +155,22 @@ public final class StagedRows {
     return new Slice(rows, bytes, null);
   }
 
+  /** The earlier versions are read as they are asked for, since a row may have thousands. */
   private List<RowVersion> upTo(TableId table, Bytes key, RowVersion latest) {
-    var versions = new ArrayList<RowVersion>();
-    for (RowVersion version = latest;
-        version != null && staged.isWrite(version);
-        version =
-            skipUndone(Section.rows(table), key, previous(Section.rows(table), key, version))) {
-      versions.add(version);
+    var origins = new ArrayList<RowVersion.Origin>();
+    for (RowVersion version = latest; version != null; version = writeBefore(table, key, version)) {
+      origins.add(version.origin());
     }
-    return versions.reversed();
+    return Lists.transform(
+        origins.reversed(),
+        origin ->
+            origin.equals(latest.origin()) ? latest : earlier(Section.rows(table), key, origin));
+  }
+
+  private @Nullable RowVersion writeBefore(TableId table, Bytes key, RowVersion version) {
+    Section rows = Section.rows(table);
+    RowVersion before = skipUndone(rows, key, previous(rows, key, version));
+    return before != null && staged.isWrite(before) ? before : null;
   }
 
   private @Nullable RowVersion skipUndone(Section section, Bytes key, @Nullable RowVersion newest) {
@@ -177,10 +183,13 @@ public final class StagedRows {
 
   private @Nullable RowVersion previous(Section section, Bytes key, RowVersion version) {
     RowVersion.Origin origin = version.previous();
-    return origin == null || scratch == null
-        ? null
-        : RowVersion.decode(
-            Objects.requireNonNull(
-                scratch.get(section.earlier(key, origin)), "an earlier version is missing"));
+    return origin == null || scratch == null ? null : earlier(section, key, origin);
+  }
+
+  private RowVersion earlier(Section section, Bytes key, RowVersion.Origin origin) {
+    return RowVersion.decode(
+        Objects.requireNonNull(
+            Objects.requireNonNull(scratch).get(section.earlier(key, origin)),
+            "an earlier version is missing"));
   }
 }
