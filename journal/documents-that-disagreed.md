@@ -5,7 +5,7 @@ An independent reading listed them. Where the product could be brought to the st
 | About | Settled |
 | --- | --- |
 | The schema after `merge apply`, in an older `REPEATABLE READ` snapshot | A snapshot that changed its schema would give wrong values. clients.md names the exception. |
-| `40001` from a merge, outside a transaction | [A known issue](bugs/lone-copy-fails-at-a-change-of-key.md) for `COPY`. The other case needs a node to fail. |
+| `40001` from a merge, outside a transaction | [Fixed](bugs/lone-copy-fails-at-a-change-of-key.md) for `COPY`. The other case needs a node to fail. |
 | A prepared statement's errors | One that names a dropped column cannot keep working. The `0A000` is the one on which drivers prepare again. |
 | A merge waits for no transaction | For no open one. Commits under way must end, and that wait [now has a bound](bugs/recurring-large-commits-starve-a-swap.md). |
 | No error from a failover or restart | Fixed for `COPY` in. [A known issue](bugs/streaming-query-fails-when-its-node-crashes.md) for a query that streams. |

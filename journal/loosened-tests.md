@@ -8,4 +8,4 @@
 | `LostSeedTest` | A query during a new seed may get `57P03` after the full 20 s, and ask again | Left. Requiring the first try to answer would require a node to start and copy within 20 s, which is a speed figure |
 | `BudgetTest` | Over 4 processors, for 4.5 | Restored. It models chance with one fixed seed, so it cannot fail now and then |
 | `WORK_RESUMES` | Raised false alarms | The rule is unchanged. Its fault has [the three remedies](bugs-found-by-faults.md#telling-whether-work-resumed) |
-| The `bulk` lane | No longer narrows a key under its `COPY` | Left, since it would fail for [an open bug](bugs/lone-copy-fails-at-a-change-of-key.md), which has a script of its own |
+| The `bulk` lane | No longer narrows a key under its `COPY` | Left, since it failed for [a bug](bugs/lone-copy-fails-at-a-change-of-key.md) that was fixed only later, and has a script of its own |

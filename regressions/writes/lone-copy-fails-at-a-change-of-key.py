@@ -1,10 +1,10 @@
 """Without a fault, a valid write outside a transaction never fails because of a merge.
 
 Trigger: a merge gives a table another primary key while a lone COPY into it is sending rows, which fit both keys.
-Right: the COPY stores all its rows. It fails with 40001, and stores none.
+Right: the COPY stores all its rows.
 With `control` the merge only adds a column.
 
-Status: open
+Status: fixed, checked
 """
 
 import psycopg2

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the batches of a COPY to the shards, one at a time. A COPY that is all of its transaction
- * keeps them until it has committed, and starts over if a shard loses the transaction.
+ * keeps them until it has committed, and starts over if a shard loses the transaction or a swap
+ * fails it.
  */
 final class Delivery implements AutoCloseable {
   private static final int TRIES = 8;
@@ -37,6 +38,7 @@ final class Delivery implements AutoCloseable {
   private @Nullable RowBatch last;
   private @Nullable Sent sent;
   private int triesLeft;
+  private long triedAtVersion;
   private long count;
 
   Delivery(
@@ -47,6 +49,7 @@ final class Delivery implements AutoCloseable {
     this.session = session;
     this.plan = plan;
     this.alone = alone;
+    this.triedAtVersion = plan.schemaVersion();
     this.markAtStart = session.work().mark();
     this.atLine = atLine;
     this.triesLeft = alone ? TRIES - 1 : 0;
@@ -117,12 +120,24 @@ final class Delivery implements AutoCloseable {
         step.run();
         return;
       } catch (SqlException e) {
-        if (triesLeft == 0 || !StatementRequests.isTransactionLost(e)) {
+        if (!mayPassNextTime(e)) {
           throw e;
         }
         triesLeft--;
+        triedAtVersion = session.database().schema().version();
       }
     }
+  }
+
+  /**
+   * A swap that changes the table's key fails the rows that shards hold, since their locks mean
+   * nothing then. Rows that are sent after it are translated, and locked by their new keys.
+   */
+  private boolean mayPassNextTime(SqlException error) {
+    return triesLeft > 0
+        && (StatementRequests.isTransactionLost(error)
+            || (error.state() == SqlState.SERIALIZATION_FAILURE
+                && session.database().refreshSchema().version() > triedAtVersion));
   }
 
   private void sendAllAgain() {
@@ -157,7 +172,7 @@ final class Delivery implements AutoCloseable {
       try (Result result = awaited.running().await()) {
         count += result.count();
       } catch (RejectedRowException e) {
-        throw StatementRequests.isTransactionLost(e.error())
+        throw StatementRequests.isTransactionLost(e.error()) || mayPassNextTime(e.error())
             ? e.error()
             : atLine.apply(e.error(), awaited.batch().origin(e.shard(), e.row()));
       } catch (StaleSchemaException e) {
