@@ -13,5 +13,5 @@ is down. Production's DDL does not.
 
 **Test.** `RestoreTest.aBranchWhoseEditTheCatalogHasForgottenCanOnlyBeDropped`.
 
-**Left open.** A forgotten `branch resume` is not noticed, so the branch is listed as paused until it is resumed again. A merge that was approved in the copy can be applied while
+**Left open.** A merge that was approved in the copy can be applied while
 the whole branch cluster is down, and then brings what was approved.

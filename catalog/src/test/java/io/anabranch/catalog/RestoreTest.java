@@ -3,6 +3,7 @@ package io.anabranch.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.api.BranchList;
+import io.anabranch.api.BranchState;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
@@ -62,6 +63,16 @@ class RestoreTest extends CatalogFixture {
         () -> catalog.ddl("b", "ALTER TABLE t ADD COLUMN third int"));
     admin.await(admin.dropBranch("b"), _ -> {});
     assertThat(catalog.merge("other", false).state()).isEqualTo(MergeStatus.State.MERGED);
+  }
+
+  @Test
+  void aResumeThatTheCatalogHasForgottenIsLearnedFromTheShards() {
+    catalog.createBranch(admin, "b");
+    admin.await(admin.pauseBranch("b"), _ -> {});
+    Runnable restore = catalog.backUp();
+    admin.await(admin.resumeBranch("b"), _ -> {});
+    restore.run();
+    catalog.await(() -> admin.branchStatus("b").state() == BranchState.LIVE);
   }
 
   @Test

@@ -21,12 +21,10 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
@@ -71,24 +69,26 @@ final class DataFolder implements java.io.Closeable {
    * Generations mean something only under the authority that certified them. A damaged one would
    * shut a sound machine out. 0.2.0 wrote only the entries.
    *
-   * @param listed the names of all nodes that this node's cluster files have ever had
+   * @param listed the last generation of every node that this node's cluster files have ever had
    */
   private record Addresses(
       Map<NodeId, AddressBook.Entry> entries,
       @Nullable Bytes authority,
-      @Nullable List<String> listed,
+      @Nullable Map<String, Integer> listed,
       @Nullable Integer checksum) {
     static Addresses of(
-        Map<NodeId, AddressBook.Entry> entries, @Nullable Bytes authority, Set<String> listed) {
+        Map<NodeId, AddressBook.Entry> entries,
+        @Nullable Bytes authority,
+        Map<String, Integer> listed) {
       var sorted = new TreeMap<NodeId, AddressBook.Entry>(Comparator.comparing(NodeId::name));
       sorted.putAll(entries);
-      var bare = new Addresses(sorted, authority, listed.stream().sorted().toList(), null);
+      var bare = new Addresses(sorted, authority, new TreeMap<>(listed), null);
       int checksum = Hashing.crc32c().hashBytes(Wire.encode(Addresses.class, bare).array()).asInt();
       return new Addresses(sorted, authority, bare.listed, checksum);
     }
 
-    Set<String> everListed() {
-      return listed == null ? Set.of() : Set.copyOf(listed);
+    Map<String, Integer> everListed() {
+      return listed == null ? Map.of() : listed;
     }
 
     boolean intact() {
@@ -163,18 +163,18 @@ final class DataFolder implements java.io.Closeable {
   AddressBook addressBook(ClusterConfig config, Bytes authority, Executor writer) {
     Path file = path.resolve("addresses");
     var entries = new HashMap<NodeId, AddressBook.Entry>();
-    var retired = new HashSet<String>();
+    var retired = new HashMap<String, Integer>();
     // Without a sound file, the peers tell of each replacement again.
     Addresses saved = read(Addresses.class, file).filter(Addresses::intact).orElse(null);
     boolean foreign =
         saved != null && saved.authority != null && !saved.authority.equals(authority);
     if (saved != null && !foreign) {
       entries.putAll(saved.entries);
-      retired.addAll(saved.everListed());
+      retired.putAll(saved.everListed());
     }
-    var listed = new HashSet<>(retired);
+    var listed = new HashMap<>(retired);
     for (NodeConfig node : config.nodes()) {
-      listed.add(node.id());
+      listed.merge(node.id(), node.generation(), Math::max);
       retired.remove(node.id());
     }
     if (!foreign && (saved == null || !listed.equals(saved.everListed()))) {
@@ -188,7 +188,8 @@ final class DataFolder implements java.io.Closeable {
     }
     return new AddressBook(
         entries,
-        retired.stream().map(NodeId::new).collect(Collectors.toSet()),
+        retired.entrySet().stream()
+            .collect(Collectors.toMap(node -> new NodeId(node.getKey()), Map.Entry::getValue)),
         changed -> writer.execute(() -> save(file, Addresses.of(changed, authority, listed))));
   }
 

@@ -199,7 +199,9 @@ class PlacementTest {
     for (String text : List.of(without, with, without, without, with)) {
       ClusterConfig config = ClusterConfig.read(Files.writeString(file, text));
       try (var data = DataFolder.open(config.node("production-shard0"), Placement.of(config))) {
-        refused.add(data.addressBook(config, Bytes.utf8("own"), Runnable::run).isReplaced(gateway));
+        AddressBook book = data.addressBook(config, Bytes.utf8("own"), Runnable::run);
+        refused.add(book.isReplaced(gateway));
+        assertThat(book.isReplaced(new Identity(gateway.peer(), 2))).isFalse();
       }
     }
     assertThat(refused).containsExactly(false, false, true, true, false);

@@ -8,6 +8,7 @@ import io.anabranch.catalog.state.Term;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.BranchRequests.BranchReport;
+import io.anabranch.protocol.BranchRequests.Feeding;
 import io.anabranch.protocol.BranchRequests.Inspect;
 import io.anabranch.protocol.BranchRequests.ShardReport;
 import io.anabranch.protocol.DatabaseId;
@@ -180,12 +181,16 @@ public final class StalenessCheck {
 
   /** Returns whether every branch shard answered. */
   private boolean lookAtBranches() {
+    CatalogState before = term.state();
     List<ShardReport> shards = leader.branches().askWhoever(new Inspect(), PATIENCE);
     term.confirm();
     term.update(draft ->
         shards.stream()
             .flatMap(shard -> shard.branches().stream())
-            .forEach(report -> markIfForgotten(draft, report)));
+            .forEach(report -> {
+              markIfForgotten(draft, report);
+              recallResume(before, draft, report);
+            }));
     return shards.size() == leader.branches().count();
   }
 
@@ -202,6 +207,19 @@ public final class StalenessCheck {
           .latestMerge(branch.id())
           .filter(merge -> merge.isOpen() && !merge.isUnderWay())
           .ifPresent(merge -> draft.put(merge.stopped(forgotten, draft.now())));
+    }
+  }
+
+  /** A resume takes a number first, so if none was taken meanwhile, this one was forgotten. */
+  private static void recallResume(CatalogState before, Draft draft, BranchReport report) {
+    Branch branch = draft.state().branches().get(report.branch());
+    if (branch != null
+        && branch.phase() == Branch.Phase.PAUSED
+        && report.feeding() != Feeding.PAUSED
+        && report.feeding() != Feeding.AWAITING_CUT
+        && before.queue(branch.id()).isEmpty()
+        && before.lastNumber() == draft.state().lastNumber()) {
+      draft.put(branch.with(Branch.Phase.LIVE));
     }
   }
 

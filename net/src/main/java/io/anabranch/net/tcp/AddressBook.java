@@ -1,7 +1,6 @@
 package io.anabranch.net.tcp;
 
 import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.tls.Identity;
 import java.net.InetSocketAddress;
@@ -33,21 +32,23 @@ public final class AddressBook {
   }
 
   private final Map<NodeId, Entry> entries;
-  private final Set<NodeId> retired;
+  private final Map<NodeId, Integer> retired;
   private final Consumer<Map<NodeId, Entry>> changes;
 
   public AddressBook(Map<NodeId, Entry> entries, Consumer<Map<NodeId, Entry>> changes) {
-    this(entries, Set.of(), changes);
+    this(entries, Map.of(), changes);
   }
 
   /**
    * The listener hears the whole book after each change, on a network thread.
    *
-   * @param retired the nodes that have been taken out of the cluster, in any generation
+   * @param retired the last generation of each node that has been taken out of the cluster
    */
   public AddressBook(
-      Map<NodeId, Entry> entries, Set<NodeId> retired, Consumer<Map<NodeId, Entry>> changes) {
-    this.retired = Set.copyOf(retired);
+      Map<NodeId, Entry> entries,
+      Map<NodeId, Integer> retired,
+      Consumer<Map<NodeId, Entry>> changes) {
+    this.retired = Map.copyOf(retired);
     this.entries = new ConcurrentHashMap<>(entries);
     this.changes = changes;
   }
@@ -57,7 +58,11 @@ public final class AddressBook {
   }
 
   Set<NodeId> nodes() {
-    return Set.copyOf(Sets.difference(entries.keySet(), retired));
+    return Set.copyOf(
+        Maps.filterEntries(
+                entries,
+                node -> node.getValue().generation > retired.getOrDefault(node.getKey(), -1))
+            .keySet());
   }
 
   /** Returns those of the nodes that have replaced an earlier machine. */
@@ -70,8 +75,11 @@ public final class AddressBook {
   /** Returns whether a certificate no longer admits its holder. */
   public boolean isReplaced(Identity identity) {
     Entry known = entries.get(identity.peer().id());
-    return retired.contains(identity.peer().id())
-        || (known != null && known.generation > identity.generation());
+    return isRetired(identity) || (known != null && known.generation > identity.generation());
+  }
+
+  boolean isRetired(Identity identity) {
+    return identity.generation() <= retired.getOrDefault(identity.peer().id(), -1);
   }
 
   synchronized void learn(NodeId id, Entry announced) {

@@ -85,6 +85,10 @@ final class Inbound extends FrameHandler {
     Hello hello = Wire.decode(Hello.class, frame.body());
     if (hello.layout() != endpoint.layout()) {
       refuse(context, "its cluster file places the shards differently");
+    } else if (endpoint.addresses().isRetired(identity)) {
+      refuse(
+          context,
+          "this node was taken out of the cluster file; 'anabranch config replace' certifies it anew");
     } else if (endpoint.addresses().isReplaced(identity)) {
       refuse(context, REPLACED);
     } else {
