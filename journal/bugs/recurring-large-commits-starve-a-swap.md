@@ -13,3 +13,4 @@ After 10 minutes without a moment, the command ends and names the shard. A merge
 
 **Along the way.** The rests are not always enough. On a machine with six times more work than cores, where a drain took longer than all of a transaction's rests, the script still waited after 60 s; such a wait now ends only with the error.
 Holding large commits until every drain is over would always work, but it blocks writes for as long as the longest drain, which the first promise forbids.
+Review found that it first asked after every miss, which slowed bulk jobs for nothing beside a slow shard. It now asks only when a shard says that a commit is in the way.

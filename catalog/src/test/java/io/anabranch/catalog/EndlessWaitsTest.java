@@ -36,6 +36,7 @@ class EndlessWaitsTest extends CatalogFixture {
 
     assertThat(merge.state()).isEqualTo(State.BLOCKED);
     assertThat(merge.problem().message()).contains("no moment for the swap", "shard 0");
+    assertThat(catalog.production.askedToMakeWay).as("with no large commit").hasValue(0);
   }
 
   @Test
@@ -108,18 +109,20 @@ class EndlessWaitsTest extends CatalogFixture {
     catalog.await(() -> admin.mergeStatus("b").settled());
   }
 
-  /** Runs a command, and moves the clock on each time that it has asked shards to make way. */
+  /** Runs a command, and moves the clock on each time that it has missed its moment. */
   private <T> T asTimePasses(Supplier<T> command) {
     CompletableFuture<T> result = catalog.scheduler.spawn("command", command);
     while (!result.isDone()) {
-      int asked = askedToMakeWay();
-      catalog.await(() -> result.isDone() || askedToMakeWay() > asked + FakeShards.COUNT);
+      long before = misses();
+      catalog.await(() -> result.isDone() || misses() > before + FakeShards.COUNT);
       catalog.clockError = catalog.clockError.plusMinutes(4);
     }
     return result.join();
   }
 
-  private int askedToMakeWay() {
-    return catalog.production.askedToMakeWay.get() + catalog.branches.askedToMakeWay.get();
+  private long misses() {
+    return catalog.production.askedToMakeWay.longValue()
+        + catalog.branches.askedToMakeWay.get()
+        - catalog.production.armsToRefuse.get();
   }
 }

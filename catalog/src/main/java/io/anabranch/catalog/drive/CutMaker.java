@@ -81,7 +81,9 @@ final class CutMaker {
     if (refusal.isEmpty() && marks.stream().noneMatch(mark -> mark.lacks(Marked::valid))) {
       return new Made(cutId);
     }
-    production.makeWay(DatabaseId.PRODUCTION);
+    if (holds.stream().anyMatch(hold -> hold.value().equals(Optional.of(new Held(false))))) {
+      production.makeWay(DatabaseId.PRODUCTION);
+    }
     // The holds that ran out are those of the quick shards, which waited for the last one.
     Answer<Held> last = refusal.orElseGet(() -> Collections.max(holds, BY_TIME));
     String trouble =

@@ -196,6 +196,9 @@ final class SwitchDriver {
       } else if (areReady(reports)) {
         return new Built(report, reports.stream().map(Progress::misfits).toList());
       } else if (reports.stream().allMatch(shard -> isReady(shard) || isPutOff(shard))) {
+        if (!owner.isParked(term.state())) {
+          shards.makeWay(database);
+        }
         int shard = Iterables.indexOf(reports, SwitchDriver::isPutOff);
         missed(owner, "shard " + shard + " was committing a large transaction");
       }
@@ -206,10 +209,9 @@ final class SwitchDriver {
     return SwitchRequests.Wait.LARGE_COMMIT.equals(shard.awaited());
   }
 
-  /** Asks for a better moment, unless it has done so for too long. */
+  /** Counts a moment that was no good, and tells the owner if that has gone on for too long. */
   private void missed(Owner owner, String obstacle) {
     if (!owner.isParked(term.state())) {
-      shards.makeWay(database);
       patience
           .missed("the swap", obstacle)
           .ifPresent(failure -> owner.starved(failure, leader.board().of(task.id()).report()));
