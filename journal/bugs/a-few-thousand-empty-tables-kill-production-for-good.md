@@ -11,3 +11,7 @@
 **Test.** `SchemaLimitsTest.aSchemaGrowsOnlyAsFarAsTheNodesCanHoldIt`, for production, a branch and a merge.
 
 **Along the way.** The weights were fitted to that one crash, with about half left as slack, and not measured on a heap. The limit is for one schema: it does not add up those of many branches, and a rebase is not checked.
+
+**The weights were measured later**, once shards shared their tables: one run with 200 tables of 30 columns and an index, on 12 shards, by the live heap after a collection.
+A table took 8 KB on each shard when it was made, 18 KB after one migration of all tables, and 24 KB once each had been written. The estimate gives it about 24 KB, so the limit was left as it is.
+To raise it, the shards of a node would also have to share their compiled rules and what a switch keeps.
