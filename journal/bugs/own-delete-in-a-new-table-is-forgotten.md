@@ -17,4 +17,4 @@ Such a table's keys move at a change of its key like any other's, in slices befo
 
 ## Tests
 
-`OwnWriteHoldsTest.ownDeletesInATableThatBothSidesCreateOutlastItsNewKey`.
+`OwnWriteHoldsTest.ownDeletesInATableThatBothSidesCreateOutlastItsNewKey`, and `holdsFollowAnEnumValueThatARebaseRenumbers` for the enum.

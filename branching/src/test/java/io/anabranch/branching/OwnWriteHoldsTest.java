@@ -318,6 +318,33 @@ class OwnWriteHoldsTest {
     assertShows("1,1,10,own", "1,4,40,p");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsFollowAnEnumValueThatARebaseRenumbers(boolean bothCreate) {
+    String create = "CREATE TABLE t (id int, kind kind, v text, PRIMARY KEY (id, kind))";
+    pair.alterProduction("DROP TABLE t; CREATE TYPE kind AS ENUM ('a')");
+    if (!bothCreate) {
+      pair.alterProduction(create);
+    }
+    pair.rebase(branch);
+    pair.ddl(branch, "ALTER TYPE kind ADD VALUE 'q'");
+    pair.alterProduction("ALTER TYPE kind ADD VALUE 'p'; ALTER TYPE kind ADD VALUE 'q'");
+    if (bothCreate) {
+      pair.ddl(branch, create);
+      pair.alterProduction(create);
+    }
+    pair.put(branch, "1,q,own", "2,q,own");
+    pair.delete(branch, "2,q,own");
+    pair.put(PRODUCTION, "1,p,other", "1,q,replaced", "2,p,other", "2,q,deleted");
+    pair.awaitMirror();
+    pair.rebase(branch);
+    pair.await(branch);
+    assertThat(pair.rows(branch))
+        .map(row -> row.substring(row.lastIndexOf(',') + 1))
+        .containsExactly("other", "own", "other");
+    assertThat(pair.verify(branch).differences()).isEmpty();
+  }
+
   @Test
   void aRebaseFindsHeldRowsByTheirRewrittenKey() {
     pair.delete(branch, "1,1,10,p");
