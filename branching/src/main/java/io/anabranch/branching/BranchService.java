@@ -17,6 +17,7 @@ import io.anabranch.branching.mirror.MirrorState;
 import io.anabranch.branching.read.TableMisfits;
 import io.anabranch.branching.seed.SeedCopier;
 import io.anabranch.branching.support.Handlers;
+import io.anabranch.branching.support.SharedWork;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeKind;
@@ -24,6 +25,7 @@ import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.store.Snapshot;
+import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.time.Duration;
@@ -97,7 +99,8 @@ final class BranchService {
     handlers.serve(
         BranchRequests.Drop.class, CATALOG, drop -> log(new MirrorCommand.Drop(drop.branch())));
     handlers.serveAsLeader(BranchRequests.Await.class, CATALOG, this::await);
-    handlers.serveAsLeader(BranchRequests.Inspect.class, CATALOG, _ -> inspect());
+    var inspections = new SharedWork<>(host.shard().loop(), this::inspect);
+    handlers.serveAsLeader(BranchRequests.Inspect.class, CATALOG, _ -> inspections.ask());
     handlers.serve(
         BranchRequests.Explain.class, CATALOG, _ -> CompletableFuture.completedFuture(explain()));
     handlers.serveAsLeader(BranchRequests.ListMisfits.class, CATALOG, this::misfits);
@@ -218,11 +221,14 @@ final class BranchService {
     BranchRequests.MirrorReport mirror = mirrorReport();
     Set<TreeId> trees = new HashSet<>(host.data().store().forest().trees().keySet());
     host.data().store().forest().freezes().values().forEach(trees::addAll);
-    long diskBytes = diskBytes(trees);
+    Store sized = host.data().store();
     var reporters = host.data().entries().stream().map(this::reporter).toList();
+    // Sizing the trees of many branches takes seconds. The open snapshot keeps their files.
     return offLoop(store ->
         new BranchRequests.ShardReport(
-            mirror, reporters.stream().map(reporter -> reporter.apply(store)).toList(), diskBytes));
+            mirror,
+            reporters.stream().map(reporter -> reporter.apply(store)).toList(),
+            trees.stream().mapToLong(sized::diskBytes).sum()));
   }
 
   /** Reads positions now, and leaves the counting of rows for a snapshot. */

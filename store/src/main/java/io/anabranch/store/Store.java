@@ -74,7 +74,7 @@ public interface Store extends StoreReader, AutoCloseable {
   /** Returns whether every tree is built and all unused disk is freed. Any thread. */
   boolean settled();
 
-  /** Returns the bytes of disk that a tree takes. */
+  /** Returns the bytes of disk that a tree takes. Any thread, while a snapshot is open. */
   long diskBytes(TreeId tree);
 
   /** Returns about the size of a {@link #checkpoint}. */

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import com.google.common.collect.Comparators;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
@@ -32,6 +33,9 @@ public final class StalenessCheck {
 
   /** The catalog must work while a shard is down, so it waits only this long. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  /** A shard with many branches needs longer for its report, so later tries wait up to this. */
+  private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(16);
 
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
@@ -71,7 +75,9 @@ public final class StalenessCheck {
    */
   public void checkBranches() {
     try {
-      while (!term.state().branches().isEmpty() && !lookAtBranches()) {
+      Duration patience = PATIENCE;
+      while (!term.state().branches().isEmpty() && !lookAtBranches(patience)) {
+        patience = Comparators.min(patience.multipliedBy(2), LONGEST_PATIENCE);
         firstLookAtBranches.complete(Done.DONE);
         term.awaitUntil(_ -> false, RETRY_PAUSE);
       }
@@ -180,9 +186,9 @@ public final class StalenessCheck {
   }
 
   /** Returns whether every branch shard answered. */
-  private boolean lookAtBranches() {
+  private boolean lookAtBranches(Duration patience) {
     CatalogState before = term.state();
-    List<ShardReport> shards = leader.branches().askWhoever(new Inspect(), PATIENCE);
+    List<ShardReport> shards = leader.branches().askWhoever(new Inspect(), patience);
     term.confirm();
     term.update(draft ->
         shards.stream()
