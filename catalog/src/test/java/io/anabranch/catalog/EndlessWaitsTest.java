@@ -112,7 +112,8 @@ class EndlessWaitsTest extends CatalogFixture {
   /** Runs a command, and moves the clock on each time that it has missed its moment. */
   private <T> T asTimePasses(Supplier<T> command) {
     CompletableFuture<T> result = catalog.scheduler.spawn("command", command);
-    while (!result.isDone()) {
+    for (int minutes = 0; !result.isDone(); minutes += 4) {
+      assertThat(minutes).as("the minutes that it has tried for").isLessThan(400);
       long before = misses();
       catalog.await(() -> result.isDone() || misses() > before + FakeShards.COUNT);
       catalog.clockError = catalog.clockError.plusMinutes(4);
