@@ -7,5 +7,6 @@
 | `LostSeedTest` | `--keep 0`, so that the mirror goes | The default, and `merge finish` at the end |
 | `LostSeedTest` | A query during a new seed may get `57P03` after the full 20 s, and ask again | Left. Requiring the first try to answer would require a node to start and copy within 20 s, which is a speed figure |
 | `BudgetTest` | Over 4 processors, for 4.5 | Restored. It models chance with one fixed seed, so it cannot fail now and then |
-| `WORK_RESUMES` | Raised false alarms | The rule is unchanged. Its fault has [the three remedies](bugs-found-by-faults.md#telling-whether-work-resumed) |
+| `WORK_RESUMES` | Raised false alarms | The rule is unchanged. Its fault has [the three remedies](bugs-found-by-faults.md#telling-whether-work-resumed). A second reader asked that one fault still meet new keys, where the revert's table may make it a narrow pass |
+| `HashMachine` | After any accepted loss, no replica's snapshot had to be as new as its state | Only a replica whose own state was lost is excused |
 | The `bulk` lane | No longer narrows a key under its `COPY` | Left, since it failed for [a bug](bugs/lone-copy-fails-at-a-change-of-key.md) that was fixed only later, and has a script of its own |

@@ -11,3 +11,4 @@ the new file, waits for every node to be up.
 refused, since it may be why the gateway was taken out; the script was changed to issue a new one.
 
 **Test.** `PlacementTest.aGatewayThatIsTakenOutOfTheFileIsRefusedUntilItIsPutBack`, and the script.
+A second reader asked that the script also play the old certificate. The gateway's log then names the remedy; `status` says only that it waits for the shards.

@@ -11,6 +11,13 @@ After 10 minutes without a moment, the command ends and names the shard. A merge
 
 **Test.** `SwitchProtocolTest.aLargeTransactionRestsOnlyWhileItIsAskedToMakeWay`, and `EndlessWaitsTest`. A first version timed the pieces, and on a busy machine passed without the fix.
 
+In three alternating runs of the script on a quiet machine of 32 cores:
+
+| | before | after |
+| --- | --- | --- |
+| `branch create`, s | over 60, each time | 1.4, 1.7, 1.4 |
+| `merge apply`, s | 3.0, 56, over 60 | 1.9, 24, 1.3 |
+
 **Along the way.** The rests are not always enough. On a machine with six times more work than cores, where a drain took longer than all of a transaction's rests, the script still waited after 60 s; such a wait now ends only with the error.
 Holding large commits until every drain is over would always work, but it blocks writes for as long as the longest drain, which the first promise forbids.
 Review found that it first asked after every miss, which slowed bulk jobs for nothing beside a slow shard. It now asks only when a shard says that a commit is in the way.

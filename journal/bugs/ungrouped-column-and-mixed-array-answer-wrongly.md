@@ -10,3 +10,5 @@
 `Typing.elements` gives an array's elements their common type first.
 
 **Test.** The last statements of `subqueries.sql`, which is compared with PostgreSQL.
+
+**Along the way.** Binding the compared value once, and not for each element, hid its repeats from the bound on an expression's size. `BinderTest` caught that.

@@ -11,10 +11,22 @@ Status: fixed
 import re
 import signal
 import subprocess
+from pathlib import Path
 
-from lib import Bug, CONTROL, Cluster, run
+from lib import Bug, CONTROL, Cluster, run, until
 
 GATEWAY = "production-gateway-2"
+
+
+def require_remedy(cluster):
+    """With its old certificate it stays out, and must say how to get in."""
+    cluster.start(GATEWAY)
+    log = Path(cluster.dir) / "logs" / f"{GATEWAY}.log"
+    try:
+        until(lambda: "config replace" in log.read_text(), 30, "the remedy")
+    except TimeoutError:
+        raise Bug(f"its log names no remedy: {log.read_text()[-600:]}") from None
+    cluster.kill(GATEWAY)
 
 
 def main():
@@ -29,6 +41,8 @@ def main():
         cluster.must("restart", "production-1")
     with open(path, "w") as file:
         file.write(whole)
+    if not CONTROL:
+        require_remedy(cluster)
     subprocess.run(
         [f"{cluster.home}/anabranch", "config", "replace", path, GATEWAY, "--host", "127.0.0.1"],
         check=True,

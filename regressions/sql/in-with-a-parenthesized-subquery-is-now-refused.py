@@ -6,13 +6,9 @@ Right: the rows that PostgreSQL and 0.2.0 give. The control uses = and now().
 Status: fixed
 """
 
-import sys
-
 import psycopg2
 
 from lib import CONTROL, Cluster, expect, rows, run
-
-sys.path.insert(0, "/work/shared/repro")
 
 
 def main():

@@ -267,7 +267,7 @@ final class HashMachine implements StateMachine<Long> {
         State installed =
             Wire.decode(State.class, Bytes.wrap(Files.readAllBytes(folder.resolve("state"))));
         world.check(
-            rewinds || history.lostAny() || installed.count() >= state.count(),
+            rewinds || !history.holds(state) || installed.count() >= state.count(),
             "a snapshot is at least as new as the state",
             installed,
             state);

@@ -95,8 +95,9 @@ final class History {
     lostAny = true;
   }
 
-  boolean lostAny() {
-    return lostAny;
+  /** Returns false for a state that the operator's override or a restore has left behind. */
+  boolean holds(State state) {
+    return !lostAny || state.equals(byCount.get(state.count()));
   }
 
   /** The same machines become a new cluster. */

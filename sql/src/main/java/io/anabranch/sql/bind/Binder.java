@@ -21,7 +21,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Turns terms into typed expressions, by PostgreSQL's rules. */
 public final class Binder {
@@ -160,15 +159,7 @@ public final class Binder {
 
   /** Binds a term, and leaves a bare string, NULL or parameter of the UNKNOWN type. */
   public Expr bindOpen(Term term) {
-    // Writing out a comparison with a list repeats its value, so the text's size is no bound.
-    int count = termsBound.incrementAndGet();
-    if (count % TERMS_PER_CHECK == 1 && CHECK.isBound()) {
-      CHECK.get().run();
-    }
-    if (count > MAX_TERMS) {
-      throw new SqlException(
-          SqlState.STATEMENT_TOO_COMPLEX, "the statement's expressions are too large");
-    }
+    count(1);
     Expr intercepted = scope.intercept(term, this);
     if (intercepted != null) {
       return intercepted;
@@ -250,6 +241,18 @@ public final class Binder {
         candidate -> !columns.isEmpty() && columns.contains(candidate));
   }
 
+  /** Writing out a comparison with a list repeats its value, so the text's size is no bound. */
+  private void count(long terms) {
+    int count = termsBound.addAndGet((int) Math.min(terms, MAX_TERMS));
+    if (count % TERMS_PER_CHECK == 1 && CHECK.isBound()) {
+      CHECK.get().run();
+    }
+    if (count > MAX_TERMS) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX, "the statement's expressions are too large");
+    }
+  }
+
   private Expr quantified(Term.Quantified term) {
     List<Term> elements = Expansions.elements(term.array());
     if (elements.isEmpty()) {
@@ -260,25 +263,23 @@ public final class Binder {
       return bindOpen(Expansions.each(term.symbol(), term.value(), elements, joined));
     }
     boolean membership = term.symbol().equals(term.all() ? "<>" : "=");
+    int before = termsBound.get();
+    Expr value = bindOpen(term.value());
     if (!membership && elements.size() > 1) {
       term.value().requireNotRandom("this comparison with a list");
+      count((long) (termsBound.get() - before) * (elements.size() - 1));
     }
-    return apply(
-        Stream.concat(Stream.of(term.value()), elements.stream()).toList(),
-        operands -> {
-          Expr value = operands.getFirst();
-          List<Expr> candidates = Typing.elements(operands.subList(1, operands.size()));
-          if (membership) {
-            Expr member = Typing.anyOf(value, candidates);
-            return term.all() ? new Expr.Not(member) : member;
-          }
-          List<Expr> tests =
-              candidates.stream()
-                  .map(candidate -> Typing.operator(term.symbol(), List.of(value, candidate)))
-                  .map(test -> Typing.condition(test, "ANY or ALL"))
-                  .toList();
-          return term.all() ? new Expr.And(tests) : new Expr.Or(tests);
-        });
+    List<Expr> candidates = Typing.elements(elements.stream().map(this::bindOpen).toList());
+    if (membership) {
+      Expr member = Typing.anyOf(value, candidates);
+      return parameters.learn(term.all() ? new Expr.Not(member) : member);
+    }
+    List<Expr> tests =
+        candidates.stream()
+            .map(candidate -> Typing.operator(term.symbol(), List.of(value, candidate)))
+            .map(test -> Typing.condition(test, "ANY or ALL"))
+            .toList();
+    return parameters.learn(term.all() ? new Expr.And(tests) : new Expr.Or(tests));
   }
 
   private static Expr is(Expr condition, Expr truth) {
