@@ -17,7 +17,7 @@ A write that commits meanwhile moves its own key. If it replaces a row that prod
 
 A key is right for the moment of its slice. If production changes the row's new key between that and the swap, the result is as if the change had come just after the rebase.
 
-When both sides come to share a key without a rebase, the keys still move at once, but only up to a limit. Past it they keep the old identity, which is right too, and the next rebase searches the table.
+Without a rebase the keys still move at once. After the branch's own merge that is done only up to a limit, and past it the rebase searches the table. We first put off every long move, which was [wrong](update-hides-its-sibling-under-a-shared-wider-key.md).
 
 ## Tests
 

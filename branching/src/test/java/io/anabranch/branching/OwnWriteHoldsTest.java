@@ -10,6 +10,7 @@ import io.anabranch.protocol.DatabaseId;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -150,7 +151,7 @@ class OwnWriteHoldsTest {
     pair.await(branch);
     pair.deleteTogether(branch, rows);
     pair.branches.watchWrites();
-    pair.alterProduction(BY_CODE);
+    pair.mergeWithoutRebase(branch);
     pair.await(branch);
     pair.rebaseAround(
         branch,
@@ -247,6 +248,55 @@ class OwnWriteHoldsTest {
     pair.await(branch);
     pair.put(PRODUCTION, "1,1,11,p", "1,4,10,p");
     assertShows("1,2,20,p", "1,3,30,p", "1,4,10,p");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"a, id, code | 2100", "a, code, id | 0"})
+  void aWriteLeavesItsSiblingUnderProductionsWiderKeyAlone(String key, int written) {
+    List<String> rows =
+        IntStream.range(100, 100 + written).mapToObj(i -> "1," + i + ",0,p").toList();
+    pair.put(PRODUCTION, "1,4,40,p");
+    pair.insertTogether(Stream.concat(Stream.of("1,5,50,p"), rows.stream()).toList());
+    pair.ddl(branch, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (" + key + ")");
+    pair.await(branch);
+    pair.deleteTogether(branch, rows);
+    pair.delete(branch, "1,5,50,p");
+    RowChange open = pair.deleteLater(branch, "1,4,40,p");
+    pair.alterProduction(WIDER);
+    pair.put(PRODUCTION, "1,1,11,p", "1,4,41,p", "1,5,51,p");
+    pair.await(branch);
+    pair.put(branch, "1,1,10,own");
+    pair.commit(branch, List.of(open));
+    assertShows("1,1,10,own", "1,1,11,p", "1,2,20,p", "1,3,30,p", "1,4,41,p", "1,5,51,p");
+  }
+
+  @Test
+  void aRebaseOntoAWiderKeyHoldsWhatEachWriteFound() {
+    pair.put(branch, "1,1,15,own", "1,7,75,own", "1,2,25,own");
+    pair.alterProduction(WIDER);
+    pair.put(PRODUCTION, "1,1,9,p", "1,7,70,p", "1,2,19,p");
+    pair.await(branch);
+    pair.delete(branch, "1,2,25,own");
+    pair.rebase(branch);
+    assertShows("1,1,9,p", "1,1,15,own", "1,2,19,p", "1,3,30,p", "1,7,70,p", "1,7,75,own");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER code TYPE text",
+        "DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a, code, v)",
+        "DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a, id)"
+      })
+  void aChangeOfKeyUncoversNoRowThatAnOwnRowMasks(String change) {
+    pair.ddl(branch, BY_CODE);
+    pair.put(branch, "1,5,50,own");
+    pair.put(PRODUCTION, "1,5,50,p");
+    pair.await(branch);
+    assertThat(pair.ddl(branch, "ALTER TABLE t " + change)).isEmpty();
+    assertShows("1,1,10,p", "1,2,20,p", "1,3,30,p", "1,5,50,own");
   }
 
   @Test

@@ -189,8 +189,12 @@ final class ShardPair implements AutoCloseable {
   /** Takes an own write's hold away, behind the branch's back. */
   void unhide(DatabaseId id, String text) {
     Table table = table(id);
-    branches.step(
-        batch -> batch.write(hidden(id, table), row(table, text).key(), Bytes.EMPTY, null));
+    branches.step(batch ->
+        batch.write(
+            hidden(id, table),
+            row(table, text).key(),
+            batch.get(hidden(id, table), row(table, text).key()),
+            null));
   }
 
   private TreeId hidden(DatabaseId id, Table table) {
@@ -330,8 +334,12 @@ final class ShardPair implements AutoCloseable {
   }
 
   void merge(DatabaseId id) {
-    assertThat(change(PRODUCTION, diff(id).forProduction(), null)).isEmpty();
+    mergeWithoutRebase(id);
     rebase(id);
+  }
+
+  void mergeWithoutRebase(DatabaseId id) {
+    assertThat(change(PRODUCTION, diff(id).forProduction(), null)).isEmpty();
   }
 
   /** Merges a branch with a log entry that holds no lineages, as stored ones may. */

@@ -33,4 +33,9 @@ record FormerTable(Table table, RowIdentity identity, long version, RowMapping c
     return row ->
         RowIdentity.translate(translator, row).flatMap(own -> holds.apply(own.key(), own.row()));
   }
+
+  /** Returns whether the change may uncover rows that own rows mask only by having their keys. */
+  boolean uncoversRows() {
+    return !identity.isOwnKey() && !identity.followsFromOwnKey() && !change.keepsKey();
+  }
 }

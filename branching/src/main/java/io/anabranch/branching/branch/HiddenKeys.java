@@ -81,9 +81,11 @@ final class HiddenKeys {
     held.ifPresent(key -> {
       Bytes note = HoldNote.WRITTEN;
       if (change.after() == null) {
-        note = deleted(change, key);
-      } else if (notesInserts && !wasOwn && !foundRow && batch.get(tree, key) == null) {
-        note = HoldNote.INSERTED;
+        note = deleted(batch, change, key);
+      } else if (!wasOwn && foundRow) {
+        note = withRow(HoldNote.Kind.REPLACED, change, key);
+      } else if (!wasOwn && batch.get(tree, key) == null) {
+        note = notesInserts ? HoldNote.INSERTED : HoldNote.NEW;
       }
       hide(batch, tree, key, note);
     });
@@ -96,22 +98,41 @@ final class HiddenKeys {
     if (identity.isOwnKey()) {
       return Optional.of(change.key());
     }
-    if (!wasOwn && RowChange.namesRow(source)) {
-      return Optional.of(RowChange.keyIn(Objects.requireNonNull(source)));
+    Optional<Bytes> named = wasOwn ? Optional.empty() : identity.namedBy(source);
+    if (named.isPresent()) {
+      return named;
     }
     if (ofRow != null && row != null && (followsFromOwnKey || (!wasOwn && foundRow))) {
       return ofRow.apply(row);
     }
     // Deleting an own row must not uncover a row that arrived later under its key.
-    return base != null && (wasOwn ? change.after() == null : foundRow)
-        ? base.sourceKeys(change.key(), trees).stream()
-            .findFirst()
-            .flatMap(identity.ofSource(base, trees))
-        : Optional.empty();
+    return (wasOwn ? change.after() == null : foundRow) ? rowAt(change.key()) : Optional.empty();
   }
 
-  /** Notes production's row if it still has the key, and otherwise the one that was deleted. */
-  private Bytes deleted(RowChange change, Bytes held) {
+  /** Holds the row that an own row keeps from showing, before a change of key parts the two. */
+  void holdMasked(Batch batch, Bytes ownKey) {
+    rowAt(ownKey).ifPresent(key -> hide(batch, tree, key, HoldNote.WRITTEN));
+  }
+
+  private Optional<Bytes> rowAt(Bytes ownKey) {
+    return base == null
+        ? Optional.empty()
+        : base.sourceKeys(ownKey, trees).stream()
+            .findFirst()
+            .flatMap(identity.ofSource(base, trees));
+  }
+
+  /** Of several rows that have the key by now, only an earlier note tells which was replaced. */
+  private Bytes deleted(Batch batch, RowChange change, Bytes held) {
+    HoldNote earlier =
+        HoldNote.decode(Objects.requireNonNullElse(batch.get(tree, held), HoldNote.WRITTEN));
+    return earlier.row() != null && base != null && base.sourceKeys(change.key(), trees).size() > 1
+        ? earlier.asDeleted()
+        : withRow(HoldNote.Kind.DELETED, change, held);
+  }
+
+  /** Notes production's row if it still has the key, and otherwise the one that the write found. */
+  private Bytes withRow(HoldNote.Kind kind, RowChange change, Bytes held) {
     if (base == null) {
       return HoldNote.WRITTEN;
     }
@@ -126,7 +147,7 @@ final class HiddenKeys {
             .orElse(null);
     return row == null
         ? HoldNote.WRITTEN
-        : HoldNote.deleted(baseVersion, base.source().layout(), row);
+        : HoldNote.of(kind, baseVersion, base.source().layout(), row);
   }
 
   /** Returns a function from a row of the branch to as much of production's as it tells. */

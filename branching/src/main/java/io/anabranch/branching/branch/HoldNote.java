@@ -11,10 +11,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What is stored with a hidden key. Most have no note, and store no bytes.
+ * What is stored with a hidden key. One without a note stores no bytes.
  *
  * @param version of production's schema, in which the row is
- * @param row a deleted row, by which its next key is found if production lacks it by then
+ * @param row production's row as it was replaced or deleted. It tells which row is meant if
+ *     production lacks it later, or has several with its old key.
  */
 record HoldNote(Kind kind, @Nullable Long version, @Nullable Bytes row) {
   /** Why a key is held. Of two reasons the later one is kept. */
@@ -24,23 +25,37 @@ record HoldNote(Kind kind, @Nullable Long version, @Nullable Bytes row) {
     OWN_ROW,
     @WireTag(0x7e3a19)
     WRITTEN,
+    /** The branch inserted it where there was no row. */
+    @WireTag(0x3fa2c4)
+    NEW,
+    @WireTag(0x61e98d)
+    REPLACED,
     @WireTag(0xa45d62)
     DELETED,
-    /** The branch inserted it where there was no row, and it has a serial column. */
+    /** As {@link #NEW}, for a key that has a serial column. */
     @WireTag(0xd9176b)
     INSERTED
   }
 
   static final Bytes WRITTEN = Bytes.EMPTY;
   static final Bytes OWN_ROW = new HoldNote(Kind.OWN_ROW, null, null).encode();
+  static final Bytes NEW = new HoldNote(Kind.NEW, null, null).encode();
   static final Bytes INSERTED = new HoldNote(Kind.INSERTED, null, null).encode();
 
   /** A value that is longer than this is not kept, since it is unlikely to become part of a key. */
   private static final int LONGEST_VALUE = 512;
 
-  static Bytes deleted(long version, Layout layout, Bytes row) {
+  static Bytes of(Kind kind, long version, Layout layout, Bytes row) {
     Bytes kept = row.length() <= LONGEST_VALUE ? row : withoutLongValues(layout, row);
-    return new HoldNote(Kind.DELETED, version, kept).encode();
+    return new HoldNote(kind, version, kept).encode();
+  }
+
+  Bytes asDeleted() {
+    return new HoldNote(Kind.DELETED, version, row).encode();
+  }
+
+  boolean foundNoRow() {
+    return kind == Kind.OWN_ROW || kind == Kind.NEW || kind == Kind.INSERTED;
   }
 
   static HoldNote decode(Bytes stored) {

@@ -25,9 +25,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides each table's {@link RowIdentity} while one command is applied. An identity moves on in
- * two cases only: at a rebase, and when production and the branch come to share a new key or cease
- * to.
+ * Decides each table's {@link RowIdentity} while one command is applied. One that is the branch's
+ * own key moves on only at a rebase, or when production gives up a key that both had taken. Any
+ * other follows production's key.
  */
 final class Identities {
 
@@ -91,13 +91,15 @@ final class Identities {
     RowIdentity identity = describe(table, version, after.anchor(), base);
     long anchored = after.anchor().productionVersion();
     if (rows != null && base.productionVersion() > version) {
-      boolean shares = !identity.isOwnKey() && rows.keepsKey();
+      // Rows that share an old key collide on the branch if that is its own key. Otherwise they all
+      // show, and one hold would hide them all.
+      boolean follows = !identity.isOwnKey() && (rows.keepsKey() || identity.fromSource() != null);
       // A shared key that production gives up again, as by a revert, leaves no trace.
       boolean returns =
           identity.version() != null
               && mappings.sourceKey(rows, base, anchored).filter(RowMapping::keepsKey).isPresent();
-      if ((shares || returns) && mayMove(before, former, rows, leavesHold)) {
-        version = shares ? base.productionVersion() : anchored;
+      if ((follows || returns) && mayMove(before, former, after, table, follows)) {
+        version = follows ? base.productionVersion() : anchored;
         identity = describe(table, version, after.anchor(), base);
       }
     }
@@ -106,10 +108,23 @@ final class Identities {
     return new NextTable(table, identity, version, base, trees, leavesHold, switched);
   }
 
+  /** A long move is put off while the old key is unique, or until the rebase that ends a merge. */
   private boolean mayMove(
-      Branch before, @Nullable FormerTable former, BaseTable rows, boolean leavesHold) {
-    return (!leavesHold || movers.canRead(rows))
-        && (former == null || movers.movesAtOnce(before, former, rows, leavesHold));
+      Branch before, @Nullable FormerTable former, Branch after, Table table, boolean follows) {
+    BaseTable rows = Objects.requireNonNull(after.base().tables().get(table.id()));
+    boolean leavesHold = before.hold() != null && after.hold() == null;
+    if (leavesHold && !movers.canRead(rows)) {
+      return false;
+    }
+    if (former == null) {
+      return true;
+    }
+    boolean isOwnMerge = table.primaryKey().id().equals(rows.source().primaryKey().id());
+    boolean canWait =
+        !follows
+            || isOwnMerge
+            || mappings.staysUnique(before, former, after.base().productionVersion());
+    return !canWait || movers.movesAtOnce(before, former, rows, leavesHold);
   }
 
   /** Makes a table's hidden keys those of its next identity, and returns their tree. */
@@ -172,13 +187,20 @@ final class Identities {
       }
       long version = version(branch, former, pending.anchor());
       RowIdentity identity = describe(table, version, pending.anchor(), base);
-      if (!mappings.keepsBytes(branch, former, identity, version)) {
+      boolean same = mappings.keepsBytes(branch, former, identity, version);
+      if (!same || former.uncoversRows()) {
+        KeyMove.Phase first =
+            same
+                ? KeyMove.Phase.MASKED_ONLY
+                : former.uncoversRows() ? KeyMove.Phase.MASKED : KeyMove.Phase.LOOKUP;
         KeyMove begun = pending.moves().get(former.table().id());
         moves.put(
             former.table().id(),
             begun != null && begun.leads(former.version(), version)
                 ? begun.as(identity)
-                : KeyMove.begin(draft, former.version(), version, identity));
+                : KeyMove.begin(draft, former.version(), version, identity, first));
+      }
+      if (!same) {
         RowMapping back =
             rows == null || former.ownKeyChange(identity).isPresent()
                 ? null
@@ -213,8 +235,11 @@ final class Identities {
             pending.live() && branch.hold() != null,
             true);
     FormerTable former = heir.getValue();
+    HiddenKeys hidden = new HiddenKeys(branch, table, store);
     return new KeyMove.Route(
-        movers.mover(batch, branch, former, next, store), former.ownRowsAs(move.identity()));
+        movers.mover(batch, branch, former, next, store),
+        former.ownRowsAs(move.identity()),
+        former.uncoversRows() ? key -> hidden.holdMasked(batch, key) : _ -> {});
   }
 
   private static long version(

@@ -36,6 +36,21 @@ final class KeyMappings {
             && nextKey(before, former, version).filter(RowMapping::keepsKey).isPresent());
   }
 
+  /** Returns whether no two rows can share the former key once production has that of a version. */
+  boolean staysUnique(Branch before, FormerTable former, long version) {
+    return nextKey(before, former, version).filter(RowMapping::readsOnlyKey).isPresent();
+  }
+
+  /** Returns whether production's key at a version is the former one and more. */
+  boolean widens(Branch before, FormerTable former, long version) {
+    return !isCreated(before.anchor(), former.table().id())
+        && !staysUnique(before, former, version)
+        && span(version, former.version())
+            .key(former.table().id(), former.table().layout())
+            .filter(RowMapping::readsOnlyKey)
+            .isPresent();
+  }
+
   private Optional<RowMapping> nextKey(Branch before, FormerTable former, long version) {
     return isCreated(before.anchor(), former.table().id())
         ? Optional.empty()

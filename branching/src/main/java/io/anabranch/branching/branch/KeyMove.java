@@ -44,6 +44,11 @@ public record KeyMove(
     @Nullable TreeId scanned) {
   /** The steps of a move, in their order. */
   public enum Phase {
+    /** The only step where the hidden keys keep their bytes. */
+    @WireTag(0x5d27e1)
+    MASKED_ONLY,
+    @WireTag(0xc84b3a)
+    MASKED,
     @WireTag(0x13c6a8)
     LOOKUP,
     @WireTag(0x4f90d1)
@@ -60,8 +65,10 @@ public record KeyMove(
    * What moves a table's keys, for one task.
    *
    * @param ownRows gives the next identity of an own row, if that follows from its key
+   * @param holdMasked holds the row under an own row's key, if the switch would uncover that
    */
-  record Route(KeyMover mover, Function<Bytes, Optional<Bytes>> ownRows) {}
+  record Route(
+      KeyMover mover, Function<Bytes, Optional<Bytes>> ownRows, Consumer<Bytes> holdMasked) {}
 
   /** Replicas must agree on these, so a change needs other {@link Rules}. */
   private static final int KEYS_PER_SLICE = 1_000;
@@ -69,7 +76,7 @@ public record KeyMove(
   private static final int ROWS_PER_SLICE = 5_000;
   private static final int BYTES_PER_SLICE = 4 << 20;
 
-  static KeyMove begin(ForestDraft draft, long from, long to, RowIdentity identity) {
+  static KeyMove begin(ForestDraft draft, long from, long to, RowIdentity identity, Phase first) {
     return new KeyMove(
         from,
         to,
@@ -78,7 +85,7 @@ public record KeyMove(
         draft.root(HiddenKeys.LAYOUT),
         draft.root(HiddenKeys.LAYOUT),
         draft.root(HiddenKeys.LAYOUT),
-        Phase.LOOKUP,
+        first,
         Bytes.EMPTY,
         null);
   }
@@ -107,6 +114,11 @@ public record KeyMove(
     TreeReader unfound = store.tree(missing, null);
     KeyMover.Rows searched = mover.searched();
     return switch (phase) {
+      case MASKED_ONLY, MASKED ->
+          some(
+              store.tree(ownRows, null),
+              KEYS_PER_SLICE,
+              (key, _) -> route.holdMasked().accept(key));
       case LOOKUP ->
           some(
               mover.hidden(),
@@ -223,10 +235,11 @@ public record KeyMove(
   private KeyMove nextPhase() {
     Phase next =
         switch (phase) {
+          case MASKED -> Phase.LOOKUP;
           case LOOKUP -> Phase.OWN_ROWS;
           case OWN_ROWS -> Phase.SEARCH;
           case SEARCH -> Phase.RECALL;
-          case RECALL, DONE -> Phase.DONE;
+          case MASKED_ONLY, RECALL, DONE -> Phase.DONE;
         };
     return new KeyMove(from, to, identity, keys, missing, converted, late, next, Bytes.EMPTY, null);
   }

@@ -52,6 +52,11 @@ final class KeyMover {
       return List.of();
     }
 
+    /** Returns whether a write found no row, and the new key parts it from all that came later. */
+    default boolean holdsOnlyItself(Bytes note) {
+      return false;
+    }
+
     /** Returns the new key of a deleted row, unless another row has that. */
     default Optional<Bytes> freeKey(Bytes note) {
       return Optional.empty();
@@ -120,6 +125,10 @@ final class KeyMover {
    * key several rows may have the old one, and the write has found only one of them.
    */
   boolean lookUp(Bytes key, Bytes note, Sink sink) {
+    if (hints.holdsOnlyItself(note)) {
+      hints.formerKeys(key, note).forEach(next -> sink.accept(next, note));
+      return true;
+    }
     List<Bytes> found = lookup.apply(key);
     if (found.size() > 1) {
       found =

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives each {@link KeyMover} the rows to go by, among those that every replica can read. */
 final class KeyMovers {
-  /** A shared key is taken on within one log entry, so only where that stays below these. */
+  /** Without a rebase the keys move in one log entry, which is put off past these if it can be. */
   private static final int MOST_KEYS_AT_ONCE = 2_000;
 
   private static final int MOST_ROWS_AT_ONCE = 20_000;
@@ -125,11 +125,12 @@ final class KeyMovers {
         .orElse(null);
   }
 
-  /** Goes by the row in a delete's note, and by the own row that has replaced the held one. */
+  /** Goes by the row in a note, and by the own row that has replaced the held one. */
   private final class Hints implements KeyMover.Hints {
     private final Function<Bytes, @Nullable Bytes> ownRow;
     private final FormerTable former;
     private final NextTable next;
+    private final boolean isWider;
     private final Supplier<Predicate<Bytes>> taken;
     private final Supplier<Function<Bytes, Optional<Bytes>>> ownRows;
     private final Map<Long, Optional<Function<Bytes, Optional<Bytes>>>> byVersion = new HashMap<>();
@@ -144,6 +145,7 @@ final class KeyMovers {
       ownRow = key -> batch.get(own, key);
       this.former = former;
       this.next = next;
+      isWider = mappings.widens(before, former, next.version());
       taken = Suppliers.memoize(() -> takenKeys(before, former, next, later));
       ownRows = Suppliers.memoize(() -> former.ownRowsAs(next.identity()));
     }
@@ -155,15 +157,22 @@ final class KeyMovers {
               .filter(_ -> former.identity().isOwnKey())
               .map(ownRow)
               .flatMap(ownRows.get());
-      return Stream.concat(deletedKey(note).stream(), own.stream()).toList();
+      return Stream.concat(notedKey(note).stream(), own.stream()).toList();
     }
 
     @Override
     public Optional<Bytes> freeKey(Bytes note) {
-      return deletedKey(note).filter(key -> !taken.get().test(key));
+      return HoldNote.decode(note).kind() == HoldNote.Kind.DELETED
+          ? notedKey(note).filter(key -> !taken.get().test(key))
+          : Optional.empty();
     }
 
-    private Optional<Bytes> deletedKey(Bytes stored) {
+    @Override
+    public boolean holdsOnlyItself(Bytes note) {
+      return isWider && HoldNote.decode(note).foundNoRow();
+    }
+
+    private Optional<Bytes> notedKey(Bytes stored) {
       HoldNote note = HoldNote.decode(stored);
       Bytes row = note.row();
       BaseTable rows = next.rows();

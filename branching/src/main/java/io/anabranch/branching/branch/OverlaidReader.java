@@ -88,7 +88,7 @@ final class OverlaidReader implements TableReader {
     return base.sourceKeys(key, trees).stream()
         .findFirst()
         .flatMap(hidesRows ? identities : identity.ofSource(base, trees))
-        .map(RowChange::sourceNaming)
+        .map(identity::sourceOf)
         .orElse(RowChange.FOUND);
   }
 

@@ -7,8 +7,11 @@ import io.anabranch.model.change.OneToOne;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.row.RowChange;
 import io.anabranch.model.type.Type;
 import io.anabranch.store.TreeReader;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -16,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which key names a table's rows among a branch's hidden keys. It is production's key at one
- * version of the schema, and stays that when either side changes its primary key.
+ * version of the schema, and stays that when production changes its key, provided that it is the
+ * branch's own too.
  *
  * @param version of production's schema, or null for the branch's anchor
  * @param isOwnKey whether it has the bytes of the branch's own primary key
@@ -44,6 +48,29 @@ public record RowIdentity(
         && OneToOne.keepsKeysApart(fromRow)
         && fromRow.values().stream()
             .allMatch(value -> value instanceof Expr.ColumnRef || !hasEqualForms(value.type()));
+  }
+
+  /** Returns the source of a change that found the row with this identity. */
+  Bytes sourceOf(Bytes key) {
+    return RowChange.sourceNaming(
+        Bytes.wrap(
+            ByteBuffer.allocate(Long.BYTES + key.length())
+                .putLong(tag())
+                .put(key.array())
+                .array()));
+  }
+
+  /** Returns the identity in a source, unless the keys have moved since the statement ran. */
+  Optional<Bytes> namedBy(@Nullable Bytes source) {
+    return Optional.ofNullable(source)
+        .filter(RowChange::namesRow)
+        .map(named -> RowChange.keyIn(named).array())
+        .filter(name -> ByteBuffer.wrap(name).getLong() == tag())
+        .map(name -> Bytes.wrap(Arrays.copyOfRange(name, Long.BYTES, name.length)));
+  }
+
+  private long tag() {
+    return version == null ? -1 : version;
   }
 
   static boolean hasEqualForms(Type type) {
