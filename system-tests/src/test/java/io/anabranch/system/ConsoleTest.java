@@ -444,7 +444,8 @@ class ConsoleTest {
       browser.see("#merge .note.bad", "shard");
 
       browser.click("Cluster");
-      browser.see("#page", "4 of 5");
+      browser.see("#page", "no shard has answered for 10 s");
+      browser.see("#page", "3 of 5");
       cluster.kill(catalog);
       browser.see("#alert", "The catalog node does not answer");
       browser.see("#alert", "out of date");
