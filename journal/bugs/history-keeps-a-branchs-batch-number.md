@@ -6,8 +6,11 @@
 
 **Cause.** Ids and ranks were numbered afresh, and `batch` was copied.
 
-**Fix.** Each run of the branch gets the next number above all that production lists.
+**Fix.** Each run of the branch gets a number above all that production lists, which is its own if that is high enough.
 
-**Test.** `MigrationToolsTest.runsOfBranchesSideBySideGetBatchesOfTheirOwn`.
+**Along the way.** At first it always got the next number, also where nothing was in the way. A branch's batch 2 became batch 1 of an empty table, and the script of
+[another bug](migration-is-recorded-twice-and-rolled-back-twice.md), which rolls back batch 2 by its number, failed even in its control. Knex itself takes the highest number, and was right either way.
+
+**Test.** `MigrationToolsTest.runsOfBranchesSideBySideGetBatchesOfTheirOwn` and `aBatchKeepsItsNumberIfThatIsAboveAllThatAreListed`.
 
 **Left.** Liquibase's `orderexecuted` is still copied. Its rows stay the branch's own, so a renumbered one would differ at each later recording.

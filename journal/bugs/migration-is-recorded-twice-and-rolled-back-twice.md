@@ -13,6 +13,7 @@ That is done only for serial keys: with any other key the deletion would hide a 
 It costs one more wait for the feed.
 
 **Test.** `MigrationToolsTest.stackedBranchesListTheMigrationsThatTheyShareOnce`, with Knex, Django and Flyway. Its first form let both branches create a table that the
-upper one then altered, which is a conflict and never reached the recording.
+upper one then altered, which is a conflict and never reached the recording. `knexRollsStackedReleasesBackOneByOneAndEachMigrationOnce` runs the real `migrate:rollback`: the upper branch's own
+migration is a later batch than the shared one, so it takes two.
 
 **Left.** Rows that are doubled already stay. Until it is recorded, the upper branch shows its own row beside the one that the lower branch recorded.

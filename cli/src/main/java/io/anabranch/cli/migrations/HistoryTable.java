@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -250,7 +251,7 @@ record HistoryTable(
 
   /**
    * Knex, Laravel and others number each run, and roll back the highest. Returns what gives each of
-   * the branch's runs a number above all that production lists.
+   * the branch's runs a number above all before it, which is its own if that is high enough.
    */
   private UnaryOperator<Row> batchesAfter(Collection<Row> listed) {
     if (!columns.contains(BATCH) || !serial.containsAll(key)) {
@@ -259,12 +260,17 @@ record HistoryTable(
     Predicate<Row> numbered = row -> row.get(BATCH).matches("'\\d{1,9}'");
     long last =
         listed.stream().filter(numbered).mapToLong(row -> row.number(BATCH)).max().orElse(0);
-    Map<String, Long> runs = new HashMap<>();
+    Map<Long, Long> runs = new HashMap<>();
+    var highest = new AtomicLong(last);
     return row ->
         numbered.test(row)
             ? row.with(
                 BATCH,
-                "'" + runs.computeIfAbsent(row.get(BATCH), _ -> last + runs.size() + 1) + "'")
+                "'"
+                    + runs.computeIfAbsent(
+                        row.number(BATCH),
+                        own -> highest.updateAndGet(top -> Math.max(own, top + 1)))
+                    + "'")
             : row;
   }
 

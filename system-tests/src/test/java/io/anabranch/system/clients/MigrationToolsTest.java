@@ -263,6 +263,51 @@ class MigrationToolsTest {
   }
 
   @Test
+  void aBatchKeepsItsNumberIfThatIsAboveAllThatAreListed() throws Exception {
+    String run = "INSERT INTO knex_migrations (name, batch) VALUES ";
+    cluster.execute(PRODUCTION, INVOICES, HISTORY.replace("at timestamptz", "batch int"));
+    cluster.execute(
+        branch("gaps"), "ALTER TABLE invoices ADD a int", run + "('a', 2), ('b', 5), ('c', 1)");
+    release("gaps");
+
+    assertThat(cluster.query(PRODUCTION, "SELECT name, batch FROM knex_migrations ORDER BY id"))
+        .containsExactly("a|2", "b|5", "c|6");
+  }
+
+  @Test
+  void knexRollsStackedReleasesBackOneByOneAndEachMigrationOnce() throws Exception {
+    Path project = folder.resolve("rolled-back");
+    Migrator.KNEX.install(project, false);
+    Migrator.KNEX.migrate(cluster.url(branch("base")), project);
+    release("base");
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE prices (id int PRIMARY KEY, price int)",
+        "INSERT INTO prices VALUES (1, 250)");
+    String migration =
+        "exports.up = (db) => db.raw('ALTER TABLE prices %s');"
+            + " exports.down = (db) => db.raw('ALTER TABLE prices %s');";
+    String cents = "ALTER price TYPE int USING price ";
+    Files.writeString(
+        project.resolve("migrations/3_cents.js"),
+        migration.formatted(cents + "* 100", cents + "/ 100"));
+    Migrator.KNEX.migrate(cluster.url(branch("lower")), project);
+    Files.writeString(
+        project.resolve("migrations/4_note.js"), migration.formatted("ADD note text", "DROP note"));
+    assertThat(Migrator.KNEX.migrate(cluster.url(branch("upper")), project)).isEqualTo(2);
+    release("lower");
+    release("upper");
+
+    for (String price : List.of("25000", "250")) {
+      String name = branch("back-to-" + price);
+      Migrator.run(cluster.url(name), project, Migrator.NPM + "knex migrate:rollback");
+      release(name);
+      assertThat(cluster.query(PRODUCTION, "SELECT * FROM prices")).containsExactly("1|" + price);
+    }
+    assertThat(history(PRODUCTION)).containsExactly("1_create.js", "2_orders.js");
+  }
+
+  @Test
   void aRecordedBranchNoLongerHidesTheMigrationThatGotItsRank() throws Exception {
     cluster.execute(
         PRODUCTION,

@@ -127,7 +127,7 @@ enum Migrator {
   /** Debian's Python has Debian's packages, which another on the path may not. */
   private static final String PYTHON = "/usr/bin/python3 -B";
 
-  private static final String NPM = "../node_modules/.bin/";
+  static final String NPM = "../node_modules/.bin/";
   private static final Map<String, String> DESCRIBERS =
       Map.of("describe.py", PYTHON, "describe.js", "node");
 
@@ -162,7 +162,7 @@ enum Migrator {
     return List.of();
   }
 
-  private static String run(URI database, Path project, String command) throws Exception {
+  static String run(URI database, Path project, String command) throws Exception {
     Stream<String> environment =
         Stream.of("env", "DATABASE_URL=" + database, "DJANGO_SETTINGS_MODULE=settings");
     return Program.start(
