@@ -12,4 +12,4 @@
 
 **Along the way.** Comparing each row with its present value would need all its columns, and would fail across a merge.
 
-**Open**, in `cursor-over-a-locking-subquery-returns-changed-rows`. A `FOR UPDATE` inside a subquery of the cursor's query is not looked at again. Under `LIMIT`, PostgreSQL takes a further row for each that it skips.
+**Later.** [Subqueries and `LIMIT`](cursor-over-a-locking-subquery-returns-changed-rows.md) needed more.

@@ -39,6 +39,7 @@ public final class Execution implements AutoCloseable {
   private @Nullable ReadSet reads;
   private @Nullable ReadPoint readPoint;
   private boolean askedShards;
+  private boolean cursor;
 
   public Execution(Session session, Slots slots, List<Object> parameters) {
     this.session = session;
@@ -80,9 +81,23 @@ public final class Execution implements AutoCloseable {
     return session.services().cluster().shardCount();
   }
 
-  /** Says that the statement may go to the shards more than once, for these reads. */
+  /**
+   * Says that the statement may go to the shards more than once, for these reads. Only the first
+   * call counts, so it must name them all.
+   */
   public void expect(ReadSet several) {
-    reads = several;
+    if (reads == null) {
+      reads = several;
+    }
+  }
+
+  /** Says that the client may run other statements before it has fetched all the rows. */
+  public void noteCursor() {
+    cursor = true;
+  }
+
+  public boolean isCursor() {
+    return cursor;
   }
 
   public void checkCancelled() {

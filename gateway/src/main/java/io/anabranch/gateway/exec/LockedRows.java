@@ -15,6 +15,8 @@ import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.StatementRequests;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -23,40 +25,35 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a FOR UPDATE, which are all locked before the first is sent. As in PostgreSQL, a
- * cursor skips those that its own transaction has changed before they are fetched.
+ * cursor skips those that its own transaction has changed before they are fetched, and under a
+ * LIMIT takes others in their place.
  */
 public final class LockedRows implements RowSource {
   private static final int MOST_ROWS_AHEAD = 512;
   private static final int MOST_BYTES_AHEAD = 1 << 20;
 
-  /** Passes the primary key of each result from the plan, whose rows hold only what was asked. */
-  public static final class LatestKey {
-    private @Nullable Table table;
-    private List<Object> values = List.of();
-
-    public static LatestKey of(Execution execution) {
-      return execution.once(LatestKey.class, LatestKey.class, LatestKey::new);
-    }
-
-    public void set(Table of, List<Object> key) {
-      table = of;
-      values = key;
-    }
-  }
-
   private final Execution execution;
   private final Work work;
+  private final LockTrail trail;
   private final Table table;
   private final int width;
   private final int lockedAt;
 
-  /** Each row ends in its key. */
+  /**
+   * Each row ends in its step of the trail, and in whether it is a result. The others only took up
+   * a place under a LIMIT.
+   */
   private final RowSource rows;
+
+  private final Supplier<RowSource> planAgain;
+  private @Nullable RowSource further;
+  private boolean wantsFurther;
 
   private final Deque<List<Object>> ahead = new ArrayDeque<>();
   private final Set<Bytes> unchanged = new HashSet<>();
@@ -64,58 +61,95 @@ public final class LockedRows implements RowSource {
   private int checkedAt;
   private int nextCheckRows;
 
-  private LockedRows(Execution execution, Table table, int width, RowSource rows) {
+  private LockedRows(
+      Execution execution, Table table, int width, RowSource rows, Supplier<RowSource> planAgain) {
     this.execution = execution;
     this.work = execution.session().work();
+    this.trail = LockTrail.of(execution);
     this.table = table;
     this.width = width;
     this.rows = rows;
+    this.planAgain = planAgain;
     this.lockedAt = work.mark();
     this.checkedAt = lockedAt;
   }
 
-  /** Reads all the rows, the first of which has been computed, and so takes all their locks. */
-  public static RowSource take(Execution execution, RowSource rows, List<Type> types) {
-    LatestKey key = LatestKey.of(execution);
-    Table table = key.table;
+  /**
+   * Reads all the rows, the first of which has been computed, and so takes all their locks.
+   *
+   * @param planAgain opens the plan once more, for rows in the place of those that were skipped
+   */
+  public static RowSource take(
+      Execution execution, RowSource rows, List<Type> types, Supplier<RowSource> planAgain) {
+    LockTrail trail = LockTrail.of(execution);
+    Table table = trail.table();
     if (table == null) {
       return Sorter.sort(execution, rows, types, RowOrder.NONE, Long.MAX_VALUE);
     }
-    RowSource withKeys =
-        Sorter.sort(
-            execution,
-            rows.map(row -> Stream.concat(row.stream(), key.values.stream()).toList()),
-            Stream.concat(types.stream(), table.keyColumns().stream().map(Column::type)).toList(),
-            RowOrder.NONE,
-            Long.MAX_VALUE);
-    return new LockedRows(execution, table, types.size(), withKeys);
+    List<Type> stored = new ArrayList<>(types);
+    table.keyColumns().forEach(column -> stored.add(column.type()));
+    stored.addAll(List.of(Type.BIGINT, Type.BOOLEAN));
+    var all = new Sorter(execution, stored, RowOrder.NONE, Long.MAX_VALUE);
+    trail.whenDropped(step -> all.add(store(Collections.nCopies(types.size(), null), step, false)));
+    rows.drain(row -> all.add(store(row, trail.takeResult(), true)));
+    return new LockedRows(execution, table, types.size(), all.finish(), planAgain);
+  }
+
+  private static List<Object> store(List<Object> values, LockTrail.Step step, boolean result) {
+    return Stream.of(values, step.key(), List.<Object>of((long) step.level(), result))
+        .flatMap(List::stream)
+        .toList();
   }
 
   @Override
   public @Nullable List<Object> next() {
-    while (true) {
-      if (work.mark() == lockedAt || !work.hasWritten(table.id())) {
+    while (further == null) {
+      boolean mayBeChanged = work.mark() != lockedAt && work.hasWritten(table.id());
+      if (!mayBeChanged) {
         checkedRows = 0;
-        List<Object> row = ahead.isEmpty() ? rows.next() : ahead.poll();
-        return row == null ? null : row.subList(0, width);
-      }
-      if (checkedRows == 0 || work.mark() != checkedAt) {
+      } else if (checkedRows <= 0 || work.mark() != checkedAt) {
         checkAhead();
       }
-      List<Object> row = ahead.poll();
-      if (row == null) {
+      List<Object> row = ahead.isEmpty() ? rows.next() : ahead.poll();
+      if (row == null && !wantsFurther) {
         return null;
-      }
-      checkedRows--;
-      if (unchanged.contains(KeyCodec.forKey(table.layout()).encode(keyOf(row)))) {
-        return row.subList(0, width);
+      } else if (row == null) {
+        trail.whenDropped(this::skips);
+        further = planAgain.get();
+      } else {
+        checkedRows--;
+        LockTrail.Step step = stepOf(row);
+        if (mayBeChanged && !unchanged.contains(encode(step.key()))) {
+          wantsFurther |= trail.giveBack(step);
+        } else if ((Boolean) row.getLast()) {
+          return row.subList(0, width);
+        }
       }
     }
+    // These are locked only as they are fetched, since a rollback to a savepoint would free them.
+    List<Object> row = further.next();
+    while (row != null && skips(trail.takeResult())) {
+      row = further.next();
+    }
+    return row;
   }
 
   @Override
   public void close() {
     rows.close();
+    if (further != null) {
+      further.close();
+    }
+  }
+
+  private boolean skips(LockTrail.Step step) {
+    execution.checkCancelled();
+    unchanged.clear();
+    findUnchanged(ShardStep.shardOfKey(execution, table, step.key()), List.of(encode(step.key())));
+    if (unchanged.isEmpty()) {
+      trail.giveBack(step);
+    }
+    return unchanged.isEmpty();
   }
 
   /** A job that writes after each fetch would waste a long look, so that grows from one row. */
@@ -131,12 +165,11 @@ public final class LockedRows implements RowSource {
       bytes += RowSizes.of(row);
     }
     checkedRows = Math.min(ahead.size(), nextCheckRows);
-    KeyCodec codec = KeyCodec.forKey(table.layout());
     Map<Integer, SortedSet<Bytes>> keys = new TreeMap<>();
     for (List<Object> row : Iterables.limit(ahead, checkedRows)) {
-      List<Object> key = keyOf(row);
+      List<Object> key = stepOf(row).key();
       keys.computeIfAbsent(ShardStep.shardOfKey(execution, table, key), _ -> new TreeSet<>())
-          .add(codec.encode(key));
+          .add(encode(key));
     }
     unchanged.clear();
     keys.forEach((shard, some) -> findUnchanged(shard, List.copyOf(some)));
@@ -170,7 +203,12 @@ public final class LockedRows implements RowSource {
     }
   }
 
-  private List<Object> keyOf(List<Object> row) {
-    return row.subList(width, row.size());
+  private Bytes encode(List<Object> key) {
+    return KeyCodec.forKey(table.layout()).encode(key);
+  }
+
+  private LockTrail.Step stepOf(List<Object> row) {
+    int level = row.size() - 2;
+    return new LockTrail.Step(row.subList(width, level), ((Long) row.get(level)).intValue());
   }
 }

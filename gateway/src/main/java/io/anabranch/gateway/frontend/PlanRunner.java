@@ -19,6 +19,7 @@ import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.sql.syntax.SessionStatement;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 
 /**
  * Starts a planned statement, and starts it again where the client need never know: on a newer
@@ -127,17 +128,19 @@ final class PlanRunner {
     }
     enter(plan, alone && !reshaped);
     Execution execution = new Execution(session, plan.slots(), portal.parameters.values(plan));
+    if (portal.isCursor() && !alone) {
+      execution.noteCursor();
+    }
+    List<ResultColumn> expected = columns;
+    UnaryOperator<RowSource> asExpected =
+        given ->
+            reshaped
+                ? portal.statement.reshaper.reshape(
+                    given, plan, Objects.requireNonNull(expected), execution)
+                : given;
     try {
       Outcome outcome = plan.command().run(execution);
-      RowSource rows = outcome.rows();
-      if (reshaped) {
-        rows =
-            portal.statement.reshaper.reshape(
-                rows,
-                Objects.requireNonNull(plan.columns()),
-                Objects.requireNonNull(columns),
-                execution);
-      }
+      RowSource rows = asExpected.apply(outcome.rows());
       if (!plan.writes()) {
         rows =
             rows.map(
@@ -154,7 +157,11 @@ final class PlanRunner {
       // query locks all its rows before it sends one, since it may have to start again for any.
       if (plan.effect() == Planned.Effect.LOCKS) {
         rows =
-            LockedRows.take(execution, rows, ResultColumn.types(Objects.requireNonNull(columns)));
+            LockedRows.take(
+                execution,
+                rows,
+                ResultColumn.types(Objects.requireNonNull(columns)),
+                () -> asExpected.apply(plan.command().run(execution).rows()));
       } else if (alone && reshaped && plan.writes()) {
         rows =
             Sorter.sort(

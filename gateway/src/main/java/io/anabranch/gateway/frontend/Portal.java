@@ -33,6 +33,7 @@ final class Portal implements AutoCloseable {
   final SentParameters parameters;
   final Formats resultFormats;
   private State state = State.OPEN;
+  private boolean cursor;
   private @Nullable Started started;
   private @Nullable SqlException postponed;
 
@@ -60,6 +61,15 @@ final class Portal implements AutoCloseable {
     } catch (SqlException _) {
       return shared;
     }
+  }
+
+  /** Notes, before it starts, that other statements may run before its last row is fetched. */
+  void noteCursor() {
+    cursor = true;
+  }
+
+  boolean isCursor() {
+    return cursor;
   }
 
   State state() {

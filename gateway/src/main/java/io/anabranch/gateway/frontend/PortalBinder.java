@@ -42,6 +42,7 @@ final class PortalBinder {
     }
     session.cancellation().start(session.settings().statementTimeout());
     session.advisoryLocks().requireStillHeld();
+    portal.noteCursor();
     // It cannot count as alone: its locks and its snapshot must last until the batch ends.
     portal.workAhead(() -> portal.start(() -> plans.start(portal, statement, false)));
   }

@@ -152,6 +152,9 @@ final class PortalRunner {
         throw new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");
       }
+      if (maxRows > 0) {
+        portal.noteCursor();
+      }
       started = portal.start(() -> start(portal, statement, last && work.isEmpty()));
     } catch (SqlException e) {
       describeBeforeError(portal, statement, description);

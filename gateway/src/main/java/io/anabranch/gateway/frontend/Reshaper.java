@@ -7,6 +7,7 @@ import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowOrder;
 import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.exec.Sorter;
+import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.wire.OutdatedStatement;
 import io.anabranch.model.type.Type;
 import java.util.Arrays;
@@ -39,7 +40,8 @@ final class Reshaper {
   }
 
   RowSource reshape(
-      RowSource rows, List<ResultColumn> now, List<ResultColumn> described, Execution execution) {
+      RowSource rows, Planned plan, List<ResultColumn> described, Execution execution) {
+    List<ResultColumn> now = Objects.requireNonNull(plan.columns());
     List<Source> sources =
         described.stream()
             .map(column -> {
@@ -56,7 +58,8 @@ final class Reshaper {
           Arrays.setAll(values, i -> convert(sources.get(i), row, execution, buffered));
           return Arrays.asList(values);
         });
-    return buffered
+    // A query that locks is read whole in any case.
+    return buffered && plan.effect() != Planned.Effect.LOCKS
         ? Sorter.sort(
             execution, reshaped, ResultColumn.types(described), RowOrder.NONE, Long.MAX_VALUE)
         : reshaped;

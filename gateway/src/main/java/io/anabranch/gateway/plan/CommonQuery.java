@@ -21,7 +21,9 @@ final class CommonQuery {
 
   /** Plans a read of the rows by one level of the statement. */
   QueryPlan mentionedIn(Names level) {
-    mentions++;
+    if (++mentions > 1 && plan.chain() != null) {
+      plan.chain().noteShared();
+    }
     level.planning.reads(plan);
     return new QueryPlan(
         plan.columns(),
@@ -33,7 +35,8 @@ final class CommonQuery {
                         this,
                         SharedRows.class,
                         () -> new SharedRows(execution, plan.types(), plan.rows().open(execution)))
-                    .open());
+                    .open(),
+        plan.chain());
   }
 
   /** Drops rows that were computed for an earlier row of an outer query. */

@@ -43,6 +43,8 @@ final class Joins {
   /** Whether the last item stands for the select list's functions, which come after WHERE. */
   private boolean multiplied;
 
+  private @Nullable LockChain chainOfLast;
+
   Joins(Names names) {
     this.names = names;
     add(
@@ -85,6 +87,11 @@ final class Joins {
               : items.get(Math.max(0, names.rangesRead.length() - 1));
       (last.optional() ? last.conditionsAfter() : last.conditions()).add(bound);
     }
+  }
+
+  /** Returns the FOR UPDATE that its rows come from, if they are those of one item that has one. */
+  @Nullable LockChain chain() {
+    return items.size() == 2 ? chainOfLast : null;
   }
 
   List<Expr.Parameter> registers() {
@@ -230,6 +237,7 @@ final class Joins {
 
   private void add(
       QueryPlan plan, String alias, boolean lateral, boolean optional, List<String> using) {
+    chainOfLast = plan.chain();
     items.add(
         new Item(
             plan.rows(),

@@ -7,9 +7,22 @@ import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.model.type.Type;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A planned query, or anything else that can stand in FROM. */
-record QueryPlan(List<ResultColumn> columns, Relation rows) {
+/**
+ * A planned query, or anything else that can stand in FROM.
+ *
+ * @param chain given if each of its rows is made from one row of a FOR UPDATE
+ */
+record QueryPlan(List<ResultColumn> columns, Relation rows, @Nullable LockChain chain) {
+  QueryPlan(List<ResultColumn> columns, Relation rows) {
+    this(columns, rows, null);
+  }
+
+  QueryPlan in(@Nullable LockChain locking) {
+    return new QueryPlan(columns, rows, locking);
+  }
+
   List<Type> types() {
     return ResultColumn.types(columns);
   }
@@ -29,6 +42,6 @@ record QueryPlan(List<ResultColumn> columns, Relation rows) {
     for (int i = 0; i < names.size(); i++) {
       renamed.set(i, columns.get(i).withName(names.get(i)));
     }
-    return new QueryPlan(renamed, rows);
+    return new QueryPlan(renamed, rows, chain);
   }
 }

@@ -3,7 +3,7 @@ package io.anabranch.gateway.plan;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.gateway.exec.LockedRows;
+import io.anabranch.gateway.exec.LockTrail;
 import io.anabranch.gateway.exec.Relation;
 import io.anabranch.gateway.exec.RowOrder;
 import io.anabranch.gateway.exec.RowSource;
@@ -58,7 +58,8 @@ final class QueryPlanner {
         execution -> {
           commons.forEach(common -> common.restart(execution));
           return plan.rows().open(execution);
-        });
+        },
+        plan.chain());
   }
 
   private static CommonQuery define(Query.Common common, Names names) {
@@ -111,11 +112,12 @@ final class QueryPlanner {
                   && query.offset() == null
               ? outer.narrow(filter, outputs, names.planning)
               : filter;
-      return result.apply(
-          query.locking() != null && names.isOutermost()
-              ? lockedWithKeys(table, narrowed, outputs.values, order, paging)
-              : RowValues.plan(
-                  names, table, narrowed, outputs.values, order, paging, query.locking()));
+      return result
+          .apply(
+              query.locking() != null
+                  ? lockedWithKeys(table, narrowed, outputs.values, order, paging)
+                  : RowValues.plan(names, table, narrowed, outputs.values, order, paging, null))
+          .in(names.chain);
     }
     // Shards find distinct rows as groups, where two equal calls would be one key.
     if (table != null
@@ -127,14 +129,12 @@ final class QueryPlanner {
       return result.apply(Relations.finish(all, true, outputs.types(), order, paging));
     }
 
-    if (!grouped && table == null) {
-      return result.apply(
-          Relations.finish(
-              Relations.project(input.get(), null, outputs.values),
-              query.distinct(),
-              outputs.types(),
-              order,
-              paging));
+    if (!grouped && joins != null) {
+      Relation rows = Relations.project(input.get(), null, outputs.values);
+      LockChain chain = joins.chain();
+      return chain != null && !query.distinct() && order.keys().isEmpty() && windows().isEmpty()
+          ? result.apply(chain.extend(rows, paging)).in(chain)
+          : result.apply(Relations.finish(rows, query.distinct(), outputs.types(), order, paging));
     }
     (grouped
             ? query.groupBy().stream().map(term -> groupKey(term, outputs, binder)).toList()
@@ -170,7 +170,7 @@ final class QueryPlanner {
     }
   }
 
-  /** Also fetches each row's primary key, for {@link LockedRows}. */
+  /** Also fetches each row's primary key, for {@link LockTrail}. */
   private Relation lockedWithKeys(
       Table table, @Nullable Expr narrowed, List<Expr> values, RowOrder order, Paging paging) {
     List<Expr> key = table.keyColumns().stream().<Expr>map(Column::reference).toList();
@@ -178,12 +178,16 @@ final class QueryPlanner {
         Stream.concat(values.stream(), key.stream().filter(part -> !values.contains(part)))
             .toList();
     List<Integer> positions = key.stream().map(fetched::indexOf).toList();
+    var chain = new LockChain();
+    names.chain = chain;
     Relation rows = RowValues.plan(names, table, narrowed, fetched, order, paging, query.locking());
     return execution -> {
-      var latest = LockedRows.LatestKey.of(execution);
+      LockTrail trail = chain.isFollowed(execution) ? LockTrail.of(execution) : null;
       return rows.open(execution)
           .map(row -> {
-            latest.set(table, positions.stream().map(row::get).toList());
+            if (trail != null) {
+              trail.locked(table, positions.stream().map(row::get).toList());
+            }
             return row.subList(0, values.size());
           });
     };

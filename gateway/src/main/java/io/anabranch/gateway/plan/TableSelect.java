@@ -2,6 +2,7 @@ package io.anabranch.gateway.plan;
 
 import io.anabranch.gateway.exec.Access;
 import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.ReadSet;
 import io.anabranch.gateway.exec.Relation;
 import io.anabranch.gateway.exec.RowOrder;
 import io.anabranch.gateway.exec.RowSource;
@@ -73,9 +74,34 @@ final class TableSelect {
         locksTooMany
             ? select.lockedInTurn(values, order, locking)
             : select.inOrder(values, order, locking);
-    return execution -> {
-      Paging.Page page = paging.page(execution);
-      return page.of(rows.open(execution, page.end()));
+    if (locksTooMany) {
+      planning.steps.add("Lock rows in turn");
+    }
+    Relation whole =
+        execution -> {
+          Paging.Page page = paging.page(execution);
+          return page.of(rows.open(execution, page.end()));
+        };
+    LockChain chain = names.chain;
+    if (chain == null) {
+      return whole;
+    }
+    // A cursor may need rows past its LIMIT, in the place of those that it skips.
+    FirstRows ofCursor =
+        locksTooMany || paging.limit() == null
+            ? rows
+            : select.atOneInstant(select.lockedInTurn(values, order, locking));
+    return execution ->
+        chain.isFollowed(execution)
+            ? chain.openLocking(execution, paging, () -> ofCursor.open(execution, Paging.ALL))
+            : whole.open(execution);
+  }
+
+  private FirstRows atOneInstant(FirstRows rows) {
+    var reads = new ReadSet(planning.schema.version(), List.of(access), true);
+    return (execution, count) -> {
+      execution.expect(reads);
+      return rows.open(execution, count);
     };
   }
 
@@ -116,7 +142,6 @@ final class TableSelect {
                     List.of(),
                     locking));
     KeyCodec codec = KeyCodec.forKey(table.layout());
-    planning.steps.add("Lock rows in turn");
     return (execution, _) -> {
       RowSource found = candidates.open(execution, Paging.ALL);
       return found.feeding(() -> {

@@ -46,6 +46,8 @@ class ConversationsMatchPostgresTest {
         Sql.execute(
             connection,
             "CREATE TABLE p (k int PRIMARY KEY, v varchar(99), at timestamptz)",
+            "CREATE TABLE lines (k int, n int, PRIMARY KEY (k, n))",
+            "INSERT INTO lines SELECT 1, generate_series(1, 9)",
             "CREATE TABLE long (k int PRIMARY KEY, n int, filler text)",
             "INSERT INTO long SELECT g, 0, repeat('x', 500) FROM generate_series(1, 20000) g");
       }
