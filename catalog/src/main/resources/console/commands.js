@@ -161,7 +161,7 @@ export function commands(name, merge, diff, context) {
         "warn",
         again
           ? "The SQL changed again while you were reading it."
-          : "The branch was edited since you opened it, or production has changed.",
+          : "The branch was edited since you opened it, or its request or production has changed.",
       ),
       button("I have read the new SQL", () => act(acknowledge)),
     ];

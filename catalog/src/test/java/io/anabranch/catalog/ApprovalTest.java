@@ -2,11 +2,14 @@ package io.anabranch.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.api.ApiClient;
 import io.anabranch.api.AuditLog;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
+import io.anabranch.api.Role;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,6 +127,35 @@ class ApprovalTest extends CatalogFixture {
     AuditLog.Entry last = admin.audit().entries().getFirst();
     assertThat(last.action()).isEqualTo("merge.request");
     assertThat(last.detail()).contains("without_rows");
+  }
+
+  @Test
+  void aRevisionDoesNotCoverAWaiverThatCameAfterIt() {
+    merged("first", "ALTER TABLE t ALTER v TYPE text USING v || '!'");
+    requested("b", "ALTER TABLE t ADD a int");
+    long read = admin.diff("b").revision();
+    long waived = admin.requestMerge("b", new Messages.RequestMerge(true, false)).revision();
+
+    assertProblem(Kind.REFUSED, "since the diff that you saw", () -> admin.approveMerge("b", read));
+    assertThat(admin.diff("b").revision()).isEqualTo(waived);
+    assertThat(admin.approveMerge("b", waived).state()).isEqualTo(State.APPROVED);
+
+    catalog.createBranch(admin, "again");
+    catalog.ddl("again", "ALTER TABLE t ALTER v TYPE text USING v || '!'");
+    List<String> warned =
+        admin.requestMerge("again", new Messages.RequestMerge(false, true)).warnings();
+    assertThat(admin.diff("again").warnings()).isNotEmpty().isEqualTo(warned);
+  }
+
+  @Test
+  void whoeverSetsACheckAsideCannotApproveTheMerge() {
+    ApiClient lead = catalog.user("lead", Role.DEVELOPER, Role.APPROVER);
+    requested("b", "ALTER TABLE t ADD a int");
+    assertThat(lead.requestMerge("b").authors()).doesNotContain("lead");
+    lead.requestMerge("b", new Messages.RequestMerge(true, false));
+    admin.requestMerge("b");
+
+    assertProblem(Kind.FORBIDDEN, "cannot approve", () -> lead.approveMerge("b", null));
   }
 
   private void requested(String branch, String ddl) {

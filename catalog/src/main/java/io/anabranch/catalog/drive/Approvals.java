@@ -7,6 +7,7 @@ import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.Review;
 import io.anabranch.catalog.state.Scope;
 import io.anabranch.merge.Effects;
 import io.anabranch.merge.MergeResult;
@@ -37,21 +38,28 @@ public final class Approvals {
             .collect(Collectors.toSet()));
   }
 
-  /** Returns the number that names a diff of a branch, and no other diff of any branch. */
-  public static long revision(Branch branch, Scope scope) {
-    return revision(branch.id(), branch.definition().revision(), scope);
+  /**
+   * Returns the number that names a diff of a branch with the checks that its request sets aside,
+   * and no other diff of any branch.
+   */
+  public static long revision(Branch branch, Scope scope, Review review) {
+    return revision(branch.id(), branch.definition().revision(), scope, review);
   }
 
   /** Returns the revision that a merge was requested or approved for. */
   public static long revision(Merge merge) {
     return revision(
-        merge.branch(), merge.revision(), merge.scope() == null ? Scope.NONE : merge.scope());
+        merge.branch(),
+        merge.revision(),
+        merge.scope() == null ? Scope.NONE : merge.scope(),
+        merge.review());
   }
 
-  private static long revision(DatabaseId branch, long edits, Scope scope) {
+  private static long revision(DatabaseId branch, long edits, Scope scope, Review review) {
     Hasher hasher = Hashing.sha256().newHasher().putLong(branch.value()).putLong(edits);
     scope.effects().stream().sorted().forEach(effect -> hasher.putUnencodedChars(effect + "\n"));
     scope.supersedes().stream().sorted().forEach(hasher::putLong);
+    review.waived().stream().sorted().forEach(waiver -> hasher.putUnencodedChars(waiver + "\n"));
     return hasher.hash().asLong() >>> (Long.SIZE - REVISION_BITS);
   }
 

@@ -85,7 +85,10 @@ final class MergeCommands {
     try {
       MergePlanner.Plan plan = MergePlanner.plan(leader, state, branch);
       Review review = reviewer.review(state, branch, plan.diff(), waived);
-      return open(caller, branch, merge -> reviewed(state, merge, plan, review));
+      return open(
+          caller,
+          branch,
+          merge -> reviewed(state, merge, plan, review.after(merge.review(), caller.name())));
     } catch (Stopped refusal) {
       return open(caller, branch, merge -> merge.stopped(refusal.failure(), term.now()));
     }
@@ -205,11 +208,11 @@ final class MergeCommands {
       return merge;
     }
     Scope scope = Approvals.scope(state, branch, diff);
-    if (!diff.isClean() || revision != Approvals.revision(branch, scope)) {
+    if (!diff.isClean() || revision != Approvals.revision(branch, scope, merge.review())) {
       throw Guards.refused(
           "branch "
               + branch.name()
-              + " or production has changed since the diff that you saw; review it again");
+              + ", its request or production has changed since the diff that you saw; review it again");
     }
     return merge.isUnderWay()
         ? merge
@@ -226,6 +229,7 @@ final class MergeCommands {
   static List<String> authors(Branch branch, Merge merge) {
     Set<String> authors = new TreeSet<>(branch.definition().editors());
     authors.add(merge.signatures().requested().user());
+    authors.addAll(merge.review().waivedBy());
     authors.add(branch.created().user());
     return List.copyOf(authors);
   }

@@ -70,12 +70,15 @@ final class MergeReports {
             .distinct()
             .map(id -> sideBySide(id, sides))
             .toList();
+    Review review =
+        state.latestMerge(branch.id()).filter(Merge::isOpen).map(Merge::review).orElse(Review.NONE);
     return new Diff(
         MergePlanner.changesOf(diff),
         Refusals.conflictsOf(diff),
-        Approvals.warnings(state, branch, diff),
+        Stream.concat(Approvals.warnings(state, branch, diff).stream(), review.setAside().stream())
+            .toList(),
         tables,
-        Approvals.revision(branch, Approvals.scope(state, branch, diff)));
+        Approvals.revision(branch, Approvals.scope(state, branch, diff), review));
   }
 
   private static Diff.TableSides sideBySide(TableId id, List<Schema> sides) {

@@ -55,7 +55,7 @@ final class Reviewer {
     if (readsRows(change)) {
       catchUp(branch);
     }
-    var review = new Review(waived, Rewrites.repeated(state, diff), null);
+    var review = new Review(waived, Rewrites.repeated(state, diff), null, null);
     review =
         waived.contains(Waiver.WITHOUT_ROWS)
             ? refresh(branch, change, review)

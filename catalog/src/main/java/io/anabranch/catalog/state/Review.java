@@ -4,6 +4,8 @@ import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Waiver;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,10 +13,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param repeats a sentence for each rewrite that an earlier merge made too
  * @param rows null if the branch cluster did not answer
+ * @param waivingUsers whose requests added a waiver; null if there is none
  */
-public record Review(Set<Waiver> waived, List<String> repeats, @Nullable Rows rows) {
+public record Review(
+    Set<Waiver> waived,
+    List<String> repeats,
+    @Nullable Rows rows,
+    @Nullable Set<String> waivingUsers) {
   /** Stands for the review of a merge that was refused, or requested by an older version. */
-  public static final Review NONE = new Review(Set.of(), List.of(), Rows.NONE);
+  public static final Review NONE = new Review(Set.of(), List.of(), Rows.NONE, null);
 
   /**
    * What the branch's shards last said of its rows.
@@ -45,6 +52,29 @@ public record Review(Set<Waiver> waived, List<String> repeats, @Nullable Rows ro
   }
 
   public Review with(Rows newer) {
-    return new Review(waived, repeats, newer);
+    return new Review(waived, repeats, newer, waivingUsers);
+  }
+
+  /** Returns this review as it replaces that of an open merge, at a user's request. */
+  public Review after(Review earlier, String user) {
+    Set<String> users = new TreeSet<>(earlier.waivedBy());
+    if (!earlier.waived.containsAll(waived)) {
+      users.add(user);
+    }
+    return new Review(waived, repeats, rows, users.isEmpty() ? null : users);
+  }
+
+  public Set<String> waivedBy() {
+    return waivingUsers == null ? Set.of() : waivingUsers;
+  }
+
+  /** Returns a sentence for each thing that the waivers let pass. */
+  public List<String> setAside() {
+    return Stream.concat(
+            repeats.stream(),
+            rows != null && waived.contains(Waiver.WITHOUT_ROWS)
+                ? rows.backfills().stream()
+                : Stream.of())
+        .toList();
   }
 }
