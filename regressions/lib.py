@@ -55,6 +55,8 @@ def rows(connection, *statements):
 class Cluster:
     """Nodes: production-N, branch-N, catalog-N, production-gateway-N and branch-gateway-N, each N from 1."""
 
+    host = "127.0.0.1"
+
     def __init__(
         self,
         shards=2,
