@@ -133,7 +133,10 @@ record Tables(String prefix, int accounts, boolean large, boolean bulk) {
             "DROP INDEX IF EXISTS @by_amount_%d".formatted(old),
             // Large commits and slow COPYs then cross the swap of their own tables.
             bulk ? "ALTER TABLE @bulk ALTER last TYPE " + width + copied("id", next) : "",
-            bulk ? "ALTER TABLE @loads ALTER echo TYPE " + width + copied("line", next) : "")
+            bulk
+                ? "ALTER TABLE @loads ALTER number TYPE %1$s, ALTER echo TYPE %1$s%2$s"
+                    .formatted(width, copied("line", next))
+                : "")
         .filter(sql -> !sql.isEmpty())
         .map(this::named)
         .toList();
