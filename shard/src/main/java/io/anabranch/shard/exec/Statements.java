@@ -94,6 +94,8 @@ public final class Statements {
     transactions.beginIfNew(step, request.statement().database());
     ShardTransaction transaction = transactions.enter(step);
     if (transaction.answers().statement() == null) {
+      // A write's answer tells what it found. Asking while it waits holds a hot row no longer.
+      CompletableFuture<Void> ledAtStart = term.confirm();
       transaction
           .answers()
           .answerStatementWith(
@@ -101,14 +103,14 @@ public final class Statements {
                       term, transactions, reads, transaction, request.statement(), request.origin())
                   .start()
                   .thenCompose(reply -> {
-                    // A deposed leader's writes are found out at the commit, but nothing else would
-                    // be.
+                    // Locks without writes are not checked at the commit, so they are now.
                     boolean wrote =
                         reply instanceof Reply.Page
                             && (transaction.writes().wroteIn(step.number())
                                 || (!request.statement().arguments().rows().isEmpty()
                                     && transaction.staging().moving() != null));
                     return whenTrue(transaction, !wrote)
+                        .thenCompose(_ -> ledAtStart)
                         .thenCompose(_ -> succession.stepFinished(transaction))
                         .thenApply(_ ->
                             new Answer(

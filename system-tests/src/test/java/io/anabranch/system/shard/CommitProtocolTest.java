@@ -317,11 +317,25 @@ class CommitProtocolTest extends ShardsTest {
   }
 
   @Test
+  void aDeposedLeaderTellsAWriteNothingThatIsStale() {
+    NodeId old = shards.leader(0);
+    t.get(0, 1).rows(session);
+    shards.lose((from, to) ->
+        (from.equals(old) || to.equals(old))
+            && !from.equals(Shards.GATEWAY)
+            && !to.equals(Shards.GATEWAY));
+    t.delete(0, 1).count(shards.gateway(new NodeId("other")).database(Shards.DATABASE).session());
+
+    Transaction transaction = session.begin();
+    assertThat(t.set(0, 1, "v", "0").count(transaction)).isZero();
+    transaction.rollback();
+  }
+
+  @Test
   void aTransactionWhoseLastStepDiesWithItsLeaderFailsOnEveryShard() {
     Transaction transaction = session.begin();
     t.set(0, 1, "v", "0").count(transaction);
-    NodeId old = shards.leader(1);
-    shards.lose((from, to) -> from.equals(old) && between(1, 1, from, to));
+    cutOffAtItsNextAnswer(1);
     t.set(1, 1, "v", "0").count(transaction);
     shards.loseLeader(1);
 

@@ -158,8 +158,7 @@ class SavedTransactionsTest extends ShardsTest {
   void aCopyThatLacksTheLastStepCannotCommit() {
     Transaction transaction = session.begin();
     runAndIdle(t.set(0, 1, "v", "11"), transaction);
-    NodeId old = shards.leader(0);
-    shards.lose((from, to) -> from.equals(old) && between(0, 0, from, to));
+    cutOffAtItsNextAnswer(0);
     t.set(0, 2, "v", "21").count(transaction);
     shards.loseLeader(0);
 

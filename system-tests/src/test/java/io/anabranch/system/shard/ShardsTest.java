@@ -14,6 +14,7 @@ import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.shard.term.PeerRequests;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,5 +62,15 @@ abstract class ShardsTest {
   /** Returns whether the message is between the two shards. */
   boolean between(int sender, int receiver, NodeId from, NodeId to) {
     return shards.replicas(sender).contains(from) && shards.replicas(receiver).contains(to);
+  }
+
+  /** Lets a shard's leader answer the gateway, and from then on reach none of its followers. */
+  void cutOffAtItsNextAnswer(int shard) {
+    NodeId leader = shards.leader(shard);
+    var answered = new AtomicBoolean();
+    shards.lose((from, to) -> {
+      answered.compareAndSet(false, from.equals(leader) && to.equals(Shards.GATEWAY));
+      return answered.get() && from.equals(leader) && between(shard, shard, from, to);
+    });
   }
 }
