@@ -9,4 +9,4 @@
 | `BudgetTest` | Over 4 processors, for 4.5 | Restored. It models chance with one fixed seed, so it cannot fail now and then |
 | `WORK_RESUMES` | Raised false alarms | The rule is unchanged. Its fault has [the three remedies](bugs-found-by-faults.md#telling-whether-work-resumed). A second reader asked that one fault still meet new keys, where the revert's table may make it a narrow pass |
 | `HashMachine` | After any accepted loss, no replica's snapshot had to be as new as its state | Only a replica whose own state was lost is excused |
-| The `bulk` lane | No longer narrows a key under its `COPY` | Left, since it failed for [a bug](bugs/lone-copy-fails-at-a-change-of-key.md) that was fixed only later, and has a script of its own |
+| The `bulk` lane | No longer narrows a key under its `COPY` | Restored, once [its bug](bugs/lone-copy-fails-at-a-change-of-key.md) was fixed. A first try narrowed the shard key, which is refused. Then every rule held under 17 faults, with times not judged |

@@ -175,6 +175,12 @@ class Cluster:
                 found.append(int(path.split("/")[2]))
         return found
 
+    def peak_megabytes(self, node):
+        """The most that a node has kept resident, without the files that it has mapped."""
+        with open(f"/proc/{self.pids(node)[0]}/status") as file:
+            sizes = {line.split(":")[0]: int(line.split()[1]) for line in file if line.endswith(" kB\n")}
+        return (sizes["VmHWM"] - sizes["RssFile"]) >> 10
+
     def send(self, node, number):
         for pid in self.pids(node):
             try:

@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg2
 
-from lib import Bug, CONTROL, Cluster, run
+from lib import Bug, CONTROL, Cluster, run, until
 
 PQ = ctypes.CDLL("libpq.so.5")
 PQ.PQprepare.restype, PQ.PQresultErrorField.restype = ctypes.c_void_p, ctypes.c_char_p
@@ -330,7 +330,8 @@ def main():
                 right = {"53200"} | (refusals if size > limit or fits else set()) | ({None} if size < limit else set())
             if codes - right:
                 wrong.append(f"{name} at {size} gave {codes - right}")
-    cluster.sql("production", "UPDATE t SET n = n + 1")
+    # A query that one shard has refused may still be ending on the other.
+    until(lambda: attempt(cluster, "UPDATE t SET n = n + 1") is None, 10, "the nodes have not given their memory back")
     if wrong:
         raise Bug("; ".join(wrong))
 

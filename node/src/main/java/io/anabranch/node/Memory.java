@@ -41,6 +41,9 @@ public final class Memory {
    */
   private static final long FIXED_BYTES = 160 << 20;
 
+  /** A node with less has no room for more than the fewest compiler threads. */
+  private static final long SMALL_BYTES = 1 << 30;
+
   private Memory() {}
 
   /**
@@ -106,6 +109,10 @@ public final class Memory {
       options.add("-XX:-ZProactive");
     } else if (node.role() != NodeRole.CATALOG) {
       options.add("-Xms" + Math.min(softHeap, 128) + "m");
+    }
+    if (node.role() != NodeRole.CATALOG && node.memory().bytes() < SMALL_BYTES) {
+      // Their number follows the machine's cores, and each takes tens of megabytes while it works.
+      options.add("-XX:CICompilerCount=2");
     }
     if (node.role() == NodeRole.SHARD) {
       options.addAll(QUIET_COMPILER);

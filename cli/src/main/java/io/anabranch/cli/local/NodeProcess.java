@@ -93,6 +93,8 @@ final class NodeProcess {
                 .collect(Collectors.joining(":")));
     // Each arena keeps the most that it ever held, so several would outgrow the node's memory.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "1");
+    // Left to itself, this rises until large rows come from the arena too.
+    builder.environment().putIfAbsent("MALLOC_MMAP_THRESHOLD_", "1048576");
     builder.environment().remove("ANABRANCH_TOKEN");
     builder.start().onExit().join();
   }

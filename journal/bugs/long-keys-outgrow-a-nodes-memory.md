@@ -1,0 +1,21 @@
+# Long keys that are alike outgrow a node's `memory`
+
+**Found by:** Measuring each node's peak while the limits' script ran on three replicas.
+
+**How it shows.** 1,000 keys of 120 KB that differ only at their ends take a node of 512MB to 1.5 GB. Keys that differ early do not. PostgreSQL refuses an index entry that is over 2.7 KB once compressed.
+
+**Cause.** RocksDB's index needs enough of a key to tell two blocks apart. From about 4 KB of that, each partition of the index has one key, so the top level, which is pinned in memory, has every block's key. A flush or compaction also keeps several copies of the whole index until its file ends, and a file ends by its compressed size.
+
+**What was tried.** Each row adds to the one before, with three clients and three replicas, one run each.
+
+| | peak, MB | afterwards, outside the heap, MB |
+| --- | --- | --- |
+| as it is | 1,366 | 887 |
+| top level not pinned | 1,189 | 742 |
+| blocks from 64 KB mapped on their own | 1,073 | 266 |
+| that from 1 MB, files of 16 MB that count their index, and no compression of it | 706 | 432 |
+
+None keeps the limit, and each would cost every other table: a cache lookup for each read, or four times the files. So none was kept. A lower limit on keys would have to be about 2 KB, which is not far above what users bring.
+A fix would store long keys under a prefix and a hash, which changes the order of every tree.
+
+**Test.** The script is expected to fail.
