@@ -5,7 +5,7 @@ Trigger: a cold copy of every data folder; then one `branch create` and one writ
 a client writes one row through the gateway that was never stopped. Then every node is restarted.
 Right: DDL works. The control also restarts the gateways at the restore.
 
-Status: open
+Status: fixed
 """
 
 import contextlib

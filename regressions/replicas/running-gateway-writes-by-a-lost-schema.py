@@ -5,7 +5,7 @@ Trigger: a cold copy of every data folder; a merge that renames two columns; the
 while `status` says that all is up. One CREATE TABLE brings production to the version that the gateway has cached, with another meaning.
 Right: the UPDATE sets `price`. The control also restarts the gateways at the restore.
 
-Status: open
+Status: fixed, checked
 """
 
 import shutil

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -54,22 +55,24 @@ public final class Gateway implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    Router router =
-        new Router(
-            transport, scheduler, settings.branches() ? topology.branch() : topology.production());
-    ClusterClient cluster = new ClusterClient(router, scheduler);
     WriteLatency latency = new WriteLatency(scheduler);
-    Services services =
-        new Services(
-            scheduler,
-            cluster,
-            new Databases(cluster, settings.branches()),
-            new SchemaChanges(transport, scheduler, topology.catalog()),
-            new Counters(cluster, scheduler),
-            new MemoryBudget(Runtime.getRuntime().maxMemory() / 3),
-            latency,
-            settings.scratch());
-    Listener listener = new Listener(settings.listen(), settings.tls(), services);
+    var memory = new MemoryBudget(Runtime.getRuntime().maxMemory() / 3);
+    var shards = settings.branches() ? topology.branch() : topology.production();
+    Supplier<Services> services =
+        () -> {
+          var cluster =
+              new ClusterClient(Router.witnessing(transport, scheduler, shards), scheduler);
+          return new Services(
+              scheduler,
+              cluster,
+              new Databases(cluster, settings.branches()),
+              new SchemaChanges(transport, scheduler, topology.catalog()),
+              new Counters(cluster, scheduler),
+              memory,
+              latency,
+              settings.scratch());
+        };
+    Listener listener = new Listener(settings.listen(), settings.tls(), scheduler, services);
     listener.start();
     return new Gateway(
         listener,

@@ -7,6 +7,7 @@ import io.anabranch.base.Wire;
 import io.anabranch.base.WireException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The caller's side of one request, which every kind of transport completes in the same way. */
 public final class Call<R> {
@@ -21,19 +22,24 @@ public final class Call<R> {
       };
 
   private final Class<R> answerType;
+  private final @Nullable Witness witness;
   private final CompletableFuture<R> future = new CompletableFuture<>();
 
   @SuppressWarnings("unchecked") // The class was read from the request's own type argument.
-  private Call(Request<R> request) {
+  private Call(Request<R> request, @Nullable Witness witness) {
+    this.witness = witness;
     answerType = (Class<R>) answerType(request.getClass());
   }
 
   /** Encodes a request and hands it to a carrier, which must end the call sooner or later. */
   public static <R> CompletableFuture<R> start(
-      int group, Request<R> request, BiConsumer<Envelope, Call<R>> carrier) {
-    var call = new Call<>(request);
+      int group,
+      Request<R> request,
+      @Nullable Witness witness,
+      BiConsumer<Envelope, Call<R>> carrier) {
+    var call = new Call<>(request, witness);
     try {
-      carrier.accept(Envelope.of(group, request), call);
+      carrier.accept(Envelope.of(group, request, witness == null ? null : witness.latest()), call);
     } catch (SqlException tooLarge) {
       call.fail(tooLarge);
     }
@@ -45,6 +51,9 @@ public final class Call<R> {
   }
 
   public void complete(Reply reply) {
+    if (witness != null && reply.mark() != null) {
+      witness.saw(reply.mark());
+    }
     try {
       if (reply.failed()) {
         fail(reply.failure());

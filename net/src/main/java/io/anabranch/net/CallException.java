@@ -68,6 +68,13 @@ public abstract sealed class CallException extends RuntimeException {
     }
   }
 
+  /** The group no longer holds what the caller's {@link Witness} has seen, and did nothing. */
+  public static final class HistoryLost extends CallException {
+    public HistoryLost(String reason) {
+      super(reason);
+    }
+  }
+
   /** The caller's credential does not allow the request. Sending it again will not help. */
   public static final class Refused extends CallException {
     public Refused(String reason) {

@@ -6,9 +6,14 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
-/** An encoded request or message, with the group and the class that it is for. */
-public record Envelope(int group, long tag, Bytes body) {
+/**
+ * An encoded request or message, with the group and the class that it is for.
+ *
+ * @param seen what the caller has seen of the group, if it has a {@link Witness}
+ */
+public record Envelope(int group, long tag, Bytes body, @Nullable Mark seen) {
   private static final ClassValue<Long> TAGS =
       new ClassValue<>() {
         @Override
@@ -20,7 +25,12 @@ public record Envelope(int group, long tag, Bytes body) {
       };
 
   public static Envelope of(int group, Object content) {
-    return new Envelope(group, tagOf(content.getClass()), encode(content.getClass(), content));
+    return of(group, content, null);
+  }
+
+  static Envelope of(int group, Object content, @Nullable Mark seen) {
+    return new Envelope(
+        group, tagOf(content.getClass()), encode(content.getClass(), content), seen);
   }
 
   public static long tagOf(Class<?> type) {

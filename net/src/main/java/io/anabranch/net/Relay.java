@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes requests round a cut link: one member of a group passes them on to another. The receiver
@@ -15,10 +16,11 @@ public final class Relay {
   /** Asks a member for a sign of life, which its network thread gives at once. */
   public record Knock(Lane lane) implements Request<Done> {}
 
-  private record Forward(NodeId to, Lane lane, long tag, Bytes body, Duration timeout)
+  private record Forward(
+      NodeId to, Lane lane, long tag, Bytes body, @Nullable Mark seen, Duration timeout)
       implements Request<Reply> {}
 
-  private record Forwarded(Peer origin, Lane lane, long tag, Bytes body)
+  private record Forwarded(Peer origin, Lane lane, long tag, Bytes body, @Nullable Mark seen)
       implements Request<Reply> {}
 
   private Relay() {}
@@ -26,15 +28,34 @@ public final class Relay {
   /** Like {@link Transport#call}, by way of another member of the receiver's group. */
   public static <R> CompletableFuture<R> call(
       Transport transport, NodeId via, NodeId to, int group, Request<R> request, Duration timeout) {
+    return call(transport, via, to, group, request, timeout, null);
+  }
+
+  /** Like that, for a caller that keeps what it learns. */
+  public static <R> CompletableFuture<R> call(
+      Transport transport,
+      NodeId via,
+      NodeId to,
+      int group,
+      Request<R> request,
+      Duration timeout,
+      @Nullable Witness witness) {
     return Call.start(
         group,
         request,
+        witness,
         (envelope, call) ->
             transport
                 .call(
                     via,
                     group,
-                    new Forward(to, request.lane(), envelope.tag(), envelope.body(), timeout),
+                    new Forward(
+                        to,
+                        request.lane(),
+                        envelope.tag(),
+                        envelope.body(),
+                        envelope.seen(),
+                        timeout),
                     timeout)
                 .whenComplete((reply, failure) -> {
                   if (failure == null) {
@@ -65,7 +86,8 @@ public final class Relay {
                 (origin, request) -> {
                   requireMember(members, request.to());
                   var forwarded =
-                      new Forwarded(origin, request.lane(), request.tag(), request.body());
+                      new Forwarded(
+                          origin, request.lane(), request.tag(), request.body(), request.seen());
                   return transport.call(request.to(), group, forwarded, request.timeout());
                 }),
             transport.serve(
@@ -77,7 +99,7 @@ public final class Relay {
                   var reply = new CompletableFuture<Reply>();
                   services.answer(
                       request.origin(),
-                      new Envelope(group, request.tag(), request.body()),
+                      new Envelope(group, request.tag(), request.body(), request.seen()),
                       reply::complete);
                   return reply;
                 }));

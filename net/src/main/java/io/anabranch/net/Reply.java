@@ -10,8 +10,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An encoded answer, or the encoded reason why there is none. */
-public record Reply(boolean failed, Bytes body) {
+/**
+ * An encoded answer, or the encoded reason why there is none.
+ *
+ * @param mark how far the group had come, for a caller that has a {@link Witness}
+ */
+public record Reply(boolean failed, Bytes body, @Nullable Mark mark) {
   private static final Logger LOG = LoggerFactory.getLogger(Reply.class);
 
   private sealed interface Failure {}
@@ -32,6 +36,9 @@ public record Reply(boolean failed, Bytes body) {
   @WireTag(0x5d19e1)
   private record Refused(String reason) implements Failure {}
 
+  @WireTag(0x7c31b5)
+  private record HistoryLost(String reason) implements Failure {}
+
   // The first failure often comes in a change of leader, when every write waits for it.
   static {
     Wire.prepare(Failure.class);
@@ -47,12 +54,17 @@ public record Reply(boolean failed, Bytes body) {
           case CallException.OutcomeUnknown e -> new OutcomeUnknown(e.getMessage());
           case CallException.NotLeader e -> new NotLeader(e.hint());
           case CallException.Refused e -> new Refused(e.getMessage());
+          case CallException.HistoryLost e -> new HistoryLost(e.getMessage());
           case Throwable e -> {
             LOG.error("A handler failed", e);
             yield new OutcomeUnknown(e.toString());
           }
         };
-    return new Reply(true, Wire.encode(Failure.class, failure));
+    return new Reply(true, Wire.encode(Failure.class, failure), null);
+  }
+
+  Reply at(Mark latest) {
+    return new Reply(failed, body, latest);
   }
 
   RuntimeException failure() {
@@ -62,6 +74,7 @@ public record Reply(boolean failed, Bytes body) {
       case OutcomeUnknown e -> new CallException.OutcomeUnknown(e.reason);
       case NotLeader e -> new CallException.NotLeader(e.hint);
       case Refused e -> new CallException.Refused(e.reason);
+      case HistoryLost e -> new CallException.HistoryLost(e.reason);
     };
   }
 }

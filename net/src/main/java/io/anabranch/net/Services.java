@@ -29,6 +29,7 @@ public final class Services {
   private final Map<Key, Route<BiFunction<Peer, Bytes, CompletableFuture<?>>>> handlers =
       new ConcurrentHashMap<>();
   private final Map<Key, Route<BiConsumer<Peer, Bytes>>> receivers = new ConcurrentHashMap<>();
+  private final Map<Integer, History> histories = new ConcurrentHashMap<>();
 
   public <R, Q extends Request<R>> Transport.Registration serve(
       int group, Class<Q> type, Set<NodeKind> callers, Transport.Handler<Q, R> handler) {
@@ -60,9 +61,15 @@ public final class Services {
     return () -> all.forEach(Transport.Registration::close);
   }
 
+  Transport.Registration vouch(int group, History history) {
+    histories.put(group, history);
+    return () -> histories.remove(group, history);
+  }
+
   /** Runs a request's handler, and passes on exactly one reply. */
   public void answer(Peer caller, Envelope request, Consumer<Reply> replies) {
     var route = handlers.get(new Key(request.group(), request.tag()));
+    History history = histories.get(request.group());
     if (route == null) {
       replies.accept(
           Reply.of(
@@ -74,11 +81,27 @@ public final class Services {
           Reply.of(
               new CallException.Refused(
                   "a " + caller.kind() + " may not send " + route.type.getSimpleName())));
+    } else if (request.seen() == null || history == null) {
+      handle(route, caller, request, replies);
     } else {
-      run(() -> route.target.apply(caller, request.body()))
-          .whenComplete((answer, failure) ->
-              replies.accept(failure == null ? encode(route.type, answer) : Reply.of(failure)));
+      history
+          .objection(request.seen())
+          .ifPresentOrElse(
+              objection -> objection.thenApply(Reply::of).thenAccept(replies),
+              () ->
+                  handle(
+                      route, caller, request, reply -> replies.accept(reply.at(history.latest()))));
     }
+  }
+
+  private static void handle(
+      Route<BiFunction<Peer, Bytes, CompletableFuture<?>>> route,
+      Peer caller,
+      Envelope request,
+      Consumer<Reply> replies) {
+    run(() -> route.target.apply(caller, request.body()))
+        .whenComplete((answer, failure) ->
+            replies.accept(failure == null ? encode(route.type, answer) : Reply.of(failure)));
   }
 
   public void deliver(Peer sender, Envelope message) {
@@ -107,7 +130,7 @@ public final class Services {
 
   private static Reply encode(Class<?> request, Object answer) {
     try {
-      return new Reply(false, Envelope.encode(Call.answerType(request), answer));
+      return new Reply(false, Envelope.encode(Call.answerType(request), answer), null);
     } catch (RuntimeException e) {
       return Reply.of(e);
     }

@@ -29,6 +29,11 @@ public abstract class ServingTransport implements Transport {
   }
 
   @Override
+  public final Registration vouch(int group, History history) {
+    return services.vouch(group, history);
+  }
+
+  @Override
   public final Registration relay(int group, Set<NodeId> members, Set<NodeKind> callers) {
     return Relay.serve(this, services, group, members, callers);
   }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How nodes talk. A group names one service on the receiving node, such as a shard's replica.
@@ -38,7 +39,14 @@ public interface Transport {
    * handler's {@code SqlException}. Requests that one thread sends on one lane arrive in order, but
    * an earlier one may be lost with its connection while a later one arrives.
    */
-  <R> CompletableFuture<R> call(NodeId to, int group, Request<R> request, Duration timeout);
+  default <R> CompletableFuture<R> call(
+      NodeId to, int group, Request<R> request, Duration timeout) {
+    return call(to, group, request, timeout, null);
+  }
+
+  /** Like that, and with a witness only a leader whose {@link History} agrees with it answers. */
+  <R> CompletableFuture<R> call(
+      NodeId to, int group, Request<R> request, Duration timeout, @Nullable Witness witness);
 
   /**
    * Sends a message, at most once. Messages on one lane keep their order while a connection lasts.
@@ -63,6 +71,9 @@ public interface Transport {
   /** Serves a record class to the given kinds of node. Any other kind is refused. */
   <R, Q extends Request<R>> Registration serve(
       int group, Class<Q> type, Set<NodeKind> callers, Handler<Q, R> handler);
+
+  /** Holds the group's requests that have a {@link Witness} against its history. */
+  Registration vouch(int group, History history);
 
   /**
    * Has this node pass the callers' requests on to the group's other members: see {@link Relay}.

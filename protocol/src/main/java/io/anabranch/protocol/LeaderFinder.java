@@ -6,6 +6,7 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.net.Relay;
 import io.anabranch.net.Request;
 import io.anabranch.net.Transport;
+import io.anabranch.net.Witness;
 import io.anabranch.protocol.ShardRequests.Locate;
 import java.time.Duration;
 import java.util.List;
@@ -53,10 +54,11 @@ final class LeaderFinder {
             transport.kind() == NodeKind.PRODUCTION_SHARD ? Lane.FOREGROUND : Lane.CONTROL);
   }
 
-  <R> CompletableFuture<R> send(Way way, Request<R> request, Duration timeout) {
+  <R> CompletableFuture<R> send(
+      Way way, Request<R> request, Duration timeout, @Nullable Witness witness) {
     return way.via() == null
-        ? transport.call(way.leader(), shard, request, timeout)
-        : Relay.call(transport, way.via(), way.leader(), shard, request, timeout);
+        ? transport.call(way.leader(), shard, request, timeout, witness)
+        : Relay.call(transport, way.via(), way.leader(), shard, request, timeout, witness);
   }
 
   /** Has a question waiting at each replica but one, which it answers the moment that it leads. */
@@ -78,7 +80,7 @@ final class LeaderFinder {
   /** Tells a leader that is slow from one that cannot be reached, and then tries the other ways. */
   void check(Way way) {
     if (knocking.compareAndSet(false, true)) {
-      send(way, knock, KNOCK_TIMEOUT)
+      send(way, knock, KNOCK_TIMEOUT, null)
           .whenComplete((_, failure) -> {
             knocking.set(false);
             if (failure != null) {
@@ -91,7 +93,7 @@ final class LeaderFinder {
   /** Ends a detour if the link works again, on the lane that statements take. */
   void checkLink(Way detour) {
     var direct = new Way(detour.leader(), null);
-    send(direct, new Relay.Knock(Lane.FOREGROUND), DETOUR_TIMEOUT)
+    send(direct, new Relay.Knock(Lane.FOREGROUND), DETOUR_TIMEOUT, null)
         .thenRun(() -> listener.detour(detour, direct));
   }
 
@@ -99,7 +101,7 @@ final class LeaderFinder {
     for (NodeId replica : replicas) {
       var other = new Way(silent.leader(), replica.equals(silent.leader()) ? null : replica);
       if (!other.equals(silent)) {
-        send(other, knock, DETOUR_TIMEOUT).thenRun(() -> listener.detour(silent, other));
+        send(other, knock, DETOUR_TIMEOUT, null).thenRun(() -> listener.detour(silent, other));
       }
     }
   }

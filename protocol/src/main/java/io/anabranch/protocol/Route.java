@@ -6,6 +6,7 @@ import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.net.Transport;
+import io.anabranch.net.Witness;
 import io.anabranch.protocol.LeaderFinder.Way;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,6 +33,8 @@ final class Route implements LeaderFinder.Listener {
   private final int shard;
   private final List<NodeId> replicas;
   private final boolean detours;
+  private final @Nullable Witness witness;
+  private final CompletableFuture<String> historyLost;
   private final LeaderFinder finder;
   private final Set<Call<?>> calls = new LinkedHashSet<>();
   private Way way;
@@ -45,7 +48,15 @@ final class Route implements LeaderFinder.Listener {
   private boolean watching;
 
   Route(
-      Transport transport, Scheduler scheduler, int shard, List<NodeId> replicas, boolean detours) {
+      Transport transport,
+      Scheduler scheduler,
+      int shard,
+      List<NodeId> replicas,
+      boolean detours,
+      @Nullable Witness witness,
+      CompletableFuture<String> historyLost) {
+    this.witness = witness;
+    this.historyLost = historyLost;
     this.detours = detours && replicas.size() > 1;
     this.scheduler = scheduler;
     this.shard = shard;
@@ -191,6 +202,9 @@ final class Route implements LeaderFinder.Listener {
 
     Runnable nextTry() {
       mayHaveArrived |= target != null;
+      if (historyLost.isDone()) {
+        return giveUp();
+      }
       boolean repeated = mayHaveArrived;
       Way to = way;
       int number = ++tries;
@@ -201,7 +215,7 @@ final class Route implements LeaderFinder.Listener {
               Math.clamp(deadlineNanos - sentNanos, WATCH_INTERVAL.toNanos(), tryNanos));
       return () ->
           finder
-              .send(to, request.apply(repeated), timeout)
+              .send(to, request.apply(repeated), timeout, witness)
               .whenComplete((answer, failure) -> ended(number, answer, failure).run());
     }
 
@@ -218,6 +232,11 @@ final class Route implements LeaderFinder.Listener {
         if (!(cause instanceof CallException refusal) || cause instanceof CallException.Refused) {
           calls.remove(this);
           return () -> result.completeExceptionally(cause);
+        }
+        if (refusal instanceof CallException.HistoryLost) {
+          // It stays a call in flight, which the watch gives up.
+          target = null;
+          return () -> historyLost.complete("shard " + shard + " " + refusal.getMessage());
         }
         return retry(refusal);
       }
@@ -248,7 +267,7 @@ final class Route implements LeaderFinder.Listener {
     }
 
     Runnable giveUp() {
-      String message = "shard " + shard + " is unavailable: " + problem;
+      String message = historyLost.getNow("shard " + shard + " is unavailable: " + problem);
       CallException failure =
           mayHaveArrived
               ? new CallException.OutcomeUnknown(message)

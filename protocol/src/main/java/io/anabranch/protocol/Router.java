@@ -6,6 +6,7 @@ import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.net.Transport;
+import io.anabranch.net.Witness;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,25 +36,52 @@ public final class Router {
   private final Transport transport;
   private final Scheduler scheduler;
   private final List<Route> routes = new ArrayList<>();
+  private final CompletableFuture<String> historyLost = new CompletableFuture<>();
 
   /** Takes the replicas of each shard, by shard number. */
   public Router(Transport transport, Scheduler scheduler, List<List<NodeId>> replicas) {
-    this(transport, scheduler, replicas, true);
+    this(transport, scheduler, replicas, /* detours= */ true, /* witnesses= */ false);
   }
 
   private Router(
-      Transport transport, Scheduler scheduler, List<List<NodeId>> replicas, boolean detours) {
+      Transport transport,
+      Scheduler scheduler,
+      List<List<NodeId>> replicas,
+      boolean detours,
+      boolean witnesses) {
     this.transport = transport;
     this.scheduler = scheduler;
     for (int shard = 0; shard < replicas.size(); shard++) {
-      routes.add(new Route(transport, scheduler, shard, replicas.get(shard), detours));
+      routes.add(
+          new Route(
+              transport,
+              scheduler,
+              shard,
+              replicas.get(shard),
+              detours,
+              witnesses ? new Witness() : null,
+              historyLost));
     }
   }
 
   /** Returns a router for a node of the other cluster, whose requests no replica passes on. */
   public static Router withoutDetours(
       Transport transport, Scheduler scheduler, List<List<NodeId>> replicas) {
-    return new Router(transport, scheduler, replicas, false);
+    return new Router(transport, scheduler, replicas, /* detours= */ false, /* witnesses= */ false);
+  }
+
+  /**
+   * Returns a router for a caller that keeps what it learns. A shard that has lost anything that it
+   * had told this router serves it no more, and all later calls to any leader then fail.
+   */
+  public static Router witnessing(
+      Transport transport, Scheduler scheduler, List<List<NodeId>> replicas) {
+    return new Router(transport, scheduler, replicas, /* detours= */ true, /* witnesses= */ true);
+  }
+
+  /** Completes, with the reason, when a {@linkplain #witnessing witnessing} router is refused. */
+  public CompletableFuture<String> historyLost() {
+    return historyLost;
   }
 
   public Transport transport() {

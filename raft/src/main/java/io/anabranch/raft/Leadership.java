@@ -141,6 +141,8 @@ final class Leadership {
     // follows it.
     if (replicated >= firstIndex) {
       replica.identity.settle();
+      replica.history.committed(
+          replica.term(), replicated, () -> replica.lineage.landmarksThrough(replicated));
       replica.commit(replicated);
     }
     // Commits then never wait for a read from this disk, which may be why the lead should move.
@@ -199,6 +201,7 @@ final class Leadership {
 
   void end() {
     ended = true;
+    replica.history.stopLeading();
     log.keepCachedAfter(Long.MAX_VALUE);
     if (round != null) {
       unconfirmed.addAll(round.barriers());

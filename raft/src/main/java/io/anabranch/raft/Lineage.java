@@ -38,9 +38,11 @@ final class Lineage {
   }
 
   Landmarks landmarks() {
-    return log.ballot()
-        .savedLandmarks()
-        .through(log.terms(), Math.min(replica.knownCommitted(), log.last().index()));
+    return landmarksThrough(Math.min(replica.knownCommitted(), log.last().index()));
+  }
+
+  Landmarks landmarksThrough(long committed) {
+    return log.ballot().savedLandmarks().through(log.terms(), committed);
   }
 
   /** Runs before the log is trimmed. */

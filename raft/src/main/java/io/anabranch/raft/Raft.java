@@ -86,10 +86,13 @@ public final class Raft<R> implements RaftGroup<R> {
     var files =
         new FileTransfer(transport, scheduler, FileTransfer.Purpose.SNAPSHOT, config.group());
     applier = new Applier<>(machine, loop, strand, log, applied);
-    replica = new Replica(config, transport, scheduler, strand, log, applier, machine, files);
+    var history = new LeadersHistory(this::readBarrier, () -> status().leader());
+    replica =
+        new Replica(config, transport, scheduler, strand, log, applier, machine, files, history);
     Set<NodeKind> kinds = Set.of(transport.kind());
     registrations =
         List.of(
+            transport.vouch(config.group(), history),
             transport.receive(config.group(), RaftMessage.class, kinds, this::receive),
             transport.serve(config.group(), SnapshotLender.Borrow.class, kinds, this::lend),
             files.serve(kinds, replica.snapshots::find, this::inspect));

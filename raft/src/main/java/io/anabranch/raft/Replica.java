@@ -58,6 +58,7 @@ final class Replica {
   final Rewind rewind;
   final GroupIdentity identity;
   final Lineage lineage;
+  final LeadersHistory history;
   final Admission admission;
   final Delays delays;
   private final StateMachine<?> machine;
@@ -89,7 +90,9 @@ final class Replica {
       RaftLog log,
       Applier<?> applier,
       StateMachine<?> machine,
-      FileTransfer files) {
+      FileTransfer files,
+      LeadersHistory history) {
+    this.history = history;
     this.config = config;
     this.transport = transport;
     this.scheduler = scheduler;

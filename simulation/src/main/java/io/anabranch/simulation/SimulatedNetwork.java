@@ -11,6 +11,7 @@ import io.anabranch.net.Peer;
 import io.anabranch.net.Request;
 import io.anabranch.net.ServingTransport;
 import io.anabranch.net.Transport;
+import io.anabranch.net.Witness;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries encoded traffic between processes, through the real routing and credential checks. Like a
@@ -141,11 +143,12 @@ public final class SimulatedNetwork {
 
     @Override
     public <R> CompletableFuture<R> call(
-        NodeId to, int group, Request<R> request, Duration timeout) {
+        NodeId to, int group, Request<R> request, Duration timeout, @Nullable Witness witness) {
       var future =
           Call.start(
               group,
               request,
+              witness,
               (envelope, call) -> {
                 Endpoint target = endpoints.get(to);
                 if (target == null || !target.process.alive()) {

@@ -124,11 +124,12 @@ class BranchCredentialTest {
 
   /** The body is empty, so a request that is admitted fails to decode and does nothing. */
   private Verdict verdict(TcpTransport transport, Class<?> type) {
-    var probe = new Envelope(0, Envelope.tagOf(type), Bytes.EMPTY);
+    var probe = new Envelope(0, Envelope.tagOf(type), Bytes.EMPTY, null);
     var answer =
         Call.start(
             0,
             new ShardRequests.Locate(),
+            null,
             (_, call) ->
                 transport.carry(
                     new NodeId("production-1"), Lane.CONTROL, probe, call, Duration.ofSeconds(30)));

@@ -159,7 +159,7 @@ public final class StalenessCheck {
     boolean all = shards.size() == leader.production().count();
     if (lowest < recorded) {
       olderProduction =
-          "production is older than the catalog: a shard's schema is at version %d, and not %d. The schema cannot change until that shard has its latest data folders back, or the catalog and all shards have copies of one moment. Stop the gateways before either"
+          "production is older than the catalog: a shard's schema is at version %d, and not %d. The schema cannot change until that shard has its latest data folders back, or the catalog and all shards have copies of one moment"
               .formatted(lowest, recorded);
     } else if (all) {
       olderProduction = null;

@@ -32,7 +32,7 @@ final class Connection {
   private static final int GSS_REQUEST = 80877104;
 
   /** What a connection is once its client has proved who it is. */
-  private record Login(Session session, ScramVerifier verifier) {}
+  private record Login(Session session, ScramVerifier verifier, Knowledge knowledge) {}
 
   private final Listener listener;
   private final Socket socket;
@@ -65,16 +65,15 @@ final class Connection {
   }
 
   void serve() throws IOException {
-    CompletableFuture<Void> deadline =
-        listener.services.scheduler().after(Limits.AUTHENTICATION_TIME);
+    CompletableFuture<Void> deadline = listener.scheduler.after(Limits.AUTHENTICATION_TIME);
     deadline.thenRun(() ->
         dismiss(
             new SqlException(SqlState.QUERY_CANCELED, "canceling authentication due to timeout")));
     try {
-      Optional<Session> session = negotiate().map(this::logIn);
+      Optional<Login> proved = negotiate().map(this::logIn);
       deadline.cancel(false);
-      if (session.isPresent()) {
-        converse(session.get());
+      if (proved.isPresent()) {
+        converse(proved.get().session(), proved.get().knowledge().statements());
       }
     } catch (FatalException e) {
       end(e.error());
@@ -123,9 +122,20 @@ final class Connection {
     return dismissal == null;
   }
 
-  void dismissUnlessAmong(SqlUsers users) {
+  void dismissIfVoid() {
+    Login current = login;
+    if (current != null && current.knowledge().isVoid()) {
+      dismiss(
+          new SqlException(
+              SqlState.ADMIN_SHUTDOWN,
+              "terminating connection because a shard has lost writes that this gateway had seen"));
+    }
+  }
+
+  void dismissUnlessAmong(Knowledge source, SqlUsers users) {
     Login current = login;
     if (current != null
+        && current.knowledge().equals(source)
         && users
             .find(current.session().user())
             .filter(user -> user.verifier().equals(current.verifier()))
@@ -209,9 +219,18 @@ final class Connection {
     return startup;
   }
 
-  private Session logIn(Startup startup) {
+  private Login logIn(Startup startup) {
     listener.requireRoom();
-    ScramVerifier verifier = listener.users.verifier(startup.user());
+    Knowledge knowledge = listener.knowledge();
+    ScramVerifier verifier;
+    try {
+      verifier = knowledge.users().verifier(startup.user());
+    } catch (SqlException e) {
+      if (knowledge.isVoid()) {
+        return logIn(startup);
+      }
+      throw e;
+    }
     Bytes channel =
         encrypted == null ? null : ChannelBinding.of(encrypted.getSession()).orElse(null);
     if (!Scram.authenticate(verifier, channel, input, output)) {
@@ -224,16 +243,22 @@ final class Connection {
     output.begin('R').int32(0).end();
     Session session =
         new Session(
-            listener.services, id, startup.user(), startup.database(), startup.settings(), output);
-    login = new Login(session, verifier);
+            knowledge.services(),
+            id,
+            startup.user(),
+            startup.database(),
+            startup.settings(),
+            output);
+    var proved = new Login(session, verifier, knowledge);
+    login = proved;
+    dismissIfVoid();
     output.begin('S').string("session_authorization").string(startup.user()).end();
     output.begin('K').int32(id).int32(secret).end();
-    return session;
+    return proved;
   }
 
-  private void converse(Session session) throws IOException {
-    try (Conversation conversation =
-        new Conversation(session, listener.statements, input, output)) {
+  private void converse(Session session, StatementCache statements) throws IOException {
+    try (Conversation conversation = new Conversation(session, statements, input, output)) {
       conversation.ready();
       while (proceed(conversation.isIdle())) {
         Message message =

@@ -1,5 +1,6 @@
 package io.anabranch.gateway.frontend;
 
+import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +36,7 @@ public final class Listener implements AutoCloseable {
   private static final int SPARE_SOCKETS = 256;
 
   private static final Duration USER_CHECK_GAP = Duration.ofSeconds(3);
+  private static final Duration HISTORY_CHECK_GAP = Duration.ofSeconds(3);
 
   /** Outlasts two checks and an election, so that a load balancer leaves a sound gateway alone. */
   private static final Duration CUT_OFF = Duration.ofSeconds(10);
@@ -41,23 +44,28 @@ public final class Listener implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration DRAIN_TIME = Duration.ofSeconds(10);
 
-  final Services services;
+  final Scheduler scheduler;
   final @Nullable SSLContext tls;
-  final Users users;
-  final StatementCache statements = new StatementCache();
   final MessageRoom messageRoom;
+  private final Supplier<Services> freshServices;
   private final ServerSocket server;
   private final Map<Integer, Connection> connections =
       Metrics.gaugeMapSize("anabranch.gateway.connections", List.of(), new ConcurrentHashMap<>());
   private final SecureRandom random = new SecureRandom();
+  private Knowledge knowledge;
 
-  public Listener(InetSocketAddress address, @Nullable SSLContext tls, Services services) {
-    this.services = services;
+  public Listener(
+      InetSocketAddress address,
+      @Nullable SSLContext tls,
+      Scheduler scheduler,
+      Supplier<Services> freshServices) {
+    this.scheduler = scheduler;
+    this.freshServices = freshServices;
     this.tls = tls;
     this.messageRoom =
         new MessageRoom(
-            Runtime.getRuntime().maxMemory() / 5, Limits.MESSAGE_WAIT, services.scheduler()::nanos);
-    this.users = new Users(services.cluster(), services.scheduler());
+            Runtime.getRuntime().maxMemory() / 5, Limits.MESSAGE_WAIT, scheduler::nanos);
+    knowledge = freshKnowledge();
     try {
       server = new ServerSocket();
       server.setReuseAddress(true);
@@ -70,6 +78,7 @@ public final class Listener implements AutoCloseable {
   public void start() {
     background("sql-listener", this::acceptAll);
     background("sql-users", this::watchUsers);
+    background("sql-history", this::watchHistory);
   }
 
   public int port() {
@@ -78,14 +87,14 @@ public final class Listener implements AutoCloseable {
 
   /** Returns why clients cannot log in, or null if they can. */
   public @Nullable String problem() {
-    if (!users.isLoaded()) {
+    if (!knowledge().users().isLoaded()) {
       return "waiting for the shards to give the list of users";
     }
     return isCutOff() ? "no shard has answered for " + CUT_OFF.toSeconds() + " s" : null;
   }
 
   private boolean isCutOff() {
-    return users.sinceLastAnswer().compareTo(CUT_OFF) > 0;
+    return knowledge().users().sinceLastAnswer().compareTo(CUT_OFF) > 0;
   }
 
   /** Stops accepting, and waits a while for open transactions to end. */
@@ -99,12 +108,33 @@ public final class Listener implements AutoCloseable {
     var reason =
         new SqlException(
             SqlState.ADMIN_SHUTDOWN, "terminating connection because the gateway is stopping");
-    long deadline = services.scheduler().nanos() + DRAIN_TIME.toNanos();
-    while (!connections.isEmpty() && services.scheduler().nanos() - deadline < 0) {
+    long deadline = scheduler.nanos() + DRAIN_TIME.toNanos();
+    while (!connections.isEmpty() && scheduler.nanos() - deadline < 0) {
       connections.values().forEach(connection -> connection.dismissWhenIdle(reason));
-      services.scheduler().sleep(PAUSE);
+      scheduler.sleep(PAUSE);
     }
     connections.values().forEach(connection -> connection.dismiss(reason));
+  }
+
+  /** Returns what new connections rest on. */
+  synchronized Knowledge knowledge() {
+    if (knowledge.isVoid()) {
+      knowledge = freshKnowledge();
+    }
+    return knowledge;
+  }
+
+  private Knowledge freshKnowledge() {
+    var fresh = new Knowledge(freshServices.get());
+    fresh
+        .services()
+        .cluster()
+        .historyLost()
+        .thenAccept(reason -> {
+          LOG.warn("Ending all connections and starting afresh: {}", reason);
+          connections.values().forEach(Connection::dismissIfVoid);
+        });
+    return fresh;
   }
 
   void cancel(int id, int secret) {
@@ -137,7 +167,7 @@ public final class Listener implements AutoCloseable {
       } catch (IOException e) {
         if (!server.isClosed()) {
           LOG.warn("Cannot accept a SQL connection: {}", e.toString());
-          services.scheduler().sleep(PAUSE);
+          scheduler.sleep(PAUSE);
         }
       }
     }
@@ -158,18 +188,29 @@ public final class Listener implements AutoCloseable {
   private void watchUsers() {
     while (!server.isClosed()) {
       try {
-        SqlUsers current = users.refresh();
-        connections.values().forEach(connection -> connection.dismissUnlessAmong(current));
+        Knowledge present = knowledge();
+        SqlUsers current = present.users().refresh();
+        connections.values().forEach(connection -> connection.dismissUnlessAmong(present, current));
       } catch (SqlException e) {
         LOG.debug("Cannot read the list of users", e);
       }
-      services.scheduler().sleep(problem() == null ? USER_CHECK_GAP : PAUSE);
+      scheduler.sleep(problem() == null ? USER_CHECK_GAP : PAUSE);
+    }
+  }
+
+  /**
+   * What one shard has taught the gateway is used on the others. So each is asked now and then, and
+   * while one is down a question waits for it.
+   */
+  private void watchHistory() {
+    while (!server.isClosed()) {
+      knowledge().services().cluster().checkHistory(HISTORY_CHECK_GAP);
+      scheduler.sleep(HISTORY_CHECK_GAP);
     }
   }
 
   private void background(String name, Runnable task) {
-    services
-        .scheduler()
+    scheduler
         .spawnVirtual(
             name,
             () -> {

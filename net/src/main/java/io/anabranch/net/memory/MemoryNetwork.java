@@ -12,12 +12,14 @@ import io.anabranch.net.Peer;
 import io.anabranch.net.Request;
 import io.anabranch.net.ServingTransport;
 import io.anabranch.net.Transport;
+import io.anabranch.net.Witness;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A network inside one process, for tests. It encodes and checks credentials as the real one does.
@@ -68,10 +70,11 @@ public final class MemoryNetwork implements AutoCloseable {
 
     @Override
     public <R> CompletableFuture<R> call(
-        NodeId to, int group, Request<R> request, Duration timeout) {
+        NodeId to, int group, Request<R> request, Duration timeout, @Nullable Witness witness) {
       return Call.start(
           group,
           request,
+          witness,
           (envelope, call) -> loop.execute(() -> carry(to, envelope, call, timeout)));
     }
 

@@ -2,6 +2,8 @@ package io.anabranch.net.tcp;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.net.Envelope;
+import io.anabranch.net.Mark;
+import io.anabranch.net.Reply;
 import io.anabranch.net.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -14,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  * The unit of a connection: a length, a fixed header and a body.
  *
  * @param id pairs an answer with its request; in a hello it is the protocol's version
+ * @param mark follows the header if there is one, which a bit beside the kind says
  */
-record Frame(Kind kind, long id, int group, long tag, Bytes body) {
+record Frame(Kind kind, long id, int group, long tag, @Nullable Mark mark, Bytes body) {
   /** Written by position: add new kinds at the end. */
   enum Kind {
     HELLO,
@@ -31,18 +34,33 @@ record Frame(Kind kind, long id, int group, long tag, Bytes body) {
   static final Frame PING = of(Kind.PING, 0, Bytes.EMPTY);
   private static final int LENGTH_BYTES = Integer.BYTES;
   private static final int HEADER_BYTES = 1 + Long.BYTES + Integer.BYTES + Long.BYTES;
+  private static final int MARK_BYTES = 2 * Long.BYTES;
+  private static final int MARKED = 0x40;
   private static final List<Kind> KINDS = List.of(Kind.values());
 
   static Frame of(Kind kind, long id, Bytes body) {
-    return new Frame(kind, id, 0, 0, body);
+    return new Frame(kind, id, 0, 0, null, body);
+  }
+
+  static Frame of(long id, Reply reply) {
+    return new Frame(
+        reply.failed() ? Kind.FAILURE : Kind.ANSWER, id, 0, 0, reply.mark(), reply.body());
   }
 
   static Frame of(Kind kind, long id, Envelope envelope) {
-    return new Frame(kind, id, envelope.group(), envelope.tag(), envelope.body());
+    return new Frame(kind, id, envelope.group(), envelope.tag(), envelope.seen(), envelope.body());
   }
 
   Envelope envelope() {
-    return new Envelope(group, tag, body);
+    return new Envelope(group, tag, body, mark);
+  }
+
+  Reply reply() {
+    return new Reply(kind == Kind.FAILURE, body, mark);
+  }
+
+  private int length() {
+    return HEADER_BYTES + (mark == null ? 0 : MARK_BYTES) + body.length();
   }
 
   static final class Encoder extends MessageToByteEncoder<Frame> {
@@ -52,24 +70,27 @@ record Frame(Kind kind, long id, int group, long tag, Bytes body) {
 
     @Override
     protected ByteBuf allocateBuffer(ChannelHandlerContext context, Frame frame, boolean direct) {
-      return context.alloc().ioBuffer(LENGTH_BYTES + HEADER_BYTES + frame.body.length());
+      return context.alloc().ioBuffer(LENGTH_BYTES + frame.length());
     }
 
     @Override
     protected void encode(ChannelHandlerContext context, Frame frame, ByteBuf out) {
-      out.writeInt(HEADER_BYTES + frame.body.length())
-          .writeByte(frame.kind.ordinal())
+      out.writeInt(frame.length())
+          .writeByte(frame.kind.ordinal() | (frame.mark == null ? 0 : MARKED))
           .writeLong(frame.id)
           .writeInt(frame.group)
-          .writeLong(frame.tag)
-          .writeBytes(frame.body.array());
+          .writeLong(frame.tag);
+      if (frame.mark != null) {
+        out.writeLong(frame.mark.term()).writeLong(frame.mark.index());
+      }
+      out.writeBytes(frame.body.array());
     }
   }
 
   static final class Decoder extends LengthFieldBasedFrameDecoder {
     Decoder() {
       super(
-          LENGTH_BYTES + HEADER_BYTES + Transport.MAX_MESSAGE_BYTES,
+          LENGTH_BYTES + HEADER_BYTES + MARK_BYTES + Transport.MAX_MESSAGE_BYTES,
           0,
           LENGTH_BYTES,
           0,
@@ -82,13 +103,17 @@ record Frame(Kind kind, long id, int group, long tag, Bytes body) {
         return null;
       }
       try {
-        var body = new byte[bytes.readableBytes() - HEADER_BYTES];
+        int length = bytes.readableBytes();
+        int first = bytes.readByte();
+        boolean marked = (first & MARKED) != 0;
+        var body = new byte[length - HEADER_BYTES - (marked ? MARK_BYTES : 0)];
         var frame =
             new Frame(
-                KINDS.get(bytes.readByte()),
+                KINDS.get(first & ~MARKED),
                 bytes.readLong(),
                 bytes.readInt(),
                 bytes.readLong(),
+                marked ? new Mark(bytes.readLong(), bytes.readLong()) : null,
                 Bytes.wrap(body));
         bytes.readBytes(body);
         return frame;

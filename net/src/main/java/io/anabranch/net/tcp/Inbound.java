@@ -43,14 +43,7 @@ final class Inbound extends FrameHandler {
       endpoint
           .services()
           .answer(
-              caller.peer(),
-              frame.envelope(),
-              reply ->
-                  context.writeAndFlush(
-                      Frame.of(
-                          reply.failed() ? Frame.Kind.FAILURE : Frame.Kind.ANSWER,
-                          id,
-                          reply.body())));
+              caller.peer(), frame.envelope(), reply -> context.writeAndFlush(Frame.of(id, reply)));
     }
   }
 

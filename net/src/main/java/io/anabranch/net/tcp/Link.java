@@ -7,7 +7,6 @@ import io.anabranch.net.Envelope;
 import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
-import io.anabranch.net.Reply;
 import io.anabranch.net.tls.Identity;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -354,7 +353,7 @@ final class Link {
       Sent request = sent.remove(frame.id());
       if (request != null) {
         request.timer.cancel(false);
-        request.call.complete(new Reply(frame.kind() == Frame.Kind.FAILURE, frame.body()));
+        request.call.complete(frame.reply());
       }
     }
 

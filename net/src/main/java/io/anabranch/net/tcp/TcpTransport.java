@@ -12,6 +12,7 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.net.ServingTransport;
 import io.anabranch.net.Topology;
+import io.anabranch.net.Witness;
 import io.anabranch.net.tls.Credentials;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -34,6 +35,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The transport between real nodes: one connection for each peer and lane, opened with mutual TLS.
@@ -132,9 +134,13 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
   }
 
   @Override
-  public <R> CompletableFuture<R> call(NodeId to, int group, Request<R> request, Duration timeout) {
+  public <R> CompletableFuture<R> call(
+      NodeId to, int group, Request<R> request, Duration timeout, @Nullable Witness witness) {
     return Call.start(
-        group, request, (envelope, call) -> carry(to, request.lane(), envelope, call, timeout));
+        group,
+        request,
+        witness,
+        (envelope, call) -> carry(to, request.lane(), envelope, call, timeout));
   }
 
   /** Sends a request that is already encoded. */

@@ -7,6 +7,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Request;
+import io.anabranch.net.Transport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests.Notice;
@@ -44,6 +45,7 @@ public final class ClusterClient {
   private final Scheduler scheduler;
   private final Slots slots;
   private final KeepAlives keepAlives;
+  private final CompletableFuture<String> historyLost;
   private final ResultRoom resultRoom = new ResultRoom(Runtime.getRuntime().maxMemory() / 4);
   private final AtomicLong cutId = new AtomicLong();
   private final AtomicLong stamp = new AtomicLong();
@@ -64,7 +66,21 @@ public final class ClusterClient {
     long[] now = new long[router.shardCount()];
     Arrays.fill(now, scheduler.nanos());
     this.staleAtNanos = new AtomicLongArray(now);
-    keepAlives.answerShards();
+    Transport.Registration answers = keepAlives.answerShards();
+    historyLost = router.historyLost().whenComplete((_, _) -> answers.close());
+  }
+
+  /**
+   * Completes, with the reason, once a shard has lost what this client has seen. It is then of no
+   * more use, and another can take its place on the transport.
+   */
+  public CompletableFuture<String> historyLost() {
+    return historyLost;
+  }
+
+  /** Has every shard check what this client has seen, without waiting for the answers. */
+  public void checkHistory(Duration patience) {
+    router.callAll(new ReadSeen(), patience);
   }
 
   public int shardCount() {

@@ -46,13 +46,13 @@ final class KeepAlives {
     this.scheduler = scheduler;
   }
 
-  void answerShards() {
+  Transport.Registration answerShards() {
     Transport transport = router.transport();
     NodeKind shards =
         transport.kind() == NodeKind.PRODUCTION_GATEWAY
             ? NodeKind.PRODUCTION_SHARD
             : NodeKind.BRANCH_SHARD;
-    transport.serve(
+    return transport.serve(
         Topology.NODE_GROUP,
         FindAbandoned.class,
         Set.of(shards),

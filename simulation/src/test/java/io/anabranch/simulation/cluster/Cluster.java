@@ -147,7 +147,8 @@ final class Cluster implements AutoCloseable {
     boolean branches = machine.kind == NodeKind.BRANCH_GATEWAY;
     var client =
         new ClusterClient(
-            new Router(transport, process, branches ? topology.branch() : topology.production()),
+            Router.witnessing(
+                transport, process, branches ? topology.branch() : topology.production()),
             process);
     gateways.put(
         machine.id,

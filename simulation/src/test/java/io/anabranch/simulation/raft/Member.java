@@ -2,6 +2,7 @@ package io.anabranch.simulation.raft;
 
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
+import io.anabranch.net.Transport;
 import io.anabranch.raft.RaftConfig;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftStatus;
@@ -17,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** One machine of a group: what outlives its processes. */
@@ -106,9 +108,10 @@ final class Member {
         () -> world.after(world.between(Duration.ofMillis(1), longestDowntime), this::restart));
     machine = new HashMachine(world, history, this, process);
     stoppedCleanly = false;
+    Transport transport = network.join(process, id, NodeKind.PRODUCTION_SHARD);
+    transport.relay(config.group(), Set.copyOf(config.members()), NodeKind.ANY);
     try {
-      machine.open(
-          config, network.join(process, id, NodeKind.PRODUCTION_SHARD), disk.mount(process));
+      machine.open(config, transport, disk.mount(process));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
