@@ -1,10 +1,10 @@
 """For a lone statement, a failover costs time and gives no error.
 
 Trigger: a COPY TO of 60 MB has sent its first rows when its shard's leader is killed.
-Right: all rows arrive. It fails with 40001, since only that node had the scan.
+Right: all rows arrive.
 With `control` no node is killed.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

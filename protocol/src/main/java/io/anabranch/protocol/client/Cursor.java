@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A query's pages from one shard. While there is room it stays one page of rows ahead of its
+ * A query's pages from one replica. While there is room it stays one page of rows ahead of its
  * reader, and passes over empty pages by itself, so that all shards scan at once whichever one is
  * being read.
  */
@@ -30,6 +30,7 @@ final class Cursor {
   private final Step step;
   private final ResultRoom.Share room;
   private final CompletableFuture<Long> stamp;
+  private final CompletableFuture<Boolean> severalPages;
   private Supplier<CompletableFuture<Reply>> ahead;
   private long currentBytes;
   private int pageNumber;
@@ -50,12 +51,19 @@ final class Cursor {
                 shard,
                 new Query(step, query.statement().withPageBytes(room.pageBytes()), query.at()));
     this.stamp = first.thenApply(Queried::stamp);
+    this.severalPages =
+        first.thenApply(queried -> queried.reply() instanceof Page page && page.more());
     this.ahead = Suppliers.ofInstance(first.thenCompose(queried -> received(queried.reply())));
   }
 
   /** Waits for the first page, and returns a stamp that shows all that the query reads. */
   long stamp() {
     return session.cancellation().await(stamp);
+  }
+
+  /** Waits for the first page, and returns whether another follows it. */
+  boolean hasSeveralPages() {
+    return session.cancellation().await(severalPages);
   }
 
   /** Waits for the next page. */

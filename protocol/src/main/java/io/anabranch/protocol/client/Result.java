@@ -31,14 +31,14 @@ public final class Result implements AutoCloseable {
     return result;
   }
 
-  static Result streaming(Plan plan, List<Cursor> cursors) {
+  static Result streaming(Plan plan, List<ResumingCursor> cursors) {
     var result = new Result();
 
     cursors.forEach(cursor -> result.add(plan, cursor.next(), cursor));
     return result;
   }
 
-  private void add(Plan plan, Page first, @Nullable Cursor cursor) {
+  private void add(Plan plan, Page first, @Nullable ResumingCursor cursor) {
     streams.add(new Rows(plan.resultTypes(), first, cursor));
     moved.addAll(first.moved());
     count += first.count();

@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 /** The rows of a result that come from one shard. */
 public final class Rows {
   private final List<Type> types;
-  private final @Nullable Cursor cursor;
+  private final @Nullable ResumingCursor cursor;
   private Page page;
   private int next;
 
-  Rows(List<Type> types, Page first, @Nullable Cursor cursor) {
+  Rows(List<Type> types, Page first, @Nullable ResumingCursor cursor) {
     this.types = types;
     this.page = first;
     this.cursor = cursor;

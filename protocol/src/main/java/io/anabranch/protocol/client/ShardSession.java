@@ -8,6 +8,7 @@ import io.anabranch.net.CallException;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Plan;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.StampRequests.ReadAt;
@@ -310,7 +311,7 @@ public final class ShardSession {
       Map<Integer, Arguments> shards,
       @Nullable ReadPoint point,
       IntFunction<Step> steps) {
-    var cursors = new ArrayList<Cursor>(shards.size());
+    var cursors = new ArrayList<ResumingCursor>(shards.size());
     try {
       new TreeMap<>(shards)
           .forEach((shard, arguments) -> {
@@ -320,7 +321,13 @@ public final class ShardSession {
                     ? null
                     : point.on(shard);
             Query query = new Query(steps.apply(shard), statement(plan, arguments), at);
-            Cursor cursor = new Cursor(this, shard, query, shards.size());
+            ResumingCursor cursor =
+                new ResumingCursor(
+                    this,
+                    shard,
+                    query,
+                    shards.size(),
+                    plan.operation() instanceof Operation.Select);
             cursors.add(cursor);
             if (point != null && at != null && at.stamp() == ReadAt.NEWEST) {
               point.choose(cursor.stamp());
@@ -329,7 +336,7 @@ public final class ShardSession {
       cursors.forEach(cursor -> cluster.sawStamp(cursor.stamp()));
       return Result.streaming(plan, cursors);
     } catch (RuntimeException e) {
-      cursors.forEach(Cursor::close);
+      cursors.forEach(ResumingCursor::close);
       throw e;
     }
   }

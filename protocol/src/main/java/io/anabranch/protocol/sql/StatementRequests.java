@@ -29,6 +29,7 @@ public final class StatementRequests {
 
   private static final String INDEX_UNFINISHED = "an index is still being built on this branch";
 
+  private static final String SNAPSHOT_LOST = "the query lost its snapshot";
   private static final String TRANSACTION_LOST =
       "the transaction was rolled back because a shard lost it";
   private static final String NEEDS_TRANSACTION = "the result is too large to log with its commit";
@@ -101,11 +102,16 @@ public final class StatementRequests {
   public static SqlException snapshotLost(int shard) {
     return new SqlException(
         SqlState.SERIALIZATION_FAILURE,
-        "the query lost its snapshot",
+        SNAPSHOT_LOST,
         "The node that was reading shard "
             + shard
             + " stopped, or stopped hearing from the gateway.",
         "Run the query again.");
+  }
+
+  public static boolean isSnapshotLost(SqlException error) {
+    return error.state() == SqlState.SERIALIZATION_FAILURE
+        && SNAPSHOT_LOST.equals(error.getMessage());
   }
 
   /**

@@ -7,9 +7,12 @@ import io.anabranch.net.NodeId;
 import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.ShardSession;
+import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.StampRequests.ReadStamp;
 import io.anabranch.protocol.sql.StatementRequests.Fetch;
 import io.anabranch.protocol.sql.StatementRequests.Query;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +22,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads as of one instant while leaders change, schemas swap and replicas restart. */
 class ReadPointTest extends ShardsTest {
@@ -84,6 +89,35 @@ class ReadPointTest extends ShardsTest {
 
     assertThat(TestTable.text(reader.execute(t.scan(0).plan(), both)))
         .containsExactly("1|11", "2|20", "1|10", "2|20");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aScanGoesOnAtItsInstantWhenItsNodeIsLost(int shardsRead) {
+    t.insertAll(0, IntStream.rangeClosed(3, 50_000).mapToObj(id -> List.<Object>of(id, 7)).toList())
+        .count(session);
+    Map<Integer, Arguments> routed = new HashMap<>(t.scan(0).shards());
+    routed.putAll(t.scan(shardsRead - 1).shards());
+    List<String> before = TestTable.text(session.execute(t.scan(0).plan(), routed));
+
+    Result result = session.execute(t.scan(0).plan(), routed);
+    t.deleteAll(0).count(sessionOn("other"));
+    // Long enough for a snapshot that nobody vouches for to expire.
+    shards.scheduler.sleep(Duration.ofSeconds(7));
+    shards.crash(shards.leader(0));
+
+    assertThat(TestTable.text(result).equals(before)).isTrue();
+  }
+
+  @Test
+  void aScanThatGivesOtherRowsOnAnotherNodeFails() {
+    t.insertAll(0, IntStream.rangeClosed(3, 50_000).mapToObj(id -> List.<Object>of(id, 7)).toList())
+        .count(session);
+    TestTable.Statement scan = t.scanWhere(0, "random() < 0.9");
+    Result result = session.execute(scan.plan(), scan.shards());
+    shards.crash(shards.leader(0));
+
+    assertThat(stateOf(() -> TestTable.text(result))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 
   @Test

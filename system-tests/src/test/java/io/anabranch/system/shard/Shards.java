@@ -200,6 +200,12 @@ final class Shards implements AutoCloseable {
     network.leave(node);
   }
 
+  /** Makes a node's ports close without warning, as far as the others can tell. */
+  void crash(NodeId node) {
+    network.leave(node);
+    lose((from, _) -> from.equals(node));
+  }
+
   RaftStatus status(NodeId node) {
     return servers.get(node).status();
   }
