@@ -3,7 +3,7 @@
 Trigger: a branch has a primary key of its own, and has deleted 200,000 rows. Another branch merges the same key.
 Right: a third branch answers each write within half a second meanwhile. With `control` the first has deleted 40 rows.
 
-Status: open
+Status: fixed
 """
 
 import threading

@@ -5,7 +5,7 @@ row's value of it. The paused branch is rebased, and then resumed.
 Right: the row stays deleted. It is back, since the hold took the key that the row had at the pause.
 With `control` the branch is not paused.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run

@@ -167,10 +167,7 @@ public final class BranchRole implements ShardRole {
 
   @Override
   public long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis) {
-    Branch branch = data().branch(id);
-    if (branch != null) {
-      branch.write(batch, data().store(), changes, data().history());
-    }
+    machine().commit(batch, id, changes);
     return position(id);
   }
 

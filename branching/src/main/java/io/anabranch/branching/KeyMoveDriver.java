@@ -6,11 +6,10 @@ import io.anabranch.branching.feed.MirrorHost;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
 import java.time.Duration;
-import java.util.Objects;
 
 /**
- * Logs the slices in which pending switches move hidden keys, one at a time, for one term of a
- * leader. It belongs to the loop.
+ * Logs the slices in which hidden keys move, one at a time, for one term of a leader. It belongs to
+ * the loop.
  */
 final class KeyMoveDriver {
   private static final Duration PERIOD = Duration.ofMillis(20);
@@ -53,7 +52,7 @@ final class KeyMoveDriver {
   }
 
   private static boolean movesKeys(Branch branch) {
-    return branch.pending() != null && branch.pending().movesKeys();
+    return branch.movesKeys() || branch.isHeldForKeys();
   }
 
   /** A key is right for the moment at which it moves, so that comes last, just before the swap. */
@@ -61,7 +60,7 @@ final class KeyMoveDriver {
     MirrorData data = host.data();
     return movesKeys(branch)
         && !data.lost().mirror()
-        && (data.isWhole() || !Objects.requireNonNull(branch.pending()).live())
+        && data.isWhole()
         && branch.switchTrees().stream().allMatch(data.store()::isComplete);
   }
 }

@@ -7,6 +7,7 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.BranchRequests.Feeding;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.shard.role.Database;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -161,6 +162,107 @@ class OwnWriteHoldsTest {
         });
     assertThat(pair.branches.mostWrites()).isBetween(1, 10_001);
     assertShows("1,7,20,own", "1,3,30,p", "1,8,80,own");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPausedRebaseHoldsEachRowAmongThePausedOnesAndInProduction(boolean pausesFirst) {
+    pair.delete(branch, "1,1,10,p");
+    if (!pausesFirst) {
+      pair.alterProduction(BY_CODE);
+      pair.await(branch);
+    }
+    pair.pause(branch);
+    if (pausesFirst) {
+      pair.alterProduction(BY_CODE);
+    }
+    pair.delete(PRODUCTION, "1,1,10,p");
+    pair.put(PRODUCTION, "1,1,11,p", "1,4,10,p", "1,7,20,p");
+    pair.awaitMirror();
+    pair.rebase(branch);
+    pair.delete(branch, "1,2,20,p");
+    assertThat(pair.rows(branch)).containsExactly("1,3,30,p");
+    assertThat(pair.verify(branch).differences()).isEmpty();
+    pair.resume(branch);
+    assertShows("1,3,30,p", "1,4,10,p");
+    pair.pause(branch);
+    assertShows("1,3,30,p", "1,4,10,p");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"merge", "revert", "resume", "own key"})
+  void keysMoveInSlicesWithoutARebase(String occasion) {
+    List<String> rows =
+        IntStream.range(100, 6_100).mapToObj(i -> "1," + i + "," + -i + ",p").toList();
+    pair.insertTogether(rows);
+    pair.await(branch);
+    pair.deleteTogether(branch, rows);
+    if (!occasion.equals("own key")) {
+      pair.ddl(branch, BY_CODE);
+    }
+    if (occasion.equals("resume")) {
+      pair.pause(branch);
+    }
+    pair.branches.watchWrites();
+    SchemaChange revert = pair.mergeKept(BY_CODE);
+    pair.awaitMirror();
+    switch (occasion) {
+      case "revert" -> pair.alterProduction(revert);
+      case "resume" -> pair.resume(branch);
+      case "own key" -> pair.ddl(branch, BY_CODE);
+      default -> {}
+    }
+    pair.delete(branch, "1,1,10,p");
+    assertShows("1,2,20,p", "1,3,30,p");
+    assertThat(pair.branches.mostWrites()).isBetween(1, 5_001);
+  }
+
+  @Test
+  void aMergedWiderKeyHidesNoSiblingBeforeTheRebase() {
+    List<String> rows = IntStream.range(100, 2_200).mapToObj(i -> "1," + i + ",0,p").toList();
+    pair.insertTogether(rows);
+    pair.ddl(branch, WIDER);
+    pair.await(branch);
+    pair.deleteTogether(branch, rows);
+    pair.mergeWithoutRebase(branch);
+    pair.await(branch);
+    pair.put(PRODUCTION, "1,100,1,p");
+    assertShows("1,1,10,p", "1,2,20,p", "1,3,30,p", "1,100,1,p");
+  }
+
+  @Test
+  void aLateWriteToAMovedRowIsSearchedForBeforeTheSwap() {
+    pair.alterProduction(BY_CODE + ", ALTER v TYPE text USING v || ''");
+    pair.delete(PRODUCTION, "1,1,10,p");
+    pair.delete(PRODUCTION, "1,2,20,p");
+    pair.put(PRODUCTION, "1,1,11,p", "1,2,21,p");
+    pair.awaitMirror();
+    pair.rebaseAround(
+        branch,
+        () -> {
+          List<RowChange> first = List.of(pair.deleteLater(branch, "1,1,10,p"));
+          assertThat(pair.holdsFor(branch, shown -> shown.putsSwitchBack(first))).isTrue();
+          assertThat(pair.staysPlannedAfter(branch, first)).isFalse();
+          pair.until(() -> pair.holdsFor(branch, Database::switchPlanned));
+          List<RowChange> second = List.of(pair.deleteLater(branch, "1,2,20,p"));
+          assertThat(pair.holdsFor(branch, shown -> shown.putsSwitchBack(second))).isFalse();
+          assertThat(pair.staysPlannedAfter(branch, second)).isTrue();
+        });
+    assertShows("1,3,30,p");
+  }
+
+  @Test
+  void aDeleteWhileProductionLacksTheTableIsHeldAcrossANewKey() {
+    pair.put(branch, "1,5,50,own");
+    SchemaChange revert = pair.mergeKept("DROP TABLE t");
+    pair.await(branch);
+    pair.delete(branch, "1,5,50,own");
+    pair.alterProduction(revert);
+    pair.alterProduction(BY_CODE);
+    pair.await(branch);
+    pair.rebase(branch);
+    pair.put(PRODUCTION, "1,5,50,p");
+    assertShows("1,1,10,p", "1,2,20,p", "1,3,30,p");
   }
 
   @Test

@@ -54,11 +54,42 @@ class RandomKeysTest {
     }
   }
 
+  /** The held values of the identity, and the rows of those that were deleted. */
+  private record Holds(Set<Integer> hidden, Map<Integer, Row> deleted) {
+    static Holds none() {
+      return new Holds(new HashSet<>(), new HashMap<>());
+    }
+
+    Holds copy() {
+      return new Holds(new HashSet<>(hidden), new HashMap<>(deleted));
+    }
+
+    Holds moved(Key from, Key to, List<Row> rows) {
+      Holds moved = none();
+      for (int key : new TreeSet<>(hidden)) {
+        Optional<Row> gone = Optional.ofNullable(deleted.get(key));
+        rows.stream()
+            .filter(row -> row.at(from) == key)
+            .findFirst()
+            .or(() ->
+                gone.filter(row -> rows.stream().noneMatch(other -> other.at(to) == row.at(to))))
+            .ifPresent(row -> {
+              moved.hidden.add(row.at(to));
+              gone.ifPresent(last -> moved.deleted.putIfAbsent(row.at(to), last));
+            });
+      }
+      return moved;
+    }
+  }
+
   private final List<String> story = new ArrayList<>();
   private final List<Row> production = new ArrayList<>();
   private final List<Row> own = new ArrayList<>();
-  private Set<Integer> hidden = new HashSet<>();
-  private Map<Integer, Row> deleted = new HashMap<>();
+  private Holds holds = Holds.none();
+
+  /** What counts after the pause. They move by production's rows, and not by the paused ones. */
+  private Holds resumed = Holds.none();
+
   private Key productionKey = Key.ID;
   private Key branchKey = Key.ID;
   private Key anchorKey = Key.ID;
@@ -67,7 +98,6 @@ class RandomKeysTest {
   private Key pausedKey;
   private SchemaChange revert;
   private boolean isBehind;
-  private boolean tableIsDropped;
   private boolean pausedBehind;
   private ShardPair pair;
   private DatabaseId branch;
@@ -109,14 +139,10 @@ class RandomKeysTest {
       default -> {
         if (random.nextInt(3) == 0) {
           story.add("reset");
-          if (branchKey != anchorKey) {
-            // Whether the two sides share a key at the reset depends on how far the branch is.
-            check();
-          }
           pair.reset(branch);
           own.clear();
-          hidden.clear();
-          deleted.clear();
+          holds = Holds.none();
+          resumed = Holds.none();
           identity = anchorKey;
           adoptSharedKey();
         }
@@ -157,10 +183,11 @@ class RandomKeysTest {
             : source
                 .filter(_ -> deletes || (found.isPresent() && !wasOwn))
                 .map(replaced -> replaced.at(identity));
-    held.ifPresent(hidden::add);
+    held.ifPresent(this::hide);
     if (deletes) {
-      if (!tableIsDropped || pausedRows != null) {
-        held.ifPresent(key -> deleted.putIfAbsent(key, source.orElseGet(found::orElseThrow)));
+      for (Holds side : List.of(holds, resumed)) {
+        held.ifPresent(
+            key -> side.deleted().putIfAbsent(key, source.orElseGet(found::orElseThrow)));
       }
       pair.delete(branch, row.text());
     } else {
@@ -188,9 +215,7 @@ class RandomKeysTest {
     SchemaChange back = pair.mergeKept("DROP TABLE t");
     List<Row> kept = List.copyOf(production);
     production.clear();
-    tableIsDropped = true;
     writeBranch();
-    tableIsDropped = false;
     story.add("production reverts the drop");
     pair.alterProduction(back);
     production.addAll(kept);
@@ -203,6 +228,7 @@ class RandomKeysTest {
     if (branchKey != anchorKey) {
       return;
     }
+    pair.awaitMirror();
     check();
     Key next = branchKey.other();
     story.add("branch takes " + next);
@@ -242,6 +268,7 @@ class RandomKeysTest {
       pair.until(() -> pair.feeding(branch) == Feeding.LIVE);
       pair.pause(branch);
       pausedRows = List.copyOf(production);
+      resumed = holds.copy();
       pausedKey = productionKey;
       pausedBehind = isBehind;
     } else {
@@ -249,6 +276,7 @@ class RandomKeysTest {
       pair.awaitMirror();
       pair.resume(branch);
       pausedRows = null;
+      holds = resumed.copy();
       adoptSharedKey();
     }
   }
@@ -271,23 +299,8 @@ class RandomKeysTest {
 
   private void identifyBy(Key next) {
     if (next != identity) {
-      Set<Integer> moved = new HashSet<>();
-      Map<Integer, Row> stillDeleted = new HashMap<>();
-      for (int key : new TreeSet<>(hidden)) {
-        Optional<Row> gone = Optional.ofNullable(deleted.get(key));
-        base().stream()
-            .filter(row -> row.at(identity) == key)
-            .findFirst()
-            .or(() ->
-                gone.filter(
-                    row -> base().stream().noneMatch(other -> other.at(next) == row.at(next))))
-            .ifPresent(row -> {
-              moved.add(row.at(next));
-              gone.ifPresent(last -> stillDeleted.putIfAbsent(row.at(next), last));
-            });
-      }
-      hidden = moved;
-      deleted = stillDeleted;
+      holds = holds.moved(identity, next, base());
+      resumed = resumed.moved(identity, next, production);
       identity = next;
     }
     holdOwnKeys();
@@ -295,8 +308,13 @@ class RandomKeysTest {
 
   private void holdOwnKeys() {
     if (identity == branchKey) {
-      own.forEach(row -> hidden.add(row.at(identity)));
+      own.forEach(row -> hide(row.at(identity)));
     }
+  }
+
+  private void hide(int key) {
+    holds.hidden().add(key);
+    resumed.hidden().add(key);
   }
 
   private boolean fits(Key key) {
@@ -309,7 +327,7 @@ class RandomKeysTest {
   }
 
   private Stream<Row> unhidden() {
-    return base().stream().filter(row -> !hidden.contains(row.at(identity)));
+    return base().stream().filter(row -> !holds.hidden().contains(row.at(identity)));
   }
 
   private List<Row> shown() {

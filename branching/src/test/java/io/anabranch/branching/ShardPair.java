@@ -33,6 +33,7 @@ import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.sql.edit.EditContext;
 import io.anabranch.sql.edit.SchemaEditor;
@@ -47,9 +48,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -417,6 +420,20 @@ final class ShardPair implements AutoCloseable {
 
   void commit(DatabaseId id, List<RowChange> changes) {
     branches.step(batch -> branches.role.commit(batch, id, changes, 0));
+  }
+
+  boolean holdsFor(DatabaseId id, Predicate<Database> question) {
+    return branches.get(() -> question.test(branches.role.database(id)));
+  }
+
+  /** Commits, and returns whether the branch's switch could swap in the next entry. */
+  boolean staysPlannedAfter(DatabaseId id, List<RowChange> changes) {
+    var planned = new AtomicBoolean();
+    branches.step(batch -> {
+      branches.role.commit(batch, id, changes, 0);
+      planned.set(branches.role.database(id).switchPlanned());
+    });
+    return planned.get();
   }
 
   void deleteTogether(DatabaseId id, List<String> rows) {

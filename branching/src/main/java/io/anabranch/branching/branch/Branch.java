@@ -1,6 +1,7 @@
 package io.anabranch.branching.branch;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.branching.read.PlacedReader;
 import io.anabranch.branching.read.TableMisfits;
 import io.anabranch.branching.read.Trees;
 import io.anabranch.model.change.RowMapping;
@@ -13,6 +14,7 @@ import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.Batch;
+import io.anabranch.store.FreezeId;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
@@ -68,7 +70,7 @@ public record Branch(
       @Nullable Boolean defersBuild,
       @Nullable Map<TableId, KeyChange> keyChanges,
       @Nullable Boolean refused,
-      @Nullable Map<TableId, KeyMove> keyMoves) {
+      @Nullable Map<TableId, Rekeying> keyMoves) {
     Pending on(@Nullable Base next, boolean isLive, boolean isRefused) {
       return new Pending(
           change,
@@ -84,18 +86,18 @@ public record Branch(
     }
 
     Pending with(
-        Overlay next, @Nullable Map<TableId, KeyChange> changes, Map<TableId, KeyMove> moves) {
+        Overlay next, @Nullable Map<TableId, KeyChange> changes, Map<TableId, Rekeying> moves) {
       return new Pending(
           change, anchor, next, base, live, Map.of(), defersBuild, changes, refused, moves);
     }
 
-    Map<TableId, KeyMove> moves() {
+    Map<TableId, Rekeying> moves() {
       return Objects.requireNonNullElse(keyMoves, Map.of());
     }
 
     /** Returns whether it is planned, and some hidden keys have yet to move. */
-    public boolean movesKeys() {
-      return base != null && !moves().values().stream().allMatch(KeyMove::isDone);
+    boolean movesKeys() {
+      return base != null && !moves().values().stream().allMatch(Rekeying::isDone);
     }
 
     Optional<KeyChange> keyChange(TableId table) {
@@ -135,6 +137,49 @@ public record Branch(
     return hold != null ? hold.trees(store) : Trees.live(store);
   }
 
+  @Nullable FreezeId freeze() {
+    return hold == null ? null : hold.freeze();
+  }
+
+  /** Returns the keys of the production rows that it has replaced or deleted. */
+  public HoldTree holds(TableId table) {
+    return new HoldTree(overlay.hidden(table), freeze());
+  }
+
+  /** Returns the keys that are moving: for its switch, or else for the end of its hold. */
+  Map<TableId, Rekeying> moves() {
+    if (pending != null) {
+      return pending.moves();
+    }
+    return hold == null || hold.moves() == null ? Map.of() : hold.moves();
+  }
+
+  /** Returns whether {@link #moveKeys} has work. */
+  public boolean movesKeys() {
+    return pending != null
+        ? pending.movesKeys()
+        : !moves().values().stream().allMatch(Rekeying::isDone);
+  }
+
+  /** Returns whether its hold lasts only until its keys have moved. */
+  public boolean isHeldForKeys() {
+    return hold != null && hold.moves() != null;
+  }
+
+  private Branch withMoves(Map<TableId, Rekeying> moves) {
+    if (moves.equals(moves())) {
+      return this;
+    }
+    return pending != null
+        ? with(overlay, pending.with(pending.overlay(), pending.keyChanges(), moves))
+        : with(Objects.requireNonNull(hold).withMoves(moves));
+  }
+
+  Branch with(Hold next) {
+    return new Branch(
+        startPosition, cutId, paused, anchor, overlay, fed, next, catchUp, pending, keepsRows);
+  }
+
   /** Returns the version of production's schema whose key a table's hidden keys are. */
   long identityVersion(TableId table) {
     BaseTable rows = base().tables().get(table);
@@ -146,7 +191,10 @@ public record Branch(
 
   /** Returns a table as clients see it. */
   public TableReader table(TableId table, StoreReader store) {
-    return OverlaidReader.open(table, overlay, base(), baseTrees(store), store);
+    BaseTable rows = base().tables().get(table);
+    return rows == null
+        ? PlacedReader.of(overlay.rows(), table, store)
+        : new OverlaidReader(this, table, rows, store);
   }
 
   /**
@@ -164,7 +212,7 @@ public record Branch(
       return BranchRequests.Feeding.PAUSED;
     }
     if (fed != null) {
-      return BranchRequests.Feeding.LIVE;
+      return isHeldForKeys() ? BranchRequests.Feeding.CATCHING_UP : BranchRequests.Feeding.LIVE;
     }
     return catchUp != null
         ? BranchRequests.Feeding.CATCHING_UP
@@ -203,9 +251,7 @@ public record Branch(
     if (catchUp != null) {
       trees.addAll(catchUp.trees());
     }
-    if (pending != null) {
-      pending.moves().values().forEach(move -> trees.addAll(move.trees()));
-    }
+    moves().values().forEach(move -> trees.addAll(move.trees()));
     targetTrees().forEach(trees::addAll);
     return trees;
   }
@@ -247,10 +293,14 @@ public record Branch(
     return misfits;
   }
 
-  /** Applies a commit made on the branch. Only the overlay is written. */
-  public void write(Batch batch, Store store, List<RowChange> changes, History history) {
+  /**
+   * Applies a commit made on the branch. Returns this branch, unless a move of keys has more work
+   * now.
+   */
+  public Branch write(Batch batch, Store store, List<RowChange> changes, History history) {
     Map<TableId, HiddenKeys> hidden = new HashMap<>();
-    Map<TableId, KeyMove.Route> routes = new HashMap<>();
+    Map<TableId, Rekeying.Routes> routes = new HashMap<>();
+    Map<TableId, Rekeying> moves = new HashMap<>(moves());
     for (RowChange change : changes) {
       TableId table = change.table();
       TreeId rows = overlay.rows().placement(table).rows();
@@ -264,38 +314,30 @@ public record Branch(
       }
       Optional<Bytes> held =
           hidden
-              .computeIfAbsent(table, _ -> new HiddenKeys(this, table, store))
+              .computeIfAbsent(table, _ -> new HiddenKeys(this, table, store, history))
               .note(batch, change, before != null);
-      KeyMove move = pending == null ? null : pending.moves().get(table);
+      Rekeying move = moves.get(table);
       if (move != null) {
-        KeyMove.Route route =
+        Rekeying.Routes route =
             routes.computeIfAbsent(
-                table, _ -> new Identities(history, store).route(batch, this, table));
-        move.follow(
-            batch,
-            route,
-            overlay.hidden(table),
-            held,
-            before == null ? change.before() : null,
-            change.after());
+                table, _ -> new Identities(history, store).routes(batch, this, table));
+        moves.put(table, move.follow(batch, route, change, held, before != null));
       }
     }
+    return withMoves(moves);
   }
 
-  /** Moves a slice of the hidden keys that the pending switch changes, if any are left. */
+  /** Moves a slice of the hidden keys that have to, if any are left. */
   public Branch moveKeys(Batch batch, Store store, History history) {
-    if (pending == null) {
-      return this;
-    }
+    Map<TableId, Rekeying> moves = new HashMap<>(moves());
     for (Table table : schema().tables()) {
-      KeyMove move = pending.moves().get(table.id());
+      Rekeying move = moves.get(table.id());
       if (move != null && !move.isDone()) {
-        KeyMove.Route route = new Identities(history, store).route(batch, this, table.id());
-        Map<TableId, KeyMove> moves = new HashMap<>(pending.moves());
+        Rekeying.Routes routes = new Identities(history, store).routes(batch, this, table.id());
         moves.put(
             table.id(),
-            move.step(batch, store, route, overlay.rows().placement(table.id()).rows()));
-        return with(overlay, pending.with(pending.overlay(), pending.keyChanges(), moves));
+            move.step(batch, store, routes, overlay.rows().placement(table.id()).rows()));
+        return withMoves(moves);
       }
     }
     return this;

@@ -1,6 +1,7 @@
 package io.anabranch.branching.branch;
 
 import io.anabranch.base.SqlState;
+import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
@@ -16,6 +17,7 @@ import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -78,6 +80,16 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch cl
         && pending.base() != null
         && !pending.movesKeys()
         && (mirrorIsWhole || !pending.live());
+  }
+
+  @Override
+  public boolean putsSwitchBack(List<RowChange> changes) {
+    Map<TableId, Rekeying> moves = branch.moves();
+    return changes.stream()
+        .anyMatch(change -> {
+          Rekeying move = moves.get(change.table());
+          return move != null && move.isReopenedBy(change);
+        });
   }
 
   @Override

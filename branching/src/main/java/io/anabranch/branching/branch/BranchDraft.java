@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * trees that can, and is fed again when they are complete; if its schema cannot be derived from
  * production's at all, it stays held until a rebase.
  *
+ * <p>A hold also lasts while many hidden keys move to a key that production has taken.
+ *
  * <p>Every branch is also held while the mirror has only part of a transaction. No hold ends in
  * that time, and no switch swaps to trees that follow the mirror.
  *
@@ -191,10 +193,14 @@ public final class BranchDraft {
 
   /** Holds the branch at a position after which its trees no longer follow the mirror. */
   public void detach(LogTail at, Tables mirror) {
+    holdUnlessHeld(at, mirror);
+    fed = null;
+  }
+
+  private void holdUnlessHeld(LogTail at, Tables mirror) {
     if (hold == null) {
       hold(at, mirror);
     }
-    fed = null;
   }
 
   /** Follows production's swap, which comes just after the given position. */
@@ -211,6 +217,9 @@ public final class BranchDraft {
             .flatMap(
                 planned -> withoutBuilding(base, planned, change, old.treesOf(swapped), mirror));
     if (next.isPresent() && pendingCanFollow(mirror)) {
+      if (context.rules() == Rules.CURRENT && identities.movesInSlices(original, next.get())) {
+        holdUnlessHeld(before, old.current());
+      }
       fed = next.get();
     } else {
       detach(before, old.current());
@@ -309,8 +318,8 @@ public final class BranchDraft {
         catchUp = planned;
       }
     }
-    if (fed != null && !paused && whole) {
-      hold = null;
+    if (hold != null) {
+      hold = fed != null && !paused ? untilFed(hold, fed, whole) : hold.withMoves(Map.of());
     }
     Branch.Pending planned =
         pending == null ? null : plan(pending, mirror, paused || (!whole && switchesOnHold()));
@@ -343,7 +352,25 @@ public final class BranchDraft {
     next = next.with(identities.settle(context.batch(), original, next), planned);
     return planned == null
         ? next
-        : next.with(next.overlay(), identities.plan(context.draft(), next, planned));
+        : next.with(next.overlay(), identities.plan(context.draft(), next, planned, mirror));
+  }
+
+  /** Returns what is left of a hold that nothing asks for, and null if it can end. */
+  private @Nullable Hold untilFed(Hold held, Base next, boolean whole) {
+    // A swap has moved its own keys, and a reset leaves none.
+    boolean waits =
+        context.rules() == Rules.CURRENT
+            && overlay.rows().equals(original.overlay().rows())
+            && (original.isHeldForKeys() || identities.movesInSlices(original, next));
+    if (waits && pending != null) {
+      // The switch moves them.
+      return held.withMoves(Map.of());
+    }
+    Map<TableId, Rekeying> moves =
+        waits ? identities.planFeeding(context.draft(), original.with(held), next) : Map.of();
+    return whole && moves.values().stream().allMatch(Rekeying::isDone)
+        ? null
+        : held.withMoves(moves);
   }
 
   /** Returns the trees of hidden keys that {@link #finish} translated by production's rows. */
@@ -463,6 +490,6 @@ public final class BranchDraft {
         trees.stream()
             .filter(forest::containsKey)
             .collect(Collectors.toMap(tree -> tree, forest::get));
-    hold = new Hold(freeze, at, mirror, frozen, withoutTargets(base));
+    hold = new Hold(freeze, at, mirror, frozen, withoutTargets(base), null);
   }
 }

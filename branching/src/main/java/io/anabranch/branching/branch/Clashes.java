@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * branches share production's trees and each has its own rows.
  */
 final class Clashes {
+  private final Branch branch;
   private final Overlay overlay;
   private final Table table;
   private final BaseTable base;
@@ -42,6 +43,7 @@ final class Clashes {
   private final boolean notesInserts;
 
   Clashes(Branch branch, Table table, BaseTable base, StoreReader store) {
+    this.branch = branch;
     this.table = table;
     this.base = base;
     this.store = store;
@@ -70,6 +72,7 @@ final class Clashes {
   List<Object> fingerprint() {
     List<Object> parts = new ArrayList<>();
     parts.add(live(overlay.hidden(table.id())).digest());
+    parts.add(branch.holds(table.id()));
     for (Index index : uniques) {
       parts.add(index);
       parts.add(live(own.index(index.id())).digest());
@@ -125,7 +128,7 @@ final class Clashes {
 
   private void searchInserts(Consumer<TableMisfits.Found> found) {
     TableReader production = base.reader(table, trees);
-    try (RowCursor held = live(overlay.hidden(table.id())).scan(KeyRange.ALL, false)) {
+    try (RowCursor held = branch.holds(table.id()).open(store).scan(KeyRange.ALL, false)) {
       while (held.next()) {
         if (held.value().equals(HoldNote.INSERTED) && production.get(held.key()) != null) {
           found.accept(
@@ -143,7 +146,7 @@ final class Clashes {
 
   /** Leaves out the rows that clash in an index that was searched before, so none comes twice. */
   private void search(Index index, List<OwnValues> searched, Consumer<TableMisfits.Found> found) {
-    var reader = new OverlaidReader(table.id(), overlay, base, trees, store, null);
+    var reader = new OverlaidReader(branch, table.id(), base, store);
     var encoder = new EntryEncoder(table.layout(), index.parts(), null);
     TreeReader ownRows = live(own.rows());
     try (RowCursor mine = live(own.index(index.id())).scan(KeyRange.ALL, false);

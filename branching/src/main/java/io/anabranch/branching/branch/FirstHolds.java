@@ -22,9 +22,9 @@ final class FirstHolds {
   static void note(Batch batch, StoreReader store, Branch branch, RowChange change) {
     BaseTable base = branch.base().tables().get(change.table());
     if (base != null) {
-      TreeId hidden = branch.overlay().hidden(change.table());
+      HoldTree hidden = branch.holds(change.table());
       base.sourceKeys(change.key(), branch.baseTrees(store))
-          .forEach(key -> HiddenKeys.hide(batch, hidden, key, HoldNote.WRITTEN));
+          .forEach(key -> hidden.hide(batch, key, HoldNote.WRITTEN));
     }
   }
 
@@ -42,7 +42,7 @@ final class FirstHolds {
             carried.accept(hidden);
             try (Snapshot unchanged = context.store().snapshot()) {
               new KeyMover(before, table, unchanged, new KeyChange(rows, null))
-                  .rewrite(context.batch(), hidden);
+                  .rewrite(context.batch());
             }
           }
         });

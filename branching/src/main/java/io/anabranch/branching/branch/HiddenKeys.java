@@ -15,6 +15,7 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.store.Batch;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
@@ -35,7 +36,7 @@ final class HiddenKeys {
   static final Layout LAYOUT = new Layout(List.of(), List.of());
 
   private final StoreReader store;
-  private final TreeId tree;
+  private final HoldTree tree;
   private final TreeId ownRows;
   private final RowIdentity identity;
   private final @Nullable BaseTable base;
@@ -44,12 +45,11 @@ final class HiddenKeys {
   private final @Nullable Function<Bytes, Optional<Bytes>> ofRow;
   private final boolean followsFromOwnKey;
   private final boolean notesInserts;
-  private final Supplier<Function<Bytes, Optional<Bytes>>> asSource =
-      Suppliers.memoize(this::toSourceRows);
+  private final Supplier<BiFunction<HoldNote.Kind, Bytes, Bytes>> ofFoundRow;
 
-  HiddenKeys(Branch branch, TableId table, StoreReader store) {
+  HiddenKeys(Branch branch, TableId table, StoreReader store, History history) {
     this.store = store;
-    tree = branch.overlay().hidden(table);
+    tree = branch.holds(table);
     ownRows = branch.overlay().rows().placement(table).rows();
     base = branch.base().tables().get(table);
     baseVersion = branch.base().productionVersion();
@@ -59,6 +59,7 @@ final class HiddenKeys {
     ofRow = fromRow == null ? null : RowIdentity.keysBy(fromRow);
     followsFromOwnKey = identity.followsFromOwnKey();
     notesInserts = notesInserts(branch.schema().table(table), identity);
+    ofFoundRow = Suppliers.memoize(() -> notesOfFoundRows(branch, table, history));
   }
 
   /** Only there can a branch get a key that production will use without anybody's choosing it. */
@@ -84,10 +85,10 @@ final class HiddenKeys {
         note = deleted(batch, change, key);
       } else if (!wasOwn && foundRow) {
         note = withRow(HoldNote.Kind.REPLACED, change, key);
-      } else if (!wasOwn && batch.get(tree, key) == null) {
+      } else if (!wasOwn && tree.get(batch, key) == null) {
         note = notesInserts ? HoldNote.INSERTED : HoldNote.NEW;
       }
-      hide(batch, tree, key, note);
+      tree.hide(batch, key, note);
     });
     return held;
   }
@@ -111,7 +112,7 @@ final class HiddenKeys {
 
   /** Holds the row that an own row keeps from showing, before a change of key parts the two. */
   void holdMasked(Batch batch, Bytes ownKey) {
-    rowAt(ownKey).ifPresent(key -> hide(batch, tree, key, HoldNote.WRITTEN));
+    rowAt(ownKey).ifPresent(key -> tree.hide(batch, key, HoldNote.WRITTEN));
   }
 
   private Optional<Bytes> rowAt(Bytes ownKey) {
@@ -125,7 +126,7 @@ final class HiddenKeys {
   /** Of several rows that have the key by now, only an earlier note tells which was replaced. */
   private Bytes deleted(Batch batch, RowChange change, Bytes held) {
     HoldNote earlier =
-        HoldNote.decode(Objects.requireNonNullElse(batch.get(tree, held), HoldNote.WRITTEN));
+        HoldNote.decode(Objects.requireNonNullElse(tree.get(batch, held), HoldNote.WRITTEN));
     return earlier.row() != null && base != null && base.sourceKeys(change.key(), trees).size() > 1
         ? earlier.asDeleted()
         : withRow(HoldNote.Kind.DELETED, change, held);
@@ -133,44 +134,63 @@ final class HiddenKeys {
 
   /** Notes production's row if it still has the key, and otherwise the one that the write found. */
   private Bytes withRow(HoldNote.Kind kind, RowChange change, Bytes held) {
-    if (base == null) {
-      return HoldNote.WRITTEN;
-    }
     Bytes row =
-        base.sourceKeys(change.key(), trees).stream()
-            .findFirst()
-            .filter(key ->
-                identity.isOwnKey()
-                    || identity.ofSource(base, trees).apply(key).equals(Optional.of(held)))
-            .map(trees.open(base.sourceRows())::get)
-            .or(() -> Optional.ofNullable(change.before()).flatMap(asSource.get()))
-            .orElse(null);
-    return row == null
+        base == null
+            ? null
+            : base.sourceKeys(change.key(), trees).stream()
+                .findFirst()
+                .filter(key ->
+                    identity.isOwnKey()
+                        || identity.ofSource(base, trees).apply(key).equals(Optional.of(held)))
+                .map(trees.open(base.sourceRows())::get)
+                .orElse(null);
+    if (base != null && row != null) {
+      return HoldNote.of(kind, baseVersion, base.source().layout(), row);
+    }
+    return change.before() == null
         ? HoldNote.WRITTEN
-        : HoldNote.of(kind, baseVersion, base.source().layout(), row);
+        : ofFoundRow.get().apply(kind, change.before());
   }
 
-  /** Returns a function from a row of the branch to as much of production's as it tells. */
-  private Function<Bytes, Optional<Bytes>> toSourceRows() {
-    RowMapping mapping = Objects.requireNonNull(base).mapping();
-    Map<ColumnId, Expr> values = mapping.recoverable();
-    mapping
-        .from()
+  /** A table that production has dropped may come back, so its rows are noted as of the anchor. */
+  private BiFunction<HoldNote.Kind, Bytes, Bytes> notesOfFoundRows(
+      Branch branch, TableId table, History history) {
+    if (base != null) {
+      return notes(base.mapping(), base.mapping().from(), baseVersion);
+    }
+    SwitchPlan.Anchor anchor = branch.anchor();
+    Table anchored = history.formerTable(table, anchor.productionVersion()).orElse(null);
+    if (anchored == null || KeyMappings.isCreated(anchor, table)) {
+      return (_, _) -> HoldNote.WRITTEN;
+    }
+    return notes(
+        KeyMappings.edit(anchor, branch.schema().table(table)),
+        anchored.layout(),
+        anchor.productionVersion());
+  }
+
+  /** Returns what notes a row of the branch, with as much of production's as it tells. */
+  private static BiFunction<HoldNote.Kind, Bytes, Bytes> notes(
+      RowMapping toBranch, Layout source, long version) {
+    Map<ColumnId, Expr> values = toBranch.recoverable();
+    source
         .fields()
         .forEach(field -> values.putIfAbsent(field.id(), Exprs.constant(field.type(), null)));
     Optional<Translator> back =
-        RowMapping.tryOf(mapping.to(), mapping.from(), values).map(Translator::new);
-    return row ->
-        back.flatMap(way -> RowIdentity.translate(way, row)).map(Translator.Translated::row);
+        RowMapping.tryOf(toBranch.to(), source, values).map(Translator::new);
+    return (kind, row) ->
+        back.flatMap(way -> RowIdentity.translate(way, row))
+            .map(found -> HoldNote.of(kind, version, source, found.row()))
+            .orElse(HoldNote.WRITTEN);
   }
 
   boolean any() {
-    return store.tree(tree, null).count() > 0;
+    return store.tree(tree.id(), null).count() > 0;
   }
 
   /** Version 0.2.0 noted no keys in a table that production lacked. */
   boolean missOwnRows() {
-    return store.tree(tree, null).count() < store.tree(ownRows, null).count();
+    return store.tree(tree.id(), null).count() < store.tree(ownRows, null).count();
   }
 
   /** Gives each own row its hold, where its primary key says which row of production it is. */
@@ -183,17 +203,8 @@ final class HiddenKeys {
       while (rows.next()) {
         holds
             .apply(rows.key(), rows.value())
-            .ifPresent(key -> hide(batch, tree, key, HoldNote.OWN_ROW));
+            .ifPresent(key -> tree.hide(batch, key, HoldNote.OWN_ROW));
       }
-    }
-  }
-
-  /** Adds a key to a tree of hidden keys, or gives it a note that says more. */
-  static void hide(Batch batch, TreeId tree, Bytes key, Bytes note) {
-    Bytes present = batch.get(tree, key);
-    if (present == null
-        || HoldNote.decode(note).kind().compareTo(HoldNote.decode(present).kind()) > 0) {
-      batch.write(tree, key, present, note);
     }
   }
 }

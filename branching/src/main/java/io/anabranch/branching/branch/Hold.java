@@ -5,6 +5,7 @@ import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.Placer;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.branching.read.Trees;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.store.FreezeId;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeDef;
@@ -12,6 +13,7 @@ import io.anabranch.store.TreeId;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A branch that stands still while the mirror moves on.
@@ -20,9 +22,15 @@ import java.util.Set;
  * @param mirror the mirror's tables at P
  * @param frozen the trees that the freeze holds, as they were defined at P
  * @param base what the branch reads: frozen trees, and any that were built from them since
+ * @param moves of the tables whose hidden keys must move before the branch can be fed
  */
 public record Hold(
-    FreezeId freeze, LogTail at, Tables mirror, Map<TreeId, TreeDef> frozen, Base base) {
+    FreezeId freeze,
+    LogTail at,
+    Tables mirror,
+    Map<TreeId, TreeDef> frozen,
+    Base base,
+    @Nullable Map<TableId, Rekeying> moves) {
   public Trees trees(StoreReader store) {
     return Trees.of(store, tree -> frozen.containsKey(tree) ? freeze : null);
   }
@@ -41,7 +49,11 @@ public record Hold(
   }
 
   Hold withBase(Base next) {
-    return new Hold(freeze, at, mirror, frozen, next);
+    return new Hold(freeze, at, mirror, frozen, next, moves);
+  }
+
+  Hold withMoves(Map<TableId, Rekeying> next) {
+    return new Hold(freeze, at, mirror, frozen, base, next.isEmpty() ? null : next);
   }
 
   /** Returns a planner that uses frozen trees where they serve, and otherwise builds from them. */

@@ -7,6 +7,7 @@ import io.anabranch.model.row.Buffer;
 import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.row.RowFormat;
 import io.anabranch.model.schema.Layout;
+import io.anabranch.store.FreezeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param version of production's schema, in which the row is
  * @param row production's row as it was replaced or deleted. It tells which row is meant if
  *     production lacks it later, or has several with its old key.
+ * @param split if present, it stands in for all the rest
  */
-record HoldNote(Kind kind, @Nullable Long version, @Nullable Bytes row) {
+record HoldNote(Kind kind, @Nullable Long version, @Nullable Bytes row, @Nullable Split split) {
+  /** The two notes of a key in a {@link HoldTree}. A side without one does not hold the key. */
+  record Split(FreezeId freeze, @Nullable Bytes frozen, @Nullable Bytes fed) {}
+
   /** Why a key is held. Of two reasons the later one is kept. */
   enum Kind {
     /** An own row got this key when the keys moved. */
@@ -38,20 +43,33 @@ record HoldNote(Kind kind, @Nullable Long version, @Nullable Bytes row) {
   }
 
   static final Bytes WRITTEN = Bytes.EMPTY;
-  static final Bytes OWN_ROW = new HoldNote(Kind.OWN_ROW, null, null).encode();
-  static final Bytes NEW = new HoldNote(Kind.NEW, null, null).encode();
-  static final Bytes INSERTED = new HoldNote(Kind.INSERTED, null, null).encode();
+  static final Bytes OWN_ROW = new HoldNote(Kind.OWN_ROW, null, null, null).encode();
+  static final Bytes NEW = new HoldNote(Kind.NEW, null, null, null).encode();
+  static final Bytes INSERTED = new HoldNote(Kind.INSERTED, null, null, null).encode();
 
   /** A value that is longer than this is not kept, since it is unlikely to become part of a key. */
   private static final int LONGEST_VALUE = 512;
 
   static Bytes of(Kind kind, long version, Layout layout, Bytes row) {
     Bytes kept = row.length() <= LONGEST_VALUE ? row : withoutLongValues(layout, row);
-    return new HoldNote(kind, version, kept).encode();
+    return new HoldNote(kind, version, kept, null).encode();
+  }
+
+  static Bytes split(FreezeId freeze, @Nullable Bytes frozen, @Nullable Bytes fed) {
+    return new HoldNote(Kind.WRITTEN, null, null, new Split(freeze, frozen, fed)).encode();
+  }
+
+  /** Returns the note that counts for a branch in a freeze, or for one that is fed. */
+  static @Nullable Bytes seenIn(@Nullable FreezeId freeze, @Nullable Bytes stored) {
+    Split split = stored == null ? null : decode(stored).split();
+    if (split == null) {
+      return stored;
+    }
+    return split.freeze().equals(freeze) ? split.frozen() : split.fed();
   }
 
   Bytes asDeleted() {
-    return new HoldNote(Kind.DELETED, version, row).encode();
+    return new HoldNote(Kind.DELETED, version, row, null).encode();
   }
 
   boolean foundNoRow() {
@@ -60,7 +78,7 @@ record HoldNote(Kind kind, @Nullable Long version, @Nullable Bytes row) {
 
   static HoldNote decode(Bytes stored) {
     return stored.length() == 0
-        ? new HoldNote(Kind.WRITTEN, null, null)
+        ? new HoldNote(Kind.WRITTEN, null, null, null)
         : Wire.decode(HoldNote.class, stored);
   }
 

@@ -1,6 +1,8 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.base.Bytes;
 import io.anabranch.branching.placement.ForestDraft;
+import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.branching.read.Trees;
 import io.anabranch.model.change.RowMapping;
@@ -13,6 +15,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.store.Batch;
+import io.anabranch.store.FreezeId;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
@@ -22,6 +25,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +35,11 @@ import org.jspecify.annotations.Nullable;
  * other follows production's key.
  */
 final class Identities {
+  /** The identity that a table's hidden keys are to have, over these of production's rows. */
+  private record Target(
+      FormerTable former, long version, RowIdentity identity, @Nullable BaseTable rows) {}
 
+  private final History history;
   private final KeyMappings mappings;
   private final KeyMovers movers;
   private final Store store;
@@ -38,6 +47,7 @@ final class Identities {
   private final Set<TreeId> carriedByRows = new HashSet<>();
 
   Identities(History history, Store store) {
+    this.history = history;
     mappings = new KeyMappings(history);
     movers = new KeyMovers(mappings, store);
     this.store = store;
@@ -76,7 +86,8 @@ final class Identities {
       NextTable next = next(before, former, after, table);
       identities.put(table.id(), next.identity());
       if (former != null) {
-        KeyMove move = swapped == null ? null : swapped.moves().get(former.table().id());
+        Rekeying move =
+            switched || before.pending() == null ? before.moves().get(former.table().id()) : null;
         overlay = overlay.withHidden(table.id(), carry(batch, before, former, after, next, move));
       }
     }
@@ -87,44 +98,145 @@ final class Identities {
     Base base = after.base();
     BaseTable rows = base.tables().get(table.id());
     boolean leavesHold = before.hold() != null && after.hold() == null;
-    long version = version(before, former, after.anchor());
+    long version =
+        rows == null || !leavesHold || movers.canRead(rows)
+            ? version(before, former, table, after.anchor(), base)
+            : anchoredVersion(before, former, after.anchor());
     RowIdentity identity = describe(table, version, after.anchor(), base);
-    long anchored = after.anchor().productionVersion();
-    if (rows != null && base.productionVersion() > version) {
-      // Rows that share an old key collide on the branch if that is its own key. Otherwise they all
-      // show, and one hold would hide them all.
-      boolean follows = !identity.isOwnKey() && (rows.keepsKey() || identity.fromSource() != null);
-      // A shared key that production gives up again, as by a revert, leaves no trace.
-      boolean returns =
-          identity.version() != null
-              && mappings.sourceKey(rows, base, anchored).filter(RowMapping::keepsKey).isPresent();
-      if ((follows || returns) && mayMove(before, former, after, table, follows)) {
-        version = follows ? base.productionVersion() : anchored;
-        identity = describe(table, version, after.anchor(), base);
-      }
-    }
     Trees trees = leavesHold ? Trees.live(store) : before.baseTrees(store);
     boolean switched = before.schema().version() != after.schema().version();
     return new NextTable(table, identity, version, base, trees, leavesHold, switched);
   }
 
-  /** A long move is put off while the old key is unique, or until the rebase that ends a merge. */
-  private boolean mayMove(
-      Branch before, @Nullable FormerTable former, Branch after, Table table, boolean follows) {
-    BaseTable rows = Objects.requireNonNull(after.base().tables().get(table.id()));
-    boolean leavesHold = before.hold() != null && after.hold() == null;
-    if (leavesHold && !movers.canRead(rows)) {
-      return false;
+  /** Returns the version of production's schema whose key a table's hidden keys are next. */
+  private long version(
+      Branch before,
+      @Nullable FormerTable former,
+      Table table,
+      SwitchPlan.Anchor anchor,
+      Base base) {
+    long version = anchoredVersion(before, former, anchor);
+    BaseTable rows = base.tables().get(table.id());
+    if (rows == null || base.productionVersion() <= version) {
+      return version;
     }
-    if (former == null) {
-      return true;
+    RowIdentity identity = describe(table, version, anchor, base);
+    // Rows that share an old key collide on the branch if that is its own key. Otherwise they all
+    // show, and one hold would hide them all.
+    if (!identity.isOwnKey() && (rows.keepsKey() || identity.fromSource() != null)) {
+      return base.productionVersion();
     }
-    boolean isOwnMerge = table.primaryKey().id().equals(rows.source().primaryKey().id());
-    boolean canWait =
-        !follows
-            || isOwnMerge
-            || mappings.staysUnique(before, former, after.base().productionVersion());
-    return !canWait || movers.movesAtOnce(before, former, rows, leavesHold);
+    // A shared key that production gives up again, as by a revert, leaves no trace.
+    long anchored = anchor.productionVersion();
+    return identity.version() != null
+            && mappings.sourceKey(rows, base, anchored).filter(RowMapping::keepsKey).isPresent()
+        ? anchored
+        : version;
+  }
+
+  /** Returns whether it takes more than one log entry to move a branch's keys to fed rows. */
+  boolean movesInSlices(Branch branch, Base fed) {
+    return branch.base().productionVersion() != fed.productionVersion()
+        && feedingTargets(branch, fed)
+            .anyMatch(target -> {
+              BaseTable rows = target.rows();
+              boolean leavesHold = branch.hold() != null;
+              return rows != null
+                  && (!movers.canRead(rows)
+                      || !movers.movesAtOnce(branch, target.former(), rows, leavesHold));
+            });
+  }
+
+  /** Returns the moves that must be done before a held branch reads fed rows. */
+  Map<TableId, Rekeying> planFeeding(ForestDraft draft, Branch branch, Base fed) {
+    Map<TableId, Rekeying> begun = branch.pending() == null ? branch.moves() : Map.of();
+    Map<TableId, Rekeying> moves = new HashMap<>();
+    feedingTargets(branch, fed)
+        .forEachOrdered(target -> {
+          TableId table = target.former().table().id();
+          moves.put(
+              table, rekeying(draft, target, begun.get(table), KeyMove.Phase.LOOKUP, null, null));
+        });
+    return moves;
+  }
+
+  /** They come in the schema's order, so that replicas agree. */
+  private Stream<Target> feedingTargets(Branch branch, Base fed) {
+    Map<TableId, FormerTable> formers = formers(branch, branch.overlay(), SchemaChange.NONE);
+    return branch.schema().tables().stream()
+        .filter(table -> fed.tables().containsKey(table.id()))
+        .map(table ->
+            target(
+                branch,
+                Objects.requireNonNull(formers.get(table.id())),
+                table,
+                branch.anchor(),
+                fed))
+        .filter(target -> !keepsBytes(branch, target));
+  }
+
+  private Target target(
+      Branch branch, FormerTable former, Table table, SwitchPlan.Anchor anchor, Base base) {
+    long version = version(branch, former, table, anchor, base);
+    return new Target(
+        former, version, describe(table, version, anchor, base), base.tables().get(table.id()));
+  }
+
+  private boolean keepsBytes(Branch branch, Target target) {
+    return mappings.keepsBytes(branch, target.former(), target.identity(), target.version());
+  }
+
+  /**
+   * Begins a move, or goes on with one that leads the same way.
+   *
+   * @param freeze the one in which the branch stays, if the keys must move by the mirror's rows too
+   */
+  private static Rekeying rekeying(
+      ForestDraft draft,
+      Target target,
+      @Nullable Rekeying begun,
+      KeyMove.Phase first,
+      @Nullable FreezeId freeze,
+      @Nullable Base mirror) {
+    long from = target.former().version();
+    Rekeying kept =
+        begun != null
+                && begun.leads(from, target.version())
+                && Objects.equals(begun.freeze(), freeze)
+            ? begun
+            : null;
+    Rekeying.Ahead ahead =
+        freeze == null || mirror == null
+            ? null
+            : new Rekeying.Ahead(
+                freeze,
+                mirror,
+                kept == null
+                    ? KeyMove.begin(draft, KeyMove.Phase.LOOKUP)
+                    : Objects.requireNonNull(kept.ahead()).move());
+    return new Rekeying(
+        from,
+        target.version(),
+        target.identity(),
+        kept == null ? draft.root(HiddenKeys.LAYOUT) : kept.keys(),
+        kept == null ? KeyMove.begin(draft, first) : kept.move(),
+        ahead);
+  }
+
+  /** Returns one table of the mirror's, as a branch without edits would read it. */
+  private static Base asStored(Tables mirror, TableId id) {
+    long version = mirror.schema().version();
+    if (!mirror.placements().containsKey(id)) {
+      return new Base(version, Map.of());
+    }
+    Table table = mirror.schema().table(id);
+    Placement placement = mirror.placement(id);
+    return new Base(
+        version,
+        Map.of(
+            id,
+            new BaseTable(
+                table, placement.rows(), RowMapping.identity(table.layout()), null, placement)));
   }
 
   /** Makes a table's hidden keys those of its next identity, and returns their tree. */
@@ -134,9 +246,9 @@ final class Identities {
       FormerTable former,
       Branch after,
       NextTable next,
-      @Nullable KeyMove move) {
+      @Nullable Rekeying move) {
     TableId id = former.table().id();
-    HiddenKeys keys = new HiddenKeys(before, id, store);
+    HiddenKeys keys = new HiddenKeys(before, id, store, history);
     boolean unnoted =
         (before.overlay().identities() == null || KeyMappings.isCreated(before.anchor(), id))
             && keys.missOwnRows();
@@ -149,12 +261,9 @@ final class Identities {
       if (change.ofKey() == null && change.ofRow() != null) {
         carriedByRows.add(tree);
       }
-      try (Snapshot unchanged = store.snapshot()) {
-        KeyMover mover = movers.mover(batch, before, former, next, unchanged);
-        if (move != null && moved) {
-          move.finish(batch, store, mover);
-        } else {
-          mover.rewrite(batch, tree);
+      if (!moved) {
+        try (Snapshot unchanged = store.snapshot()) {
+          movers.mover(batch, before, former, next, unchanged).rewrite(batch);
         }
       }
     }
@@ -169,7 +278,7 @@ final class Identities {
    * Returns a pending switch with what it needs to move the hidden keys, and to read them as they
    * still are.
    */
-  Branch.Pending plan(ForestDraft draft, Branch branch, Branch.Pending pending) {
+  Branch.Pending plan(ForestDraft draft, Branch branch, Branch.Pending pending, Tables mirror) {
     Base base = pending.base();
     if (base == null) {
       return pending.with(pending.overlay(), null, Map.of());
@@ -177,7 +286,7 @@ final class Identities {
     Map<TableId, FormerTable> formers = formers(branch, pending.overlay(), pending.change());
     Map<TableId, RowIdentity> identities = new HashMap<>();
     Map<TableId, KeyChange> changes = new HashMap<>();
-    Map<TableId, KeyMove> moves = new HashMap<>();
+    Map<TableId, Rekeying> moves = new HashMap<>();
     for (Table table : pending.overlay().rows().schema().tables()) {
       BaseTable rows = base.tables().get(table.id());
       FormerTable former = formers.get(table.id());
@@ -185,20 +294,24 @@ final class Identities {
           || (rows == null && !KeyMappings.isCreated(pending.anchor(), table.id()))) {
         continue;
       }
-      long version = version(branch, former, pending.anchor());
-      RowIdentity identity = describe(table, version, pending.anchor(), base);
-      boolean same = mappings.keepsBytes(branch, former, identity, version);
+      Target target = target(branch, former, table, pending.anchor(), base);
+      RowIdentity identity = target.identity();
+      boolean same = keepsBytes(branch, target);
       if (!same || former.uncoversRows()) {
         KeyMove.Phase first =
             same
                 ? KeyMove.Phase.MASKED_ONLY
                 : former.uncoversRows() ? KeyMove.Phase.MASKED : KeyMove.Phase.LOOKUP;
-        KeyMove begun = pending.moves().get(former.table().id());
+        FreezeId freeze = same || pending.live() ? null : branch.freeze();
         moves.put(
             former.table().id(),
-            begun != null && begun.leads(former.version(), version)
-                ? begun.as(identity)
-                : KeyMove.begin(draft, former.version(), version, identity, first));
+            rekeying(
+                draft,
+                target,
+                pending.moves().get(former.table().id()),
+                first,
+                freeze,
+                asStored(mirror, table.id())));
       }
       if (!same) {
         RowMapping back =
@@ -216,33 +329,66 @@ final class Identities {
     return pending.with(pending.overlay().with(identities), changes, moves);
   }
 
-  /** Returns what moves the hidden keys of a table that has a {@link KeyMove}. */
-  KeyMove.Route route(Batch batch, Branch branch, TableId table) {
-    Branch.Pending pending = Objects.requireNonNull(branch.pending());
-    KeyMove move = Objects.requireNonNull(pending.moves().get(table));
+  /** Returns what moves the hidden keys of a table that has a {@link Rekeying}. */
+  Rekeying.Routes routes(Batch batch, Branch branch, TableId table) {
+    Rekeying move = Objects.requireNonNull(branch.moves().get(table));
+    Branch.Pending pending = branch.pending();
+    Overlay after = pending == null ? branch.overlay() : pending.overlay();
     Map.Entry<TableId, FormerTable> heir =
-        formers(branch, pending.overlay(), pending.change()).entrySet().stream()
+        formers(branch, after, pending == null ? SchemaChange.NONE : pending.change())
+            .entrySet()
+            .stream()
             .filter(entry -> entry.getValue().table().id().equals(table))
             .findFirst()
             .orElseThrow();
+    Table shown = after.rows().schema().table(heir.getKey());
+    FormerTable former = heir.getValue();
+    boolean live = pending == null || pending.live();
     var next =
         new NextTable(
-            pending.overlay().rows().schema().table(heir.getKey()),
+            shown,
             move.identity(),
             move.to(),
-            Objects.requireNonNull(pending.base()),
-            pending.live() ? Trees.live(store) : branch.baseTrees(store),
-            pending.live() && branch.hold() != null,
+            Objects.requireNonNull(pending == null ? branch.fed() : pending.base()),
+            live ? Trees.live(store) : branch.baseTrees(store),
+            live && branch.hold() != null,
             true);
-    FormerTable former = heir.getValue();
-    HiddenKeys hidden = new HiddenKeys(branch, table, store);
-    return new KeyMove.Route(
-        movers.mover(batch, branch, former, next, store),
-        former.ownRowsAs(move.identity()),
-        former.uncoversRows() ? key -> hidden.holdMasked(batch, key) : _ -> {});
+    HiddenKeys hidden = new HiddenKeys(branch, table, store, history);
+    Function<Bytes, Optional<Bytes>> ownRows = former.ownRowsAs(move.identity());
+    Rekeying.Ahead ahead = move.ahead();
+    var route =
+        new KeyMove.Route(
+            movers.mover(batch, branch, former, next, store),
+            new HoldTree(
+                move.keys(),
+                move.freeze(),
+                ahead == null ? HoldTree.Side.BOTH : HoldTree.Side.FROZEN),
+            ownRows,
+            former.uncoversRows() ? key -> hidden.holdMasked(batch, key) : _ -> {});
+    if (ahead == null) {
+      return new Rekeying.Routes(route, null);
+    }
+    BaseTable rows = ahead.mirror().tables().get(shown.id());
+    var identity =
+        new RowIdentity(move.to(), false, null, fromSource(rows, ahead.mirror(), move.to()));
+    var fed =
+        new NextTable(shown, identity, move.to(), ahead.mirror(), Trees.live(store), true, false);
+    return new Rekeying.Routes(
+        route,
+        new KeyMove.Route(
+            movers.mover(batch, branch, former, fed, store),
+            new HoldTree(move.keys(), ahead.freeze(), HoldTree.Side.FED),
+            ownRows,
+            _ -> {}));
   }
 
-  private static long version(
+  private @Nullable RowMapping fromSource(@Nullable BaseTable rows, Base base, long version) {
+    return rows == null
+        ? null
+        : mappings.sourceKey(rows, base, version).filter(key -> !key.keepsKey()).orElse(null);
+  }
+
+  private static long anchoredVersion(
       Branch before, @Nullable FormerTable former, SwitchPlan.Anchor anchor) {
     return former == null
             || before.anchor().productionVersion() != anchor.productionVersion()
@@ -278,19 +424,13 @@ final class Identities {
       // Its keys are noted in case production gets the same table.
       return RowIdentity.SHARED_KEY;
     }
-    RowMapping edit =
-        anchor.edits().find(table.id()).orElse(null) instanceof TableChange.Altered altered
-            ? altered.rows()
-            : RowMapping.identity(table.layout());
+    RowMapping edit = KeyMappings.edit(anchor, table);
     Optional<RowMapping> ofAnchored =
         mappings.span(anchor.productionVersion(), version).key(table.id(), edit.from());
     boolean isAnchors = ofAnchored.filter(RowMapping::keepsKey).isPresent();
     Optional<RowMapping> fromRow = ofAnchored.flatMap(key -> overEdited(key, edit));
     BaseTable rows = base.tables().get(table.id());
-    RowMapping fromSource =
-        rows == null
-            ? null
-            : mappings.sourceKey(rows, base, version).filter(key -> !key.keepsKey()).orElse(null);
+    RowMapping fromSource = fromSource(rows, base, version);
     boolean isOwnKey =
         (isAnchors && edit.keepsKey())
             || fromRow.filter(RowMapping::keepsKey).isPresent()

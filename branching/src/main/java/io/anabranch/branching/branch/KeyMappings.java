@@ -114,6 +114,13 @@ final class KeyMappings {
         .filter(OneToOne::keepsKeysApart);
   }
 
+  /** Returns what a branch's edits do to the rows of a table that it has not created. */
+  static RowMapping edit(SwitchPlan.Anchor anchor, Table table) {
+    return anchor.edits().find(table.id()).orElse(null) instanceof TableChange.Altered altered
+        ? altered.rows()
+        : RowMapping.identity(table.layout());
+  }
+
   static boolean isCreated(SwitchPlan.Anchor anchor, TableId table) {
     return anchor.edits().find(table).orElse(null) instanceof TableChange.Created;
   }

@@ -66,7 +66,8 @@ final class KeyMover {
   /** Takes each new key, with its note. */
   interface Sink extends BiConsumer<Bytes, Bytes> {}
 
-  private final TreeReader hidden;
+  private final HoldTree hidden;
+  private final StoreReader store;
   private final Function<Bytes, List<Bytes>> lookup;
   private final @Nullable Rows searched;
   private final Hints hints;
@@ -76,7 +77,7 @@ final class KeyMover {
 
   /** Makes one that goes only by the rows that the branch has been reading. */
   KeyMover(Branch branch, TableId table, StoreReader store, KeyChange change) {
-    this(branch, table, store, change, null, Hints.NONE);
+    this(branch, table, branch.holds(table), store, change, null, Hints.NONE);
   }
 
   /**
@@ -87,12 +88,14 @@ final class KeyMover {
   KeyMover(
       Branch branch,
       TableId table,
+      HoldTree hidden,
       StoreReader store,
       KeyChange change,
       @Nullable Rows later,
       Hints hints) {
     this.hints = hints;
-    hidden = store.tree(branch.overlay().hidden(table), null);
+    this.hidden = hidden;
+    this.store = store;
     BaseTable base = branch.base().tables().get(table);
     RowIdentity identity = branch.overlay().identity(table, base);
     Trees trees = branch.baseTrees(store);
@@ -156,11 +159,6 @@ final class KeyMover {
             .isPresent();
   }
 
-  /** Returns whether the later rows give a hidden key only in a converted form. */
-  boolean converts() {
-    return conversion != null;
-  }
-
   /** Returns a hidden key as the later rows give it. */
   Optional<Bytes> inRows(Bytes key) {
     return conversion == null ? Optional.of(key) : conversion.apply(key);
@@ -171,24 +169,23 @@ final class KeyMover {
     return searched;
   }
 
+  /** Returns whether a searched row with this old key needs no search. */
+  boolean findsByLookup(Bytes oldKey) {
+    return conversion == null && !lookup.apply(oldKey).isEmpty();
+  }
+
   /**
    * Returns what to do with each searched row.
    *
-   * @param takeMissing takes an old key {@link #inRows as the rows give it}, and returns its note
-   *     if it is still missing, which it is no longer
+   * @param keys takes its old key {@link #inRows as the rows give it}, and its new one
    */
-  Consumer<Bytes> search(Rows rows, Sink sink, Function<Bytes, @Nullable Bytes> takeMissing) {
+  Consumer<Bytes> search(Rows rows, BiConsumer<Bytes, Bytes> keys) {
     Function<Bytes, Optional<Bytes>> oldKeys = RowIdentity.keysBy(rows.oldKey());
     Function<Bytes, Optional<Bytes>> newKeys = RowIdentity.keysBy(rows.newKey());
     return row ->
         oldKeys
             .apply(row)
-            .ifPresent(key -> {
-              Bytes note = takeMissing.apply(key);
-              if (note != null) {
-                newKeys.apply(row).ifPresent(next -> sink.accept(next, note));
-              }
-            });
+            .ifPresent(key -> newKeys.apply(row).ifPresent(next -> keys.accept(key, next)));
   }
 
   /** Gives out the new key of a row that production lacks, if the branch has deleted it. */
@@ -198,12 +195,12 @@ final class KeyMover {
     }
   }
 
-  /** Moves all of some keys at once. */
-  void move(TreeReader keys, Sink sink) {
+  /** Moves all the keys at once. */
+  void move(Sink sink) {
     Map<Bytes, Bytes> missing = new LinkedHashMap<>();
     Map<Bytes, Bytes> sought = new HashMap<>();
     each(
-        keys,
+        hidden.open(store).scan(KeyRange.ALL, false),
         (key, note) -> {
           if (!lookUp(key, note, sink)) {
             missing.put(key, note);
@@ -211,8 +208,16 @@ final class KeyMover {
           }
         });
     if (searched != null && !missing.isEmpty()) {
-      Consumer<Bytes> search = search(searched, sink, form -> missing.remove(sought.get(form)));
-      each(searched.reader(), (_, row) -> search.accept(row));
+      Consumer<Bytes> search =
+          search(
+              searched,
+              (form, next) -> {
+                Bytes note = missing.remove(sought.get(form));
+                if (note != null) {
+                  sink.accept(next, note);
+                }
+              });
+      each(searched.reader().scan(KeyRange.ALL, false), (_, row) -> search.accept(row));
     }
     missing.forEach((key, note) -> recall(key, note, sink));
   }
@@ -221,17 +226,20 @@ final class KeyMover {
    * Replaces the keys in their own tree. It must have been opened on a snapshot, since a large
    * batch writes before it commits.
    */
-  void rewrite(Batch batch, TreeId tree) {
-    each(hidden, (key, note) -> batch.write(tree, key, note, null));
-    move(hidden, (key, note) -> HiddenKeys.hide(batch, tree, key, note));
+  void rewrite(Batch batch) {
+    TreeId tree = hidden.id();
+    each(
+        store.tree(tree, null).scan(KeyRange.ALL, false),
+        (key, note) -> batch.write(tree, key, note, null));
+    move((key, note) -> new HoldTree(tree, null).hide(batch, key, note));
   }
 
-  TreeReader hidden() {
+  HoldTree hidden() {
     return hidden;
   }
 
-  private static void each(TreeReader tree, BiConsumer<Bytes, Bytes> work) {
-    try (RowCursor cursor = tree.scan(KeyRange.ALL, false)) {
+  private static void each(RowCursor cursor, BiConsumer<Bytes, Bytes> work) {
+    try (cursor) {
       while (cursor.next()) {
         work.accept(cursor.key(), cursor.value());
       }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives each {@link KeyMover} the rows to go by, among those that every replica can read. */
 final class KeyMovers {
-  /** Without a rebase the keys move in one log entry, which is put off past these if it can be. */
+  /** Past these, a branch stands still while its keys move in slices. */
   private static final int MOST_KEYS_AT_ONCE = 2_000;
 
   private static final int MOST_ROWS_AT_ONCE = 20_000;
@@ -85,6 +85,9 @@ final class KeyMovers {
     return new KeyMover(
         before,
         former.table().id(),
+        next.leavesHold()
+            ? new HoldTree(before.overlay().hidden(former.table().id()), null)
+            : before.holds(former.table().id()),
         reader,
         mappings.change(before, former, next.identity(), next.version()),
         later,

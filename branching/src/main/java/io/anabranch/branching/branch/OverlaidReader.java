@@ -13,8 +13,8 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.role.TableReader;
+import io.anabranch.store.FreezeId;
 import io.anabranch.store.StoreReader;
-import io.anabranch.store.TreeReader;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -30,7 +30,7 @@ final class OverlaidReader implements TableReader {
   private final PlacedReader own;
   private final boolean hasOwnRows;
   private final boolean hidesRows;
-  private final TreeReader hidden;
+  private final HoldTree.Reader hidden;
   private final @Nullable Predicate<Bytes> rekeyed;
   private final BaseTable base;
   private final PlacedReader baseRows;
@@ -42,6 +42,7 @@ final class OverlaidReader implements TableReader {
   /**
    * Opens a table.
    *
+   * @param freeze the one that the production rows are of, if any
    * @param rekeyed tells the source keys of the hidden rows, if the overlay's identities cannot be
    *     had from these rows
    */
@@ -50,13 +51,14 @@ final class OverlaidReader implements TableReader {
       Overlay overlay,
       BaseTable base,
       Trees trees,
+      @Nullable FreezeId freeze,
       StoreReader store,
       @Nullable Predicate<Bytes> rekeyed) {
     this.rekeyed = rekeyed;
     own = PlacedReader.of(overlay.rows(), table, store);
     hasOwnRows = store.tree(overlay.rows().placement(table).rows(), null).count() > 0;
-    hidden = store.tree(overlay.hidden(table), null);
-    hidesRows = hidden.count() > 0;
+    hidden = new HoldTree(overlay.hidden(table), freeze).open(store);
+    hidesRows = hidden.mayHold();
     this.base = base;
     this.trees = trees;
     this.table = overlay.rows().schema().table(table);
@@ -66,12 +68,9 @@ final class OverlaidReader implements TableReader {
     identities = hidesRows ? identity.ofSource(base, trees) : _ -> Optional.empty();
   }
 
-  static TableReader open(
-      TableId table, Overlay overlay, Base base, Trees trees, StoreReader store) {
-    BaseTable baseTable = base.tables().get(table);
-    return baseTable == null
-        ? PlacedReader.of(overlay.rows(), table, store)
-        : new OverlaidReader(table, overlay, baseTable, trees, store, null);
+  /** Opens a table as the branch shows it. */
+  OverlaidReader(Branch branch, TableId table, BaseTable base, StoreReader store) {
+    this(table, branch.overlay(), base, branch.baseTrees(store), branch.freeze(), store, null);
   }
 
   @Override

@@ -19,6 +19,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.shard.role.TableReader;
+import io.anabranch.store.FreezeId;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeReader;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A branch as its pending switch will leave it, and the rows that stop the switch. As in
@@ -53,6 +55,7 @@ final class PendingView {
   private final Branch.Pending pending;
   private final Base base;
   private final Trees trees;
+  private final @Nullable FreezeId freeze;
   private final StoreReader store;
 
   PendingView(Branch branch, StoreReader store) {
@@ -61,6 +64,7 @@ final class PendingView {
     pending = Objects.requireNonNull(branch.pending(), "no switch is under way");
     base = Objects.requireNonNull(pending.base(), "the switch is not planned yet");
     trees = pending.live() ? Trees.live(store) : branch.baseTrees(store);
+    freeze = pending.live() ? null : branch.freeze();
   }
 
   TableReader table(TableId table) {
@@ -74,10 +78,10 @@ final class PendingView {
   private OverlaidReader overlaid(TableId table, BaseTable after) {
     KeyChange change = pending.keyChange(table).orElse(null);
     if (change == null) {
-      return new OverlaidReader(table, pending.overlay(), after, trees, store, null);
+      return new OverlaidReader(table, pending.overlay(), after, trees, freeze, store, null);
     }
     return new OverlaidReader(
-        table, pending.overlay(), after, trees, store, rekeyed(table, after, change));
+        table, pending.overlay(), after, trees, freeze, store, rekeyed(table, after, change));
   }
 
   private Predicate<Bytes> rekeyed(TableId next, BaseTable after, KeyChange change) {
@@ -87,9 +91,9 @@ final class PendingView {
             .keySet()
             .iterator()
             .next();
-    KeyMove move = pending.moves().get(table);
+    Rekeying move = pending.moves().get(table);
     if (move != null && move.isDone()) {
-      TreeReader moved = store.tree(move.keys(), null);
+      HoldTree.Reader moved = new HoldTree(move.keys(), freeze).open(store);
       Function<Bytes, Optional<Bytes>> identities = move.identity().ofSource(after, trees);
       // An own row that only shares its new key with a row of production's has not replaced it.
       return source ->
@@ -101,8 +105,7 @@ final class PendingView {
     }
     Set<Bytes> keys = new HashSet<>();
     if (change.ofRow() != null || change.ofKey() != null) {
-      KeyMover mover = new KeyMover(branch, table, store, change);
-      mover.move(mover.hidden(), (key, _) -> keys.add(key));
+      new KeyMover(branch, table, store, change).move((key, _) -> keys.add(key));
     }
     return keys::contains;
   }

@@ -97,17 +97,38 @@ public final class MirrorMachine {
       }
       case MirrorCommand.Resume(DatabaseId id, long step) ->
           step(batch, data.entry(id), step, null, BranchDraft::resume);
-      case MirrorCommand.MoveKeys(DatabaseId id) -> {
-        BranchEntry entry = data.entry(id);
-        if (entry != null && entry.branch() != null) {
-          data.put(batch, entry.with(entry.branch().moveKeys(batch, data.store(), data.history())));
-        }
-      }
+      case MirrorCommand.MoveKeys(DatabaseId id) -> moveKeys(batch, id);
       case MirrorCommand.Reset(DatabaseId id, long step) ->
           step(batch, data.entry(id), step, null, BranchDraft::reset);
       case MirrorCommand.NoteUpdates note ->
           edit(batch, note.branch(), draft -> draft.note(note.updates()));
       case MirrorCommand.Drop(DatabaseId id) -> reshape(batch, _ -> data.drop(batch, id));
+    }
+  }
+
+  /** Applies a commit made on a branch, if that exists. */
+  public void commit(Batch batch, DatabaseId id, List<RowChange> changes) {
+    BranchEntry entry = data.entry(id);
+    Branch branch = entry == null ? null : entry.branch();
+    if (entry != null && branch != null) {
+      Branch next = branch.write(batch, data.store(), changes, data.history());
+      if (!next.equals(branch)) {
+        data.put(batch, entry.with(next));
+      }
+    }
+  }
+
+  /** A leader may log a slice just as a large commit begins, whose rows no move must meet. */
+  private void moveKeys(Batch batch, DatabaseId id) {
+    BranchEntry entry = data.entry(id);
+    Branch branch = entry == null ? null : entry.branch();
+    if (entry == null || branch == null || !data.isWhole()) {
+      return;
+    }
+    if (branch.movesKeys()) {
+      data.put(batch, entry.with(branch.moveKeys(batch, data.store(), data.history())));
+    } else if (branch.isHeldForKeys()) {
+      edit(batch, id, _ -> {});
     }
   }
 

@@ -3,6 +3,7 @@ package io.anabranch.branching.verify;
 import io.anabranch.base.Bytes;
 import io.anabranch.branching.branch.BaseTable;
 import io.anabranch.branching.branch.Branch;
+import io.anabranch.branching.branch.HoldTree;
 import io.anabranch.branching.read.Trees;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
@@ -30,9 +31,9 @@ record HoldCheck(
     Findings findings) {
 
   void run() {
-    TreeReader hidden = store.tree(branch.overlay().hidden(table.id()), null);
+    HoldTree.Reader hidden = branch.holds(table.id()).open(store);
     TreeReader own = store.tree(branch.overlay().rows().placement(table.id()).rows(), null);
-    if (hidden.count() == 0 && own.count() == 0) {
+    if (!hidden.mayHold() && own.count() == 0) {
       return;
     }
     Trees trees = branch.baseTrees(store);

@@ -1,5 +1,6 @@
 package io.anabranch.shard.role;
 
+import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
@@ -37,6 +38,11 @@ public interface Database {
 
   /** Returns false while the pending switch cannot name its trees yet, or may not read them. */
   boolean switchPlanned();
+
+  /** Returns whether a commit would give the pending switch more to do before it can swap. */
+  default boolean putsSwitchBack(List<RowChange> changes) {
+    return false;
+  }
 
   /** Says why waiting will not make a switch {@linkplain #switchPlanned planned}, if so. */
   default @Nullable String standstill() {

@@ -176,6 +176,7 @@ final class Attempt {
     long rows = check.touching(changes);
     // No swap may come between the commit of a large transaction and the end of its drain.
     if (transaction.staging().writes() == null
+        && !term.database(database).putsSwitchBack(changes)
         && (rows == 0
             || (rows <= MAX_CHECKED_ROWS
                 && shadowsComplete()
@@ -292,7 +293,9 @@ final class Attempt {
                 .sum()
             <= MAX_CHECKED_ROWS
         && prepared().stream()
-            .allMatch(transaction -> check.fits(transaction, transaction.writes().changes()));
+            .allMatch(transaction ->
+                !term.database(database).putsSwitchBack(transaction.writes().changes())
+                    && check.fits(transaction, transaction.writes().changes()));
   }
 
   private List<ShardTransaction> prepared() {
