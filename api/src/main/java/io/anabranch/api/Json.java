@@ -12,6 +12,8 @@ import com.fasterxml.jackson.databind.cfg.EnumFeature;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 
 /** The API's JSON: names in snake case, enums in lower case, and no field for a null. */
@@ -42,6 +44,15 @@ public final class Json {
     try {
       return MAPPER.writeValueAsString(value);
     } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Writes a value as UTF-8, without holding all of it. */
+  public static void write(Object value, OutputStream out) {
+    try {
+      MAPPER.writeValue(out, value);
+    } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }

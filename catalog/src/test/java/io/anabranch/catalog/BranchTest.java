@@ -95,6 +95,15 @@ class BranchTest extends CatalogFixture {
 
     admin.await(admin.dropBranch("b4"), _ -> {});
     catalog.createBranch(admin, "more");
+
+    // Production has some slack beyond that. Each branch's hold would take 110 KB of a new table.
+    catalog.ddl("production", create.apply(5));
+    assertSqlError(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "drop a branch",
+        () ->
+            catalog.ddl(
+                "production", IntStream.range(6, 12).mapToObj(create).toArray(String[]::new)));
   }
 
   @Test

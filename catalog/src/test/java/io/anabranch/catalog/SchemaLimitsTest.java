@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlState;
+import io.anabranch.catalog.service.ApiCall;
 import io.anabranch.net.CallException;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -95,5 +96,19 @@ class SchemaLimitsTest extends CatalogFixture {
         });
     Failpoints.listen(null);
     catalog.ddl("production", "CREATE TABLE fatal (id int PRIMARY KEY)");
+  }
+
+  @Test
+  void aLargeAnswerIsMadeOnlyOnceThereIsRoomForIt() {
+    String comment = "x".repeat(300_000);
+    catalog.ddl("production", "COMMENT ON TABLE t IS '" + comment + "'");
+    var call =
+        new ApiCall(
+            "GET", "/api/v1/databases/production/schema", TestCatalog.ADMIN_TOKEN, "id", 0, "");
+
+    ApiCall.Answer first = catalog.answer(call.withRoom(false));
+    assertThat(first.json().length()).isLessThan(1_000);
+    assertThat(first.wantedBytes()).isEqualTo(catalog.answer(call).json().length());
+    assertThat(admin.schema("production").toString()).contains(comment);
   }
 }

@@ -12,6 +12,7 @@ import io.anabranch.base.Folders;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.catalog.http.HttpApi;
+import io.anabranch.catalog.service.ApiCall;
 import io.anabranch.catalog.service.Member;
 import io.anabranch.catalog.service.Token;
 import io.anabranch.model.schema.Column;
@@ -293,5 +294,9 @@ final class TestCatalog implements AutoCloseable {
     network.close();
     assertThat(production.breaches).isEmpty();
     assertThat(branches.breaches).isEmpty();
+  }
+
+  ApiCall.Answer answer(ApiCall call) {
+    return replicas.values().iterator().next().answer(call);
   }
 }

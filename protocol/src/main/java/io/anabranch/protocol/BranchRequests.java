@@ -68,10 +68,15 @@ public final class BranchRequests {
   /**
    * Lists misfits.
    *
+   * @param bytes as for {@link Misfit.Listing#within}
    * @param merge if given, only the rows that would block this change of production
    */
-  public record ListMisfits(DatabaseId branch, int limit, @Nullable SchemaChange merge)
+  public record ListMisfits(DatabaseId branch, int limit, int bytes, @Nullable SchemaChange merge)
       implements Request<Misfit.Listing> {
+    public ListMisfits(DatabaseId branch, int limit, @Nullable SchemaChange merge) {
+      this(branch, limit, Integer.MAX_VALUE, merge);
+    }
+
     public ListMisfits(DatabaseId branch, int limit) {
       this(branch, limit, null);
     }

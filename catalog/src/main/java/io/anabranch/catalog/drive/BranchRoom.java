@@ -6,6 +6,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Failure;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
@@ -21,7 +22,7 @@ import java.util.Set;
  * its tables on every shard, and a command that is in a shard's log must be applied at every start.
  *
  * <p>A branch is weighed as if it were held, since another's merge can hold it and is not refused
- * for that.
+ * for that. A hold keeps every table of the mirror, also those that are newer than the branch.
  *
  * @param heapBytes the least heap that a branch node has for the tables of one shard
  */
@@ -39,6 +40,25 @@ public record BranchRoom(long heapBytes) {
         : refusal(state, heapOf(state.production().current()));
   }
 
+  /**
+   * Throws {@link Stopped} unless the branches can be held after a change of production. That may
+   * take a quarter more, so that branches which fill their room stop no ordinary migration.
+   */
+  void requireForProduction(CatalogState state, SchemaChange change) {
+    Schema before = state.production().current();
+    if (state.branches().size() <= 1) {
+      return;
+    }
+    Schema after = change.applyTo(before);
+    if (holdOf(after) > holdOf(before)) {
+      refusal(state, after, 0, heapBytes + heapBytes / 4)
+          .ifPresent(reason -> {
+            throw new Stopped(
+                Failure.of(new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, reason)));
+          });
+    }
+  }
+
   /** Throws unless there is room for what a branch gains by its next base and edits. */
   void require(CatalogState state, Branch.Definition now, SwitchPlan.Anchor next) {
     if (state.branches().size() <= 1) {
@@ -46,9 +66,10 @@ public record BranchRoom(long heapBytes) {
     }
     long growth = growthBy(next.edits()) - growthBy(now.edits());
     if (next.productionVersion() != now.baseVersion()) {
+      long hold = holdOf(state.production().current());
       growth +=
-          heapOf(state.production().at(next.productionVersion()))
-              - heapOf(state.production().at(now.baseVersion()));
+          heapOf(state.production().at(next.productionVersion()), hold)
+              - heapOf(state.production().at(now.baseVersion()), hold);
     }
     if (growth > 0) {
       refusal(state, growth)
@@ -59,7 +80,12 @@ public record BranchRoom(long heapBytes) {
   }
 
   private Optional<String> refusal(CatalogState state, long growth) {
-    Schema mirror = state.production().current();
+    return refusal(state, state.production().current(), growth, heapBytes);
+  }
+
+  private static Optional<String> refusal(
+      CatalogState state, Schema mirror, long growth, long room) {
+    long hold = holdOf(mirror);
     Set<Table> shared = Sets.newIdentityHashSet();
     shared.addAll(mirror.tables());
     Map<Long, Long> bases = new HashMap<>();
@@ -72,17 +98,17 @@ public record BranchRoom(long heapBytes) {
               version -> {
                 Schema base = state.production().at(version);
                 shared.addAll(base.tables());
-                return heapOf(base);
+                return heapOf(base, hold);
               });
       needed += growthBy(definition.edits());
     }
     needed += HEAP_PER_ENCODED_BYTE * shared.stream().mapToLong(BranchRoom::encodedBytes).sum();
-    return needed <= heapBytes
+    return needed <= room
         ? Optional.empty()
         : Optional.of(
             ("the branches' tables would take %d MB of heap on each shard, and the smallest branch node has %d MB for them;"
                     + " drop a branch, or give the branch nodes more memory")
-                .formatted(Math.ceilDiv(needed, 1 << 20), heapBytes >> 20));
+                .formatted(Math.ceilDiv(needed, 1 << 20), room >> 20));
   }
 
   private static long growthBy(SchemaChange edits) {
@@ -106,17 +132,27 @@ public record BranchRoom(long heapBytes) {
     return HEAP_PER_TREE * (2 + table.indexes().size() + table.checks().size());
   }
 
+  /** Weighs a branch without edits, while a hold of the mirror's tables takes that much. */
+  private static long heapOf(Schema base, long hold) {
+    return heapOf(base) + Math.max(0, hold - holdOf(base));
+  }
+
+  private static long holdOf(Schema schema) {
+    return schema.tables().stream().mapToLong(BranchRoom::holdOf).sum();
+  }
+
   private static long heapOf(Schema schema) {
     return schema.tables().stream().mapToLong(BranchRoom::heapOf).sum();
   }
 
-  /**
-   * One tree has the own rows, and one the keys of the rows that they replace. A hold keeps
-   * production's rows and indexes, and a branch keeps its schema's bytes.
-   */
+  /** One tree has the own rows, and one the keys of the rows that they replace. */
   private static long heapOf(Table table) {
-    int indexes = table.indexes().size();
-    return HEAP_PER_TREE * (2 + indexes) + HEAP_PER_HELD_TREE * (1 + indexes) + encodedBytes(table);
+    return HEAP_PER_TREE * (2 + table.indexes().size()) + holdOf(table);
+  }
+
+  /** A hold keeps production's rows and indexes, and the definition's bytes. */
+  private static long holdOf(Table table) {
+    return HEAP_PER_HELD_TREE * (1 + table.indexes().size()) + encodedBytes(table);
   }
 
   private static long encodedBytes(Table table) {

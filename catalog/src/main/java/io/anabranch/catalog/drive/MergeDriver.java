@@ -66,6 +66,7 @@ final class MergeDriver implements SwitchDriver.Owner {
     SchemaChange change = plan.diff().forProduction();
     leader.schemaLimit().require(state.schema(DatabaseId.PRODUCTION), change);
     SchemaLimit.requireRoomInHistory(state);
+    leader.branchRoom().requireForProduction(state, change);
     long seed = leader.scheduler().random().nextLong();
     awaitTurn(change);
     buildingSinceNanos = leader.scheduler().nanos();

@@ -79,6 +79,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
             draft.end(task.done(draft.state().schema(database).version(), result.notices())));
       } else if (database.equals(DatabaseId.PRODUCTION)) {
         SchemaLimit.requireRoomInHistory(term.state());
+        leader.branchRoom().requireForProduction(term.state(), result.change());
         planOnProduction(result);
       } else {
         Branch.Definition now = term.state().branch(database).definition();

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import io.anabranch.api.ApiException;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.Problem;
 import io.anabranch.catalog.service.ApiCall;
@@ -27,15 +28,17 @@ public final class HttpApi implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 64 << 10;
   private static final int MAX_REQUESTS = 1_024;
   private static final int WRITE_BYTES = 16 << 10;
-  private static final Duration AUDIT_WAIT = Duration.ofSeconds(5);
+  private static final Duration ROOM_WAIT = Duration.ofSeconds(5);
+  private static final int ROOM_BYTES =
+      (int) Math.min(Runtime.getRuntime().maxMemory() / 12, 1 << 30);
   private static final String BEARER = "Bearer ";
   private final Function<ApiCall, ApiCall.Answer> catalog;
   private final HttpServer server;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Semaphore permits = new Semaphore(MAX_REQUESTS);
 
-  /** The whole audit log is an answer of tens of megabytes, so one is made and sent at a time. */
-  private final Semaphore auditTurn = new Semaphore(1, true);
+  /** Bytes for large answers. The leader also holds those of the other replicas' callers. */
+  private final Semaphore room = new Semaphore(ROOM_BYTES, true);
 
   static {
     // The JDK's server is configured only by properties, which it reads once.
@@ -85,43 +88,41 @@ public final class HttpApi implements AutoCloseable {
   }
 
   private void serveApi(HttpExchange exchange) throws IOException {
-    if (!exchange.getRequestURI().getRawPath().equals(Endpoint.PREFIX + Endpoint.AUDIT.path())) {
-      send(exchange, answer(exchange));
-    } else if (Uninterruptibles.tryAcquireUninterruptibly(auditTurn, AUDIT_WAIT)) {
+    ApiCall call;
+    try {
+      call = read(exchange);
+    } catch (ApiException refusal) {
+      send(exchange, ApiCall.Answer.of(refusal.problem()));
+      return;
+    }
+    // A command has had its effect by the time that its answer is measured.
+    ApiCall.Answer answer =
+        answer(call.withRoom(!call.method().equals(Endpoint.Method.GET.name())));
+    int bytes = (int) Math.min(answer.wantedBytes(), ROOM_BYTES);
+    if (bytes > 0 && Uninterruptibles.tryAcquireUninterruptibly(room, bytes, ROOM_WAIT)) {
       try {
-        send(exchange, answer(exchange));
+        send(exchange, answer(call.withRoom(true)));
       } finally {
-        auditTurn.release();
+        room.release(bytes);
       }
     } else {
-      send(
-          exchange,
-          ApiCall.Answer.of(
-              new Problem(Problem.Kind.UNAVAILABLE, "others are reading the audit log")));
+      send(exchange, answer);
     }
   }
 
   private static void send(HttpExchange exchange, ApiCall.Answer answer) throws IOException {
-
-    send(
-        exchange,
-        answer.status(),
-        "application/json",
-        answer.body().getBytes(StandardCharsets.UTF_8));
+    send(exchange, answer.status(), "application/json", answer.json().array());
   }
 
-  private ApiCall.Answer answer(HttpExchange exchange) throws IOException {
+  private static ApiCall read(HttpExchange exchange) throws IOException {
     byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
     if (body.length > MAX_BODY_BYTES) {
-      return ApiCall.Answer.of(
-          new Problem(
-              Problem.Kind.BAD_REQUEST,
-              "a request body may hold at most " + MAX_BODY_BYTES + " bytes"));
+      throw new ApiException(
+          Problem.Kind.BAD_REQUEST, "a request body may hold at most " + MAX_BODY_BYTES + " bytes");
     }
     if (exchange.getRequestURI().getRawQuery() != null) {
-      return ApiCall.Answer.of(
-          new Problem(
-              Problem.Kind.BAD_REQUEST, "options go in the JSON body, not in the query string"));
+      throw new ApiException(
+          Problem.Kind.BAD_REQUEST, "options go in the JSON body, not in the query string");
     }
     String authorization =
         Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
@@ -134,17 +135,18 @@ public final class HttpApi implements AutoCloseable {
             Objects.requireNonNullElse(
                 exchange.getRequestHeaders().getFirst(Endpoint.ATTEMPT), "0"));
     if (attempt == null || attempt < 0) {
-      return ApiCall.Answer.of(
-          new Problem(Problem.Kind.BAD_REQUEST, Endpoint.ATTEMPT + " takes a number from 1"));
+      throw new ApiException(Problem.Kind.BAD_REQUEST, Endpoint.ATTEMPT + " takes a number from 1");
     }
-    var call =
-        new ApiCall(
-            exchange.getRequestMethod(),
-            exchange.getRequestURI().getRawPath(),
-            authorization.startsWith(BEARER) ? authorization.substring(BEARER.length()) : "",
-            requestId,
-            attempt,
-            new String(body, StandardCharsets.UTF_8));
+    return new ApiCall(
+        exchange.getRequestMethod(),
+        exchange.getRequestURI().getRawPath(),
+        authorization.startsWith(BEARER) ? authorization.substring(BEARER.length()) : "",
+        requestId,
+        attempt,
+        new String(body, StandardCharsets.UTF_8));
+  }
+
+  private ApiCall.Answer answer(ApiCall call) {
     if (!permits.tryAcquire()) {
       return ApiCall.Answer.of(
           new Problem(Problem.Kind.UNAVAILABLE, "too many requests are in progress"));

@@ -1,8 +1,11 @@
 package io.anabranch.catalog.service;
 
+import com.fasterxml.jackson.databind.util.ByteBufferBackedOutputStream;
 import com.google.common.hash.Hashing;
+import com.google.common.io.CountingOutputStream;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Endpoint;
+import io.anabranch.api.Json;
 import io.anabranch.api.Problem;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
@@ -16,7 +19,9 @@ import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.catalog.state.User;
 import io.anabranch.net.CallException;
+import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
@@ -96,7 +101,7 @@ public final class ApiService {
   /** Answers the questions about health, which matter most when there is no leader. */
   public Optional<ApiCall.Answer> answerAlone(CatalogState local, ApiCall call) {
     return leaderless.serves(call)
-        ? Optional.of(run(local, call, caller -> leaderless.answer(caller, call)))
+        ? Optional.of(run(local, call.withRoom(true), caller -> leaderless.answer(caller, call)))
         : Optional.empty();
   }
 
@@ -112,7 +117,7 @@ public final class ApiService {
     routes.add(Endpoint.WAIT, REVIEWERS, (_, name, request) -> reports.waitFor(name, request));
     routes.add(Endpoint.BRANCHES, REVIEWERS, (_, _, _) -> reports.list());
     routes.add(Endpoint.BRANCH, REVIEWERS, (_, name, _) -> reports.status(name));
-    routes.add(Endpoint.MISFITS, REVIEWERS, (_, name, _) -> reports.misfits(name));
+    routes.add(Endpoint.MISFITS, REVIEWERS, (caller, name, _) -> reports.misfits(caller, name));
   }
 
   private static void addMerges(Routes routes, MergeCommands commands, MergeReports reports) {
@@ -175,14 +180,28 @@ public final class ApiService {
     routes.add(Endpoint.AUDIT, ADMINISTRATORS, (_, _, _) -> accounts.audit());
   }
 
-  private ApiCall.Answer run(CatalogState state, ApiCall call, Function<Caller, String> answer) {
+  private ApiCall.Answer run(CatalogState state, ApiCall call, Function<Caller, Object> answer) {
     try {
-      return new ApiCall.Answer(HttpURLConnection.HTTP_OK, answer.apply(authenticate(state, call)));
+      return write(call, answer.apply(authenticate(state, call)));
+    } catch (RoomWanted wanted) {
+      return wanted.answer();
     } catch (CallException.NotLeader deposed) {
       throw deposed;
     } catch (RuntimeException failure) {
       return ApiCall.Answer.of(problemOf(call, failure));
     }
+  }
+
+  /** Measures first, so that a large answer is held once, and only when there is room for it. */
+  private static ApiCall.Answer write(ApiCall call, Object value) {
+    var counter = new CountingOutputStream(OutputStream.nullOutputStream());
+    Json.write(value, counter);
+    if (counter.getCount() > ApiCall.SMALL_BYTES && !call.hasRoom()) {
+      return ApiCall.Answer.wanting(counter.getCount());
+    }
+    var json = new byte[Math.toIntExact(counter.getCount())];
+    Json.write(value, new ByteBufferBackedOutputStream(ByteBuffer.wrap(json)));
+    return new ApiCall.Answer(HttpURLConnection.HTTP_OK, Bytes.wrap(json), 0);
   }
 
   private static Problem problemOf(ApiCall call, RuntimeException failure) {
@@ -213,6 +232,7 @@ public final class ApiService {
     Guards.requireName("request id", call.requestId());
     // A key that is used again for another command must not pass for a repeat of the first.
     String target = Hashing.crc32c().hashUnencodedChars(call.method() + call.path()).toString();
-    return new Caller(user, token, call.requestId() + "." + target, call.attempt(), 0);
+    return new Caller(
+        user, token, call.requestId() + "." + target, call.attempt(), 0, call.hasRoom());
   }
 }

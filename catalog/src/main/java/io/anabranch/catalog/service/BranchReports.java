@@ -45,6 +45,7 @@ final class BranchReports {
 
   private static final Duration OUTAGE_PATIENCE = Duration.ofMillis(300);
   private static final int LISTED_MISFITS = 1_000;
+  private static final int LISTED_BYTES = 8 << 20;
   private final Leader leader;
   private final Term term;
 
@@ -240,10 +241,19 @@ final class BranchReports {
     return ended.test(term.awaitUntil(ended, Duration.ofMillis(Shards.POLL_MILLIS)));
   }
 
-  Misfits misfits(String name) {
+  Misfits misfits(Caller caller, String name) {
     Branch branch = Guards.startedBranch(term.state(), name);
+    int bytes = (caller.hasRoom() ? LISTED_BYTES : ApiCall.SMALL_BYTES) / leader.branches().count();
     List<Misfit.Listing> listings =
-        leader.branches().askAll(new BranchRequests.ListMisfits(branch.id(), LISTED_MISFITS));
+        leader
+            .branches()
+            .askAll(new BranchRequests.ListMisfits(branch.id(), LISTED_MISFITS, bytes, null));
+    if (!caller.hasRoom()
+        && listings.stream()
+            .anyMatch(shard -> shard.first().size() < Math.min(shard.count(), LISTED_MISFITS))) {
+      // The rows are held as they arrive, as objects and as the answer.
+      throw new RoomWanted(3L * LISTED_BYTES);
+    }
     return new Misfits(
         Failure.ShardMisfit.first(listings, Integer.MAX_VALUE).stream()
             .map(Failure.ShardMisfit::view)

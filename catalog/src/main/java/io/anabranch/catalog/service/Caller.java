@@ -15,7 +15,8 @@ import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 
 /** The authenticated user behind a request, and what tells that request from any other. */
-record Caller(User user, Token token, String requestId, int attempt, long bodyHash) {
+record Caller(
+    User user, Token token, String requestId, int attempt, long bodyHash, boolean hasRoom) {
   String name() {
     return user.name();
   }
@@ -27,7 +28,7 @@ record Caller(User user, Token token, String requestId, int attempt, long bodyHa
 
   Caller withBody(Object request) {
     long hash = Hashing.sha256().hashUnencodedChars(Json.write(request)).asLong();
-    return new Caller(user, token, requestId, attempt, hash);
+    return new Caller(user, token, requestId, attempt, hash, hasRoom);
   }
 
   /**

@@ -35,11 +35,10 @@ final class Routes {
               : URLDecoder.decode(matcher.group(1), StandardCharsets.UTF_8));
     }
 
-    String answer(Caller caller, String name, String body) {
+    Object answer(Caller caller, String name, String body) {
       requireRole(caller, roles);
       Q request = Objects.requireNonNull(Json.readRequest(endpoint.request(), body));
-      return Json.write(
-          Objects.requireNonNull(handler.handle(caller.withBody(request), name, request)));
+      return Objects.requireNonNull(handler.handle(caller.withBody(request), name, request));
     }
   }
 
@@ -59,7 +58,7 @@ final class Routes {
     return routes.stream().anyMatch(route -> route.match(call).isPresent());
   }
 
-  String answer(Caller caller, ApiCall call) {
+  Object answer(Caller caller, ApiCall call) {
     for (Route<?, ?> route : routes) {
       Optional<String> name = route.match(call);
       if (name.isPresent()) {

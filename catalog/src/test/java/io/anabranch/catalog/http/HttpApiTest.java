@@ -63,11 +63,14 @@ class HttpApiTest {
   }
 
   @Test
-  void theAuditLogGoesToOneReaderAtATime() throws Exception {
+  void answersThatFillTheRoomGoToOneReaderAtATime() throws Exception {
     var reading = new CompletableFuture<Void>();
     var done = new CompletableFuture<Void>();
     Function<ApiCall, ApiCall.Answer> catalog =
         call -> {
+          if (call.path().endsWith("/audit") && !call.hasRoom()) {
+            return ApiCall.Answer.wanting(Long.MAX_VALUE);
+          }
           if (call.path().endsWith("/audit") && reading.complete(null)) {
             done.join();
           }
