@@ -42,6 +42,7 @@ public final class SimulatedProcess implements Scheduler {
   private double stallChance;
   private long diskDelayNanos;
   private long backlogNanos;
+  private long nextOffloadNanos;
   private boolean alive = true;
   private int pauses;
 
@@ -203,7 +204,14 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public <T> CompletableFuture<T> offload(Supplier<T> task) {
-    return CompletableFuture.supplyAsync(task, body -> runAt(soon(), body));
+    long delay = nextOffloadNanos;
+    nextOffloadNanos = 0;
+    return CompletableFuture.supplyAsync(task, body -> runAt(soon() + delay, body));
+  }
+
+  /** Makes the next task that is offloaded take this much longer. */
+  public void delayNextOffload(Duration delay) {
+    nextOffloadNanos = delay.toNanos();
   }
 
   @Override

@@ -18,6 +18,7 @@ import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -111,12 +112,44 @@ final class Attempt {
     return over;
   }
 
+  boolean isOver() {
+    return stage == Stage.OVER;
+  }
+
+  /** Votes, if all that was logged unchecked turns out to fit. */
+  CompletableFuture<Void> arm(
+      long rows, Supplier<CompletableFuture<Optional<Misfit.Listing>>> misfits) {
+    Failpoints.reach("switch.arming");
+    return checking()
+        .thenCompose(_ ->
+            stage == Stage.CHECKING
+                ? misfits.get()
+                : CompletableFuture.completedFuture(Optional.<Misfit.Listing>empty()))
+        .thenCompose(listing ->
+            stage == Stage.CHECKING && listing.filter(found -> found.count() == 0).isPresent()
+                ? vote(rows)
+                : CompletableFuture.<Void>completedFuture(null))
+        .whenComplete((_, _) -> {
+          if (stage == Stage.CHECKING) {
+            end();
+          }
+        });
+  }
+
+  /** Makes a trial's search. It never votes, and stays CHECKING for as long as all writes fit. */
+  CompletableFuture<Misfit.Listing> search(Supplier<CompletableFuture<Misfit.Listing>> misfits) {
+    return checking()
+        .thenCompose(_ ->
+            stage == Stage.CHECKING
+                ? misfits.get()
+                : CompletableFuture.completedFuture(Misfit.Listing.NONE));
+  }
+
   /**
-   * Votes, if all that was logged unchecked turns out to fit. The second wait is for checked
+   * Completes once the shadows show all that was logged unchecked. The second wait is for checked
    * commits, which may have collided with an unchecked one that the shadows did not show yet.
    */
-  CompletableFuture<Void> arm(long rows, Supplier<CompletableFuture<Misfit.Listing>> misfits) {
-    Failpoints.reach("switch.arming");
+  private CompletableFuture<Void> checking() {
     // A swap could not translate the line of a row's writers, and no new one forms from here on.
     return transactions
         .earlyReleases()
@@ -128,19 +161,6 @@ final class Attempt {
             end();
           }
           return term.settled();
-        })
-        .thenCompose(_ ->
-            stage == Stage.CHECKING
-                ? misfits.get()
-                : CompletableFuture.completedFuture(Misfit.Listing.NONE))
-        .thenCompose(listing ->
-            stage == Stage.CHECKING && listing.count() == 0
-                ? vote(rows)
-                : CompletableFuture.<Void>completedFuture(null))
-        .whenComplete((_, _) -> {
-          if (stage == Stage.CHECKING) {
-            end();
-          }
         });
   }
 

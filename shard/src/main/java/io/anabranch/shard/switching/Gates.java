@@ -28,6 +28,10 @@ public final class Gates implements CommitGate {
   private final Term term;
   private final Transactions transactions;
   private final Map<DatabaseId, Attempt> attempts = new LinkedHashMap<>();
+
+  /** They check commits as attempts do, during a long search. Nothing waits for them. */
+  private final Map<DatabaseId, Attempt> trials = new HashMap<>();
+
   private final Map<SwitchKey, Long> longestBlockNanos = new HashMap<>();
 
   public Gates(Term term, Transactions transactions) {
@@ -53,6 +57,15 @@ public final class Gates implements CommitGate {
     return attempt;
   }
 
+  Attempt startTrial(SwitchRecord record, DatabaseId database) {
+    var trial = new Attempt(term, transactions, this, database, record, 0);
+    Attempt earlier = trials.put(database, trial);
+    if (earlier != null) {
+      earlier.end();
+    }
+    return trial;
+  }
+
   @Nullable Attempt attempt(DatabaseId database) {
     return attempts.get(database);
   }
@@ -69,13 +82,17 @@ public final class Gates implements CommitGate {
   @Override
   public @Nullable CompletableFuture<Void> obstacle(
       ShardTransaction transaction, List<RowChange> changes) {
+    Attempt trial = trials.get(transaction.database());
+    if (trial != null) {
+      var _ = trial.obstacle(transaction, changes);
+    }
     Attempt attempt = attempts.get(transaction.database());
     return attempt == null ? null : attempt.obstacle(transaction, changes);
   }
 
   @Override
   public boolean isSwitching(DatabaseId database) {
-    return attempts.containsKey(database);
+    return attempts.containsKey(database) || trials.containsKey(database);
   }
 
   /** Returns the end of a reset that is about to discard whatever is written now, if one is. */
@@ -116,5 +133,6 @@ public final class Gates implements CommitGate {
 
   void remove(DatabaseId database, Attempt attempt) {
     attempts.remove(database, attempt);
+    trials.remove(database, attempt);
   }
 }

@@ -144,6 +144,7 @@ final class Readiness {
     Database database = term.database(key.database());
     SwitchPlan plan = plan(key);
     Snapshot snapshot = term.shard().store().snapshot();
+    Failpoints.reach("switch.searching");
     return term.onLoop(
         term.shard()
             .scheduler()

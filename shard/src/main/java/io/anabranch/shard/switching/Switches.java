@@ -48,6 +48,7 @@ public final class Switches {
   private final Cuts cuts;
   private final Transactions transactions;
   private final Readiness readiness;
+  private final MisfitSearches searches;
   private final Riders riders;
   private final SwitchTurns begins;
   private final SwitchTurns commits;
@@ -73,6 +74,7 @@ public final class Switches {
     this.transactions = transactions;
     transactions.onLargeCommitEnded(this::changed);
     this.readiness = new Readiness(term, survey, this::changed);
+    this.searches = new MisfitSearches(term, gates, readiness);
   }
 
   public CompletableFuture<Progress> begin(SwitchRequests.Begin request) {
@@ -197,7 +199,10 @@ public final class Switches {
     }
     var key = new SwitchKey(id, request.switchId());
     SwitchRecord record = record(key);
-    if (other != null || phase(key) != Phase.READY || request.attempt() <= record.attempt()) {
+    if (other != null
+        || phase(key) != Phase.READY
+        || request.attempt() <= record.attempt()
+        || !searches.readyForAttempt(key)) {
       return vote(request);
     }
     var done = new CompletableFuture<Void>();
@@ -205,7 +210,8 @@ public final class Switches {
     return gates
         .start(id, record, request.attempt())
         .arm(
-            readiness.progress(key, Phase.READY, null, 0).rowsTotal(), () -> readiness.misfits(key))
+            readiness.progress(key, Phase.READY, null, 0).rowsTotal(),
+            () -> searches.forAttempt(key))
         .whenComplete((_, _) -> {
           arming.remove(id);
           term.later(() -> done.complete(null));
@@ -346,6 +352,7 @@ public final class Switches {
   private void forget(Predicate<SwitchKey> gone) {
     gates.forget(gone);
     readiness.forget(gone);
+    searches.forget(gone);
   }
 
   /** An earlier attempt must have ended before the next is tried, and a later one refuses this. */
@@ -413,6 +420,7 @@ public final class Switches {
     SwitchRecord record = record(key);
     long block = longestBlockMicros(key);
     if (!record.active()) {
+      searches.forget(key::equals);
       long rows = record.rows();
       return CompletableFuture.completedFuture(
           new Progress(
@@ -423,9 +431,25 @@ public final class Switches {
             ? obstacleToArming(key.database())
             : null;
     Progress built = readiness.progress(key, phase, obstacle, block);
-    return phase == Phase.READY
-        ? readiness.misfits(key).thenApply(built::with)
-        : CompletableFuture.completedFuture(built);
+    if (phase != Phase.READY) {
+      return CompletableFuture.completedFuture(built);
+    }
+    return searches
+        .report(key)
+        .thenApply(found -> found.map(built::with).orElseGet(() -> searching(built)));
+  }
+
+  private static Progress searching(Progress built) {
+    return new Progress(
+        Phase.VERIFYING,
+        built.rowsCopied(),
+        built.rowsTotal(),
+        built.bytesCopied(),
+        Misfit.Listing.NONE,
+        0,
+        built.longestBlockMicros(),
+        null,
+        new Wait(1, "a search for rows that do not fit"));
   }
 
   private long longestBlockMicros(SwitchKey key) {
