@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A replica's view of its group, at most a heartbeat old.
  *
  * @param leader a hint for clients that asked the wrong replica
+ * @param unappliedBytes how much log lies after the applied index, in whole segments
  * @param caughtUp whether it votes, knows a leader, and is applying what that leader commits
  * @param changingLeader whether it was caught up a moment ago, and lacks only a leader that serves
  * @param waiting why it is not caught up, in words for an operator
@@ -21,6 +22,7 @@ public record RaftStatus(
     long lastIndex,
     long commitIndex,
     long appliedIndex,
+    long unappliedBytes,
     boolean caughtUp,
     boolean changingLeader,
     @Nullable String waiting,

@@ -65,12 +65,14 @@ final class BacklogWatch {
 
   private void heard(PeerRequests.Backlog backlog) {
     boolean wanted = catchUp.wantsSnapshot();
-    catchUp.heard(backlog, replica.store().freeDiskBytes());
+    long logBytes = replica.raft().status().unappliedBytes();
+    catchUp.heard(backlog, logBytes, replica.store().freeDiskBytes());
     if (!wanted && catchUp.wantsSnapshot()) {
       LOG.info(
-          "Shard {} is {} bytes of builds behind its leader, and asks for a snapshot",
+          "Shard {} is {} bytes of builds and {} of log behind its leader, and asks for a snapshot",
           replica.shard(),
-          backlog.laterBytes());
+          backlog.laterBytes(),
+          logBytes);
     }
     replica.unfinished().changed();
   }

@@ -40,8 +40,11 @@ final class BuildMarks {
   /** Returns what is left to build for a replica that has applied the log so far. */
   PeerRequests.Backlog after(long appliedIndex) {
     Map.Entry<Long, Mark> next = byIndex.higherEntry(appliedIndex);
+    if (store.appliedIndex() <= appliedIndex) {
+      return PeerRequests.Backlog.NONE;
+    }
     return next == null
-        ? PeerRequests.Backlog.NONE
+        ? new PeerRequests.Backlog(0, 0, store.fileBytes())
         : new PeerRequests.Backlog(
             next.getValue().neededBytes(),
             store.builtBytes() - next.getValue().builtBytes(),

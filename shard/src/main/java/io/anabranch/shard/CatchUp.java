@@ -18,6 +18,9 @@ final class CatchUp {
   /** A snapshot lies beside the state that it replaces, and both grow meanwhile. */
   private static final int ROOM_FOR_A_SNAPSHOT = 2;
 
+  /** Twice what a replica that keeps up holds. None of it can be trimmed until it is applied. */
+  private static final long LONG_LOG_BYTES = 256 << 20;
+
   private final LongSupplier nanos;
   private long hurriedUntilNanos;
   private volatile boolean wantsSnapshot;
@@ -27,15 +30,20 @@ final class CatchUp {
     hurriedUntilNanos = nanos.getAsLong();
   }
 
-  void heard(Backlog backlog, long freeDiskBytes) {
-    if (backlog.laterBytes() > backlog.nextBytes() / 2) {
+  void heard(Backlog backlog, long unappliedLogBytes, long freeDiskBytes) {
+    boolean longLog = unappliedLogBytes > LONG_LOG_BYTES;
+    if (longLog || backlog.laterBytes() > backlog.nextBytes() / 2) {
       hurriedUntilNanos = nanos.getAsLong() + HURRY_LASTS.toNanos();
     }
+    // A leader that has come no further offers no bytes, and its state would spare no build.
+    boolean shorterThanLog =
+        longLog && backlog.snapshotBytes() > 0 && backlog.snapshotBytes() < unappliedLogBytes;
     // A snapshot that is on its way is not called off for each build that ends meanwhile.
     wantsSnapshot =
         wantsSnapshot
-            ? backlog.laterBytes() > 0
-            : backlog.laterBytes() > PRICE_OF_A_SNAPSHOT * backlog.snapshotBytes()
+            ? backlog.laterBytes() > 0 || (longLog && backlog.snapshotBytes() > 0)
+            : (shorterThanLog
+                    || backlog.laterBytes() > PRICE_OF_A_SNAPSHOT * backlog.snapshotBytes())
                 && freeDiskBytes > ROOM_FOR_A_SNAPSHOT * backlog.snapshotBytes();
   }
 
@@ -44,12 +52,12 @@ final class CatchUp {
     wantsSnapshot = false;
   }
 
-  /** Returns whether builds have queued up lately, so that this replica must keep pace. */
+  /** Returns whether builds or log have queued up lately, so that this replica must keep pace. */
   boolean hurries() {
     return nanos.getAsLong() - hurriedUntilNanos < 0;
   }
 
-  /** Returns whether copying the leader's state is less work than the builds. Any thread. */
+  /** Returns whether copying the leader's state is less work than builds and log. Any thread. */
   boolean wantsSnapshot() {
     return wantsSnapshot;
   }

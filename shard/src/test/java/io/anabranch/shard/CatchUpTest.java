@@ -15,7 +15,7 @@ class CatchUpTest {
   private final CatchUp catchUp = new CatchUp(nanos::get);
 
   private void hear(long laterBytes, long freeDiskBytes) {
-    catchUp.heard(new Backlog(100, laterBytes, 300), freeDiskBytes);
+    catchUp.heard(new Backlog(100, laterBytes, 300), 0, freeDiskBytes);
   }
 
   @Test
@@ -42,6 +42,24 @@ class CatchUpTest {
     hear(100, 400);
     assertThat(catchUp.wantsSnapshot()).isTrue();
     hear(0, 400);
+    assertThat(catchUp.wantsSnapshot()).isFalse();
+  }
+
+  @Test
+  void aLongLogHurriesTheBuildAndThenGivesWayToASmallerSnapshot() {
+    var oneBuild = new Backlog(100, 0, 1L << 30);
+    catchUp.heard(oneBuild, 200L << 20, Long.MAX_VALUE);
+    assertThat(catchUp.hurries()).isFalse();
+    catchUp.heard(oneBuild, 300L << 20, Long.MAX_VALUE);
+    assertThat(catchUp.hurries()).isTrue();
+    assertThat(catchUp.wantsSnapshot()).isFalse();
+    catchUp.heard(Backlog.NONE, 2L << 30, Long.MAX_VALUE);
+    catchUp.heard(oneBuild, 2L << 30, 1L << 30);
+    assertThat(catchUp.wantsSnapshot()).isFalse();
+    catchUp.heard(oneBuild, 2L << 30, Long.MAX_VALUE);
+    catchUp.heard(oneBuild, 2L << 30, 1L << 30);
+    assertThat(catchUp.wantsSnapshot()).isTrue();
+    catchUp.heard(oneBuild, 0, Long.MAX_VALUE);
     assertThat(catchUp.wantsSnapshot()).isFalse();
   }
 

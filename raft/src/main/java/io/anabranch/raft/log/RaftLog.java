@@ -163,6 +163,15 @@ public final class RaftLog {
     return extents.stream().mapToLong(Segments.Extent::bytes).sum();
   }
 
+  /** Returns the size of the segments that begin after an index. */
+  public long bytesAfter(long index) {
+    long bytes = 0;
+    for (Segments.Extent extent : extents) {
+      bytes += extent.previousIndex() >= index ? extent.bytes() : 0;
+    }
+    return bytes;
+  }
+
   /** Returns why the disk takes no writes, or null if it does. */
   public @Nullable String failure() {
     return failure;
