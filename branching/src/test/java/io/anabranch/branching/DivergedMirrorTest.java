@@ -36,6 +36,21 @@ class DivergedMirrorTest {
     }
   }
 
+  @Test
+  void withNoBranchLeftTheNextOneCopiesProductionAfresh(@TempDir Path folder) {
+    try (var pair = new ShardPair(folder)) {
+      DatabaseId last = pair.branch();
+      pair.stopProduction();
+      pair.startProduction(folder.resolve("emptied"));
+      pair.until(() -> String.valueOf(problem(pair)).contains("has lost writes"));
+      assertThatThrownBy(pair::branch).hasMessageContaining("has lost writes");
+
+      pair.ask(new BranchRequests.Drop(last, Long.MAX_VALUE));
+      assertThat(pair.feeding(pair.branch())).isEqualTo(BranchRequests.Feeding.LIVE);
+      assertThat(problem(pair)).isNull();
+    }
+  }
+
   private static String problem(ShardPair pair) {
     return pair.ask(new BranchRequests.Inspect()).mirror().problem();
   }

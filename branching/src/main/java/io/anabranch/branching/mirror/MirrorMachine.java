@@ -172,7 +172,8 @@ public final class MirrorMachine {
         batch,
         new MirrorState(
             want.step(), want.wanted(), mirror.nextId(), mirror.tables(), mirror.seed()));
-    if (!want.wanted()) {
+    // The catalog may have kept a mirror past the last branch, but one that has diverged is no use.
+    if (!want.wanted() || (data.diverged() && data.entries().isEmpty())) {
       clearSpool(batch);
       data.forgetHistory(batch);
       data.forgetSeeds(batch);

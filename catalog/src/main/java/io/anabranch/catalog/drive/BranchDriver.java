@@ -75,7 +75,7 @@ final class BranchDriver {
     var patience = new Patience(leader.scheduler(), Comparators.max(Patience.LIMIT, copying));
     for (int tries = 1; ; tries++) {
       Failpoints.reach("catalog.branch.seeded");
-      if (paused) {
+      if (paused || Keeping.holdsMirror(term.state())) {
         secureMirror();
       }
       showCut("starting", tries);
