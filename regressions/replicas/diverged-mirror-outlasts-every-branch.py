@@ -16,7 +16,9 @@ from lib import Bug, CONTROL, Cluster, run
 def main():
     cluster = Cluster(shards=1, memory="512MB")
     cluster.sql("production", "CREATE TABLE t (id int PRIMARY KEY, n int NOT NULL)", "INSERT INTO t VALUES (1, 1)")
-    cluster.branch("b", "ALTER TABLE t " + ("ADD note text" if CONTROL else "DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id, n)"))
+    cluster.branch(
+        "b", "ALTER TABLE t " + ("ADD note text" if CONTROL else "DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id, n)")
+    )
     cluster.merge("b", "--keep", "30d")
     cluster.must("down")
     shutil.copytree(cluster.data("production-1"), f"{cluster.dir}/backup")
@@ -33,7 +35,9 @@ def main():
         code, answer = cluster.cli("branch", "create", "fresh", timeout=60)
         if not code:
             return
-    raise Bug(f"with the branches {cluster.must('branch', 'list')['branches']}, branch create says: {answer['message']}")
+    raise Bug(
+        f"with the branches {cluster.must('branch', 'list')['branches']}, branch create says: {answer['message']}"
+    )
 
 
 run(main)

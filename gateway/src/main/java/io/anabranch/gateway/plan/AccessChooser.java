@@ -5,6 +5,7 @@ import io.anabranch.gateway.exec.KeySpan;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.IndexZones;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
 import java.util.ArrayList;
@@ -49,7 +50,8 @@ final class AccessChooser {
       boolean limited) {
     AccessChooser chooser = new AccessChooser(table, filter);
     Candidate best = chooser.candidate(null, keyParts(table), order);
-    for (Index index : table.indexes()) {
+    for (Index stored : table.indexes()) {
+      Index index = stored.map(IndexZones::withoutCurrent);
       if (index.predicate() == null || chooser.constraints.implies(index.predicate())) {
         Candidate candidate = chooser.candidate(index, index.parts(), order);
         boolean useful =

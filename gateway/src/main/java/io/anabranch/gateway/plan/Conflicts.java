@@ -5,6 +5,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.IndexZones;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
@@ -110,7 +111,7 @@ record Conflicts(
   /** Leaves out what changes no value, so that two spellings of one expression are equal. */
   private static Expr plain(Expr expr) {
     return Exprs.rewrite(
-        expr,
+        IndexZones.withoutAny(expr),
         part ->
             part instanceof Expr.Compare(Expr.Comparison comparison, Expr value, Expr truth)
                     && comparison == Expr.Comparison.EQUAL

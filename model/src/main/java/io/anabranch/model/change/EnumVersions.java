@@ -172,7 +172,7 @@ public final class EnumVersions {
       case Expr.Cast cast -> new Expr.Cast(type, cast.operand(), cast.explicit());
       case Expr.ExactCast cast -> new Expr.ExactCast(type, cast.operand(), cast.revision());
       case Expr.Call call ->
-          new Expr.Call(type, call.function(), call.arguments(), call.revision());
+          new Expr.Call(type, call.function(), call.arguments(), call.revision(), call.zones());
       case Expr.Case choice -> new Expr.Case(type, choice.branches(), choice.otherwise());
       case Expr.Coalesce coalesce -> new Expr.Coalesce(type, coalesce.operands());
       default -> node;

@@ -8,6 +8,7 @@ import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Zone;
 import java.math.BigDecimal;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +125,12 @@ final class Arguments {
 
   Zone zone() {
     return frame.zone();
+  }
+
+  /** Returns the zone that an argument names, by the rules that the call has recorded, if any. */
+  Zone zone(int index, Function<String, Zone> lookUp) {
+    Zone today = lookUp.apply(text(index));
+    return call.zones() == null ? today : call.zones().asRecorded(text(index), today);
   }
 
   RandomGenerator random() {

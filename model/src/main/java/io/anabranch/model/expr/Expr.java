@@ -3,6 +3,7 @@ package io.anabranch.model.expr;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.type.RecordedZones;
 import io.anabranch.model.type.Type;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,12 +53,26 @@ public sealed interface Expr {
    * A function or operator, found by its name and the types of its arguments.
    *
    * @param revision which of the function's corrections apply; see {@link Revisions}
+   * @param zones the rules that stand in for the JDK's; see {@link IndexZones}
    */
   @WireTag(0x8affa3)
-  record Call(Type type, String function, List<Expr> arguments, @Nullable Integer revision)
+  record Call(
+      Type type,
+      String function,
+      List<Expr> arguments,
+      @Nullable Integer revision,
+      @Nullable RecordedZones zones)
       implements Expr {
     public Call(Type type, String function, List<Expr> arguments) {
       this(type, function, arguments, null);
+    }
+
+    public Call(Type type, String function, List<Expr> arguments, @Nullable Integer revision) {
+      this(type, function, arguments, revision, null);
+    }
+
+    public Call withZones(@Nullable RecordedZones recorded) {
+      return new Call(type, function, arguments, revision, recorded);
     }
   }
 

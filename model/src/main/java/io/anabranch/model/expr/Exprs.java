@@ -100,7 +100,12 @@ public final class Exprs {
           new Cast(cast.type(), map.apply(cast.operand()), cast.explicit(), cast.revision());
       case ExactCast cast -> new ExactCast(cast.type(), map.apply(cast.operand()), cast.revision());
       case Call call ->
-          new Call(call.type(), call.function(), mapAll(call.arguments(), map), call.revision());
+          new Call(
+              call.type(),
+              call.function(),
+              mapAll(call.arguments(), map),
+              call.revision(),
+              call.zones());
       case Compare compare ->
           new Compare(compare.comparison(), map.apply(compare.left()), map.apply(compare.right()));
       case And and -> new And(mapAll(and.operands(), map));

@@ -29,6 +29,7 @@ import java.time.LocalDateTime;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Arithmetic on dates, timestamps and intervals. A timestamp without a zone is computed as one in
@@ -95,7 +96,17 @@ final class TimeFunctions {
   }
 
   private static Zone zone(Arguments a, int index, Function<String, Zone> lookUp) {
-    return a.revised() ? lookUp.apply(a.text(index)) : OriginalTimes.zoneNamed(a.text(index));
+    return a.zone(index, a.revised() ? lookUp : OriginalTimes::zoneNamed);
+  }
+
+  /** Returns the argument that names a zone, if the function has one. */
+  static @Nullable Expr zoneName(Expr.Call call) {
+    List<Expr> arguments = call.arguments();
+    return switch (call.function()) {
+      case "timezone" -> arguments.getFirst().type().isText() ? arguments.getFirst() : null;
+      case "date_trunc" -> arguments.size() == 3 ? arguments.getLast() : null;
+      default -> null;
+    };
   }
 
   private static void defineDates(Library library) {

@@ -34,6 +34,10 @@ final class Regions {
     return names.collect(Collectors.toMap(name -> name.toLowerCase(Locale.ROOT), name -> name));
   }
 
+  static Stream<String> names() {
+    return IN_IANA.keySet().stream();
+  }
+
   static Optional<String> inJdk(String lowerCase) {
     return Optional.ofNullable(IN_JDK.get(lowerCase));
   }

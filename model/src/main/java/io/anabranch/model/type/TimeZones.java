@@ -2,10 +2,12 @@ package io.anabranch.model.type;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import java.time.zone.ZoneRules;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Finds time zones by name. As in PostgreSQL, the place decides what a name means: CET is a region
@@ -51,6 +53,16 @@ public final class TimeZones {
               .formatted(IntervalText.format(east)));
     }
     return new Zone.Fixed((int) (east.micros() / DateTimes.MICROS_PER_SECOND));
+  }
+
+  /** Returns the rules that a name in lower case follows in any place, if they are a region's. */
+  static Optional<ZoneRules> regionRules(String name) {
+    return Stream.concat(
+            ZoneAbbreviation.named(name).map(ZoneAbbreviation::region).stream(),
+            Regions.named(name).stream())
+        .flatMap(zone ->
+            zone instanceof Zone.Changing(ZoneRules rules) ? Stream.of(rules) : Stream.empty())
+        .findFirst();
   }
 
   static Optional<Zone> find(String name) {

@@ -32,6 +32,12 @@ public interface Zone {
         : new Changing(rules);
   }
 
+  /** A zone that follows a region's rules. */
+  interface OfRegion extends Zone {
+    /** Returns the zone as it would be if its region had other rules. */
+    Zone following(ZoneRules other);
+  }
+
   /** A zone whose offset never changes. */
   record Fixed(int offset) implements Zone {
     @Override
@@ -46,7 +52,12 @@ public interface Zone {
   }
 
   /** A zone with a history of changes. */
-  record Changing(ZoneRules rules) implements Zone {
+  record Changing(ZoneRules rules) implements OfRegion {
+    @Override
+    public Zone following(ZoneRules other) {
+      return new Changing(other);
+    }
+
     @Override
     public int offsetAt(long instant) {
       return rules.getOffset(Instant.ofEpochSecond(instant)).getTotalSeconds();

@@ -3,12 +3,14 @@ package io.anabranch.model.type;
 import com.google.common.base.Splitter;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.zone.ZoneRules;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * One of the abbreviations that PostgreSQL knows by default.
@@ -69,6 +71,10 @@ record ZoneAbbreviation(Zone zone, Zone region, Season season) {
         .or(() -> Optional.ofNullable(Regional.BY_NAME.get(name)));
   }
 
+  static Stream<String> regionalNames() {
+    return Regional.BY_NAME.keySet().stream();
+  }
+
   private static Map<String, ZoneAbbreviation> fixed() {
     Map<String, ZoneAbbreviation> names = read(STANDARD, offset -> of(offset, Season.STANDARD));
     names.putAll(read(SUMMER, offset -> of(offset, Season.SUMMER)));
@@ -110,7 +116,12 @@ record ZoneAbbreviation(Zone zone, Zone region, Season season) {
   /**
    * PostgreSQL finds the offset from the region's clock, so a repeated hour takes the later one.
    */
-  private record ByReading(Zone region) implements Zone {
+  private record ByReading(Zone region) implements Zone.OfRegion {
+    @Override
+    public Zone following(ZoneRules other) {
+      return new ByReading(Zone.of(other));
+    }
+
     @Override
     public int offsetAt(long instant) {
       return offsetOfReading(instant + region.offsetAt(instant));
@@ -123,9 +134,14 @@ record ZoneAbbreviation(Zone zone, Zone region, Season season) {
   }
 
   /** MSK leaves out Moscow's summer time. It is UTC+3, but was UTC+4 for three and a half years. */
-  private record MoscowStandard(Zone moscow) implements Zone {
+  private record MoscowStandard(Zone moscow) implements Zone.OfRegion {
     private static final long RAISED = Instant.parse("2011-03-26T23:00:00Z").getEpochSecond();
     private static final long LOWERED = Instant.parse("2014-10-25T22:00:00Z").getEpochSecond();
+
+    @Override
+    public Zone following(ZoneRules other) {
+      return new MoscowStandard(Zone.of(other));
+    }
 
     @Override
     public int offsetAt(long instant) {

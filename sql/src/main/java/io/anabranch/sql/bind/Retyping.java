@@ -261,9 +261,11 @@ public final class Retyping {
         isOperator(call)
             ? Typing.operator(call.function(), operands)
             : Typing.function(call.function(), operands);
-    return rebuilt instanceof Expr.Call again && kinds(again).equals(kinds(call))
-        ? new Expr.Call(again.type(), again.function(), again.arguments(), call.revision())
-        : rebuilt;
+    if (!(rebuilt instanceof Expr.Call again)) {
+      return rebuilt;
+    }
+    Integer revision = kinds(again).equals(kinds(call)) ? call.revision() : again.revision();
+    return new Expr.Call(again.type(), again.function(), again.arguments(), revision, call.zones());
   }
 
   private static List<Type.Kind> kinds(Expr.Call call) {

@@ -8,6 +8,7 @@ import io.anabranch.model.expr.CostlyExpressions;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.IndexZones;
 import io.anabranch.model.expr.Typing;
 import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.schema.Check;
@@ -91,11 +92,12 @@ final class StoredExpressions {
   }
 
   Expr indexPart(Term term) {
-    return requireImmutable(stored(binder().bind(term)), "index expression");
+    return IndexZones.record(requireImmutable(stored(binder().bind(term)), "index expression"));
   }
 
   Expr indexPredicate(Term term) {
-    return requireImmutable(stored(binder().condition(term, "WHERE")), "index predicate");
+    return IndexZones.record(
+        requireImmutable(stored(binder().condition(term, "WHERE")), "index predicate"));
   }
 
   /** The text of an enum's value can be renamed, so nothing stored may be computed from it. */
