@@ -10,7 +10,7 @@ Found by independent model-run testing of the fix for catalogs that are older th
 refused with the same words. That ends by itself when the shard has its latest folders back. Users and branches can still be managed. A shard whose replicas all start empty
 is reported in the same way.
 
-The shard is not brought forward. The catalog keeps old changes only back to its oldest branch, and a change that is repeated on one shard would hide that the rows written since are gone.
+The shard is not brought forward unasked, which would hide that the rows written since are gone. [The operator can have it done](restored-shard-has-no-way-on.md).
 
 **Test.** `RestoreTest.productionThatIsOlderThanTheCatalogIsReportedUntilItIsBack`. The script took a failed `up` for a failure of its own, and passed if any node was down for
 any reason. It now asks for the mismatch by name.

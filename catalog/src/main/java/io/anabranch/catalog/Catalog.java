@@ -235,9 +235,10 @@ public final class Catalog implements AutoCloseable {
             branchRoom);
     ApiService.Leading leading = api.lead(leader);
     var staleness = new StalenessCheck(leader);
-    var dispatcher = new Dispatcher(leader);
+    var dispatcher = new Dispatcher(leader, staleness);
     office = new Office(term, leading, new DdlService(leader), staleness);
     during(term, "catalog-staleness", staleness::watchProduction);
+    during(term, "catalog-loss-recovery", staleness::recoverProduction);
     during(term, "catalog-branch-check", staleness::checkBranches);
     during(
         term,

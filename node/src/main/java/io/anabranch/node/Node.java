@@ -8,12 +8,15 @@ import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.Carriers;
 import io.anabranch.base.Loop;
 import io.anabranch.base.SystemScheduler;
+import io.anabranch.net.Done;
 import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
+import io.anabranch.net.Transport;
 import io.anabranch.net.tcp.TcpTransport;
 import io.anabranch.net.tls.Credentials;
+import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.control.HealthRequests.CheckHealth;
 import io.anabranch.protocol.control.HealthRequests.Health;
 import io.anabranch.protocol.control.HealthRequests.ReplicaHealth;
@@ -56,18 +59,23 @@ public final class Node implements java.io.Closeable {
       throws IOException {
     DataFolder.requireOnlyCopies(config, Placement.of(cluster), lossAccepted);
     var node = new Node(config);
-    node.assemble(cluster);
-    lossAccepted.forEach(node::acceptDataLoss);
+    Transport transport = node.assemble(cluster);
+    lossAccepted.stream().distinct().forEach(shard -> node.acceptDataLoss(shard, transport));
     return node;
   }
 
-  private void acceptDataLoss(int shard) {
+  private void acceptDataLoss(int shard, Transport transport) {
     RaftGroup<?> replica = Objects.requireNonNull(service).replicas().get(shard);
     if (replica == null) {
       throw new ConfigException(config.id() + " has no replica of shard " + shard);
     }
     LOG.warn("Shard {} votes without waiting for its peers, on the operator's word", shard);
     replica.overrideGate();
+    transport.serve(
+        shard,
+        ShardRequests.IsLossAccepted.class,
+        Set.of(NodeKind.CATALOG),
+        (_, _) -> CompletableFuture.completedFuture(Done.DONE));
   }
 
   /** Hands over what it leads, and stops. */
@@ -79,7 +87,7 @@ public final class Node implements java.io.Closeable {
     LOG.info("Stopped");
   }
 
-  private void assemble(ClusterConfig cluster) throws IOException {
+  private Transport assemble(ClusterConfig cluster) throws IOException {
     LOG.info("Starting {}, a {}, in {}", config.id(), Placement.kindOf(config), config.dataDir());
     Credentials credentials = readCredentials(cluster.credentials(config));
     Carriers.watch();
@@ -112,6 +120,7 @@ public final class Node implements java.io.Closeable {
     service = parts.register(startService(runtime));
     monitor.start(service.replicas());
     LOG.info("Listening on {}:{}", config.bind(), config.port());
+    return transport;
   }
 
   private static Service startService(NodeRuntime runtime) throws IOException {

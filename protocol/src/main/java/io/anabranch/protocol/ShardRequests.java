@@ -1,6 +1,7 @@
 package io.anabranch.protocol;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
@@ -53,6 +54,12 @@ public final class ShardRequests {
    * @param highestNumber the highest id of a switch or a cut
    */
   public record CatalogMarks(long schemaVersion, long noticeVersion, long highestNumber) {}
+
+  /** Reads the change, as production's shards made it, that led on from a version. */
+  public record ReadChange(long fromVersion) implements Request<SchemaChange> {}
+
+  /** Only a replica whose node was started with the operator's override for it answers. */
+  public record IsLossAccepted() implements Request<Done> {}
 
   /** Reads the notice, or only its version. */
   public record ReadNotice(boolean withContent) implements Request<Notice> {}

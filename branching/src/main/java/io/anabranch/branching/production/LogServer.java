@@ -9,6 +9,7 @@ import io.anabranch.branching.support.Handlers;
 import io.anabranch.branching.support.Waiters;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.net.NodeKind;
+import io.anabranch.protocol.ShardRequests;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.store.LogExtent;
@@ -58,6 +59,10 @@ final class LogServer {
         FeedRequests.ReadHistory.class,
         READERS,
         read -> CompletableFuture.completedFuture(history(read)));
+    handlers.serveAsLeader(
+        ShardRequests.ReadChange.class,
+        Set.of(NodeKind.CATALOG),
+        read -> CompletableFuture.completedFuture(changeFrom(read.fromVersion())));
   }
 
   /**
@@ -77,9 +82,13 @@ final class LogServer {
   private FeedRequests.Changes history(FeedRequests.ReadHistory read) {
     NavigableMap<Long, SchemaChange> changes = new TreeMap<>();
     for (long version = read.fromVersion(); version < read.toVersion(); version++) {
-      changes.put(version, ProductionData.HISTORY.at(version).read(host.store()).orElseThrow());
+      changes.put(version, changeFrom(version));
     }
     return new FeedRequests.Changes(changes);
+  }
+
+  private SchemaChange changeFrom(long version) {
+    return ProductionData.HISTORY.at(version).read(host.store()).orElseThrow();
   }
 
   private CompletableFuture<FeedRequests.LogPage> page(FeedRequests.ReadLog read) {

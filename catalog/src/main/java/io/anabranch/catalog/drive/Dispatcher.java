@@ -40,13 +40,15 @@ public final class Dispatcher {
   private final CutMaker cuts;
   private final Expiry expiry;
   private final WindowExpiry windows;
+  private final StalenessCheck staleness;
 
   private final Set<String> started = new HashSet<>();
 
   /** The tasks that earlier leaders left unfinished. */
   private Set<String> inherited = Set.of();
 
-  public Dispatcher(Leader leader) {
+  public Dispatcher(Leader leader, StalenessCheck staleness) {
+    this.staleness = staleness;
     this.leader = leader;
     this.term = leader.term();
     this.guard = new CutGuard(leader);
@@ -66,7 +68,10 @@ public final class Dispatcher {
         leader.scheduler().spawn("catalog-task", () -> work(task));
       }
       expiry.check();
-      windows.check();
+      // A finish would fail, and on its way end the switch of a shard that is catching up.
+      if (!staleness.productionIsOlder()) {
+        windows.check();
+      }
     }
   }
 

@@ -44,6 +44,7 @@ public final class StalenessCheck {
 
   private final Leader leader;
   private final Term term;
+  private final LossRecovery recovery;
   private final CompletableFuture<Done> firstLook = new CompletableFuture<>();
   private final CompletableFuture<Done> firstLookAtBranches = new CompletableFuture<>();
   private volatile boolean heardAny;
@@ -54,6 +55,7 @@ public final class StalenessCheck {
   public StalenessCheck(Leader leader) {
     this.leader = leader;
     this.term = leader.term();
+    this.recovery = new LossRecovery(leader);
   }
 
   /** Watches production until the term ends. */
@@ -67,6 +69,24 @@ public final class StalenessCheck {
       term.awaitUntil(_ -> false, heardAll ? PERIOD : RETRY_PAUSE);
     }
     awaitEndOfTerm();
+  }
+
+  /**
+   * Mends production that is older than the catalog, if the operator says so, until the term ends.
+   */
+  public void recoverProduction() {
+    awaitAllClear();
+    while (olderCatalog == null) {
+      if (!productionIsOlder() || !recovery.step()) {
+        term.awaitUntil(_ -> false, PERIOD);
+      }
+    }
+    awaitEndOfTerm();
+  }
+
+  /** Any thread. */
+  public boolean productionIsOlder() {
+    return olderProduction != null;
   }
 
   /**
@@ -89,7 +109,15 @@ public final class StalenessCheck {
 
   /** Returns what has been found so far, without waiting. Any thread. */
   public Optional<String> problem() {
-    return Optional.ofNullable(olderCatalog).or(() -> Optional.ofNullable(olderProduction));
+    return Optional.ofNullable(olderCatalog)
+        .or(() ->
+            Optional.ofNullable(olderProduction)
+                .map(older ->
+                    older
+                        + recovery
+                            .obstacle()
+                            .map(why -> ". The loss is accepted, but " + why)
+                            .orElse("")));
   }
 
   /**
@@ -159,7 +187,7 @@ public final class StalenessCheck {
     boolean all = shards.size() == leader.production().count();
     if (lowest < recorded) {
       olderProduction =
-          "production is older than the catalog: a shard's schema is at version %d, and not %d. The schema cannot change until that shard has its latest data folders back, or the catalog and all shards have copies of one moment"
+          "production is older than the catalog: a shard's schema is at version %d, and not %d. The schema cannot change until that shard has its latest data folders back, the catalog and all shards have copies of one moment, or each such shard has a node that was started with --accept-data-loss"
               .formatted(lowest, recorded);
     } else if (all) {
       olderProduction = null;

@@ -3,6 +3,7 @@ package io.anabranch.catalog.state;
 import io.anabranch.api.AuditLog;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,10 @@ public sealed interface Edit {
   /** Records a switch of production. */
   @WireTag(0xae09b1)
   record ChangeProduction(SchemaChange change) implements Edit {}
+
+  /** Gives up production's history for a schema that its shards have, while there is no branch. */
+  @WireTag(0x7e4a15)
+  record ReplaceProduction(Schema schema) implements Edit {}
 
   /** Adds or replaces a branch. */
   @WireTag(0x9771ae)

@@ -3,9 +3,11 @@ package io.anabranch.catalog.state;
 import io.anabranch.api.AuditLog;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
@@ -77,6 +79,8 @@ final class Replay {
       case Edit.Count(long number) -> lastNumber = number;
       case Edit.ChangeProduction(SchemaChange change) ->
           production = trimmed(production.then(change));
+      case Edit.ReplaceProduction(Schema schema) ->
+          production = new ProductionHistory(schema, List.of(), schema);
       case Edit.PutBranch(Branch branch) -> branches = with(branches, branch.id(), branch);
       case Edit.RemoveBranch(DatabaseId id) -> branches = without(branches, id);
       case Edit.PutMerge(Merge merge) -> putMerge(merge);
