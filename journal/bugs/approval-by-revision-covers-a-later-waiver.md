@@ -8,6 +8,6 @@
 
 **Fix.** It includes them. `diff` gives the revision of the open request, and so also shows what that sets aside.
 
-**The same elsewhere.** An approver could add a waiver to another's open request and then approve it, since only the first request was signed. Whoever adds one now counts as an author.
+**The same elsewhere.** [An approver could approve a waiver of their own](approver-approves-a-waiver-that-they-requested.md).
 
-**Test.** `ApprovalTest.aRevisionDoesNotCoverAWaiverThatCameAfterIt` and `whoeverSetsACheckAsideCannotApproveTheMerge`.
+**Test.** `ApprovalTest.aRevisionDoesNotCoverAWaiverThatCameAfterIt`.

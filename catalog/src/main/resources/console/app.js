@@ -43,7 +43,7 @@ async function act(command) {
 
 /** An error is about the states that the page showed just after it, and goes when they change. */
 function forgetOutdatedError() {
-  const states = [...document.querySelectorAll("#page .badge")].map((badge) => badge.textContent);
+  const states = [...document.querySelectorAll("#page .badge:not(#latency *)")].map((badge) => badge.textContent);
   statesAtError ??= states.join();
   if (statesAtError !== states.join()) commandError = null;
 }

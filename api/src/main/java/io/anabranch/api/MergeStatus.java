@@ -51,13 +51,6 @@ public record MergeStatus(
     @Nullable Double secondsLeft,
     @Nullable SlowestShard slowestShard,
     @Nullable String revertibleUntil) {
-  /** Returns the migration tables whose own rows a reset has discarded. */
-  public List<String> lostHistory() {
-    return migrationTables.stream()
-        .filter(table -> ownRows.stream().noneMatch(rows -> rows.table().equals(table)))
-        .toList();
-  }
-
   /** The states of a merge. */
   public enum State {
     @WireTag(0x0fc164)

@@ -36,6 +36,13 @@ public final class MigrationTables {
 
   private MigrationTables() {}
 
+  /**
+   * Returns whether it may be Alembic's or golang-migrate's, which keep only the present version.
+   */
+  public static boolean mayKeepOneVersion(String table) {
+    return table.equals("alembic_version") || table.equals("schema_migrations");
+  }
+
   public static boolean isKnown(String table) {
     return NAMES.contains(table.toLowerCase(Locale.ROOT));
   }

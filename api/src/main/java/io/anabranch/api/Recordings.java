@@ -10,8 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param marks the last that it did to each row of production's history, oldest first
  * @param othersRows the rows that were recorded from merges of other branches since it was created
  * @param reverted a merge whose revert may have taken away a migration that the branch lists
+ * @param unsharedRows those of the others' rows whose merges the branch had no edit in common with
+ * @param lostTables the tables whose own rows a reset discarded, though their edits were merged
  */
-public record Recordings(List<Mark> marks, Set<Long> othersRows, @Nullable Reverted reverted) {
+public record Recordings(
+    List<Mark> marks,
+    Set<Long> othersRows,
+    @Nullable Reverted reverted,
+    Set<Long> unsharedRows,
+    Set<String> lostTables) {
   /** A branch keeps this many. A rollback takes the newest migrations first. */
   public static final int MOST_MARKS = 256;
 

@@ -54,10 +54,9 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
       // A migration may have begun on the branch while its history was read.
       requireMerged(client);
       MergeStatus merge = listing(client).merge() == null ? null : client.mergeStatus(branch);
-      if (merge != null) {
-        requireNoReset(merge, plan);
-      }
-      requireSure(client.recordings(branch), plan);
+      Recordings past = client.recordings(branch);
+      requireNoReset(past, plan);
+      requireSure(past, plan);
       if (!dryRun) {
         copy.run(plan);
         if (merge != null) {
@@ -90,14 +89,16 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
     return diff;
   }
 
-  private void requireNoReset(MergeStatus merge, HistoryCopy.Plan plan) {
-    List<String> lost = new ArrayList<>(merge.lostHistory());
+  private void requireNoReset(Recordings past, HistoryCopy.Plan plan) {
+    List<String> lost = new ArrayList<>(past.lostTables());
     lost.retainAll(plan.tables());
     if (!lost.isEmpty()) {
-      throw new ApiException(
-          Problem.Kind.REFUSED,
+      String reason =
           "a reset of %s discarded its history in %s; mark its migrations as run in production, with your tool or by hand"
-              .formatted(branch, String.join(", ", lost)));
+              .formatted(branch, String.join(", ", lost));
+      throw plan.statements().isEmpty()
+          ? new ApiException(Problem.Kind.REFUSED, reason)
+          : unsure(reason, plan);
     }
   }
 
@@ -117,7 +118,8 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
           plan);
     }
     // A branch that ran a migration and undid it hides that row when it comes from another branch.
-    if (!Collections.disjoint(past.othersRows(), plan.ownRows())) {
+    if (!Collections.disjoint(past.othersRows(), plan.ownRows())
+        || !Collections.disjoint(past.unsharedRows(), plan.superseded())) {
       throw unsure(
           "the history of %s undoes what another branch has recorded since it was created"
               .formatted(branch),

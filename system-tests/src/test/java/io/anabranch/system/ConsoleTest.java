@@ -325,6 +325,23 @@ class ConsoleTest {
   }
 
   /** Makes a table and a branch of one name, and keeps inserting into production's table. */
+  @Test
+  void aRefusalStaysWhileTheLatencyOfWritesChanges() throws Exception {
+    try (var _ = tableUnderWrites("kept")) {
+      cluster.execute("kept", "ALTER TABLE kept ADD fresh text");
+      cluster.merge("kept");
+      cluster.execute(PRODUCTION, "UPDATE kept SET fresh = 'new'");
+      browser.click("kept");
+      browser.click("Revert");
+      browser.click("Confirm");
+      browser.see("#alert", "fresh");
+      Thread.sleep(4000);
+
+      assertThat(browser.text("#alert")).contains("fresh");
+      cluster.ok("merge", "finish", "kept");
+    }
+  }
+
   private static SteadyWriter tableUnderWrites(String name) throws SQLException {
     cluster.execute(
         PRODUCTION,

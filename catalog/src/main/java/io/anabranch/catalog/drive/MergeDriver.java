@@ -7,6 +7,7 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.MigrationHistory;
 import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.SwitchReport;
@@ -67,6 +68,7 @@ final class MergeDriver implements SwitchDriver.Owner {
     leader.schemaLimit().require(state.schema(DatabaseId.PRODUCTION), change);
     SchemaLimit.requireRoomInHistory(state);
     leader.branchRoom().requireForProduction(state, change);
+    List<DatabaseId> apart = MigrationHistory.apartFrom(state, state.merge(mergeId), plan.diff());
     long seed = leader.scheduler().random().nextLong();
     awaitTurn(change);
     buildingSinceNanos = leader.scheduler().nanos();
@@ -83,7 +85,11 @@ final class MergeDriver implements SwitchDriver.Owner {
       }
       Merge merge = merge();
       Approvals.requireCovered(now, merge, diff);
-      draft.put(merge.with(plan.proposal()).moved(State.BUILDING, merge.standing().postponeSwap()));
+      draft.put(
+          merge
+              .with(plan.proposal())
+              .with(merge.migrations().withApart(apart))
+              .moved(State.BUILDING, merge.standing().postponeSwap()));
       if (change.isEmpty()) {
         complete(draft, diff, SwitchReport.NONE);
       } else {

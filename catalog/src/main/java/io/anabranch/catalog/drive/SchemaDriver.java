@@ -1,6 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.api.MigrationTables;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
@@ -142,12 +141,11 @@ final class SchemaDriver implements SwitchDriver.Owner {
     });
   }
 
-  /** A reset keeps what a migration did to the schema, and discards its record. */
+  /** A reset keeps what a migration did to the schema, and discards its record, in any table. */
   private void noteHistory() {
     List<String> tables =
-        Summary.rowsByTable(leader.branches().askAll(new Summarize(database))).keySet().stream()
-            .filter(MigrationTables::isKnown)
-            .toList();
+        List.copyOf(
+            Summary.rowsByTable(leader.branches().askAll(new Summarize(database))).keySet());
     if (!tables.isEmpty()) {
       term.update(
           draft -> MigrationHistory.discarding(draft, draft.state().branch(database), tables));

@@ -273,7 +273,8 @@ final class MergeReports {
       warnings.add("The branch cluster did not answer, so the branch's rows were not looked at.");
     } else {
       warnings.addAll(rows.backfills());
-      rows.tablesWithLostHistory()
+      rows.tablesWithLostHistory().stream()
+          .filter(MigrationTables::isKnown)
           .forEach(table ->
               warnings.add(
                   "A reset discarded the branch's migration history in %s, so it cannot be recorded, and the migrations would run again. Run them on a new branch, or mark them as run on this one."

@@ -51,8 +51,8 @@ public record Branch(
    * @param version of the branch's own schema
    * @param revision counts DDL, and not rebases, so that an approval outlives other merges
    * @param editors who wrote the edits, none of whom may approve them
-   * @param resetHistory the migration tools' tables whose own rows a reset discarded while the
-   *     edits stayed; null if there are none
+   * @param resetHistory the tables whose own rows a reset discarded while the edits stayed; null if
+   *     there are none
    */
   public record Definition(
       long baseVersion,

@@ -92,12 +92,46 @@ public record Merge(
    *
    * @param recorded what was recorded from its branch up to this merge; null if the latest
    *     recording was not of this one
-   * @param under the older branches that had taken its schema for their base when it was reverted
+   * @param under the branches that had its schema for their base when it was reverted, and are
+   *     older than its recording
+   * @param recordedAt when its branch was first recorded after it, if so
+   * @param apart the edited branches that shared none of its edits, if that was looked at
+   * @param lost the tables whose own rows it went with, and a reset discarded before a recording
    */
-  public record Migrations(@Nullable List<Recordings.Mark> recorded, List<DatabaseId> under) {}
+  public record Migrations(
+      @Nullable List<Recordings.Mark> recorded,
+      List<DatabaseId> under,
+      @Nullable Instant recordedAt,
+      @Nullable List<DatabaseId> apart,
+      @Nullable List<String> lost) {
+    Migrations withRecorded(@Nullable List<Recordings.Mark> marks, Instant now) {
+      return new Migrations(marks, under, recordedAt == null ? now : recordedAt, apart, lost);
+    }
+
+    Migrations withUnder(List<DatabaseId> branches) {
+      return new Migrations(recorded, branches, recordedAt, apart, lost);
+    }
+
+    public Migrations withApart(List<DatabaseId> branches) {
+      return new Migrations(
+          recorded, under, recordedAt, branches.isEmpty() ? null : branches, lost);
+    }
+
+    Migrations withLost(List<String> tables) {
+      return new Migrations(recorded, under, recordedAt, apart, tables);
+    }
+
+    boolean isApart(DatabaseId other) {
+      return apart != null && apart.contains(other);
+    }
+
+    List<String> lostTables() {
+      return lost == null ? List.of() : lost;
+    }
+  }
 
   public Migrations migrations() {
-    return migrated == null ? new Migrations(null, List.of()) : migrated;
+    return migrated == null ? new Migrations(null, List.of(), null, null, null) : migrated;
   }
 
   public Merge with(Migrations next) {

@@ -1,8 +1,11 @@
 package io.anabranch.catalog.state;
 
+import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
+import io.anabranch.api.MigrationTables;
 import io.anabranch.api.Recordings;
 import io.anabranch.api.Recordings.Mark;
+import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.TableId;
@@ -13,7 +16,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps track of whether a branch's list of migrations can be copied to production. Its rows alone
@@ -24,20 +29,42 @@ public final class MigrationHistory {
 
   public static Recordings of(CatalogState state, Branch branch) {
     List<Merge> own = mergesOf(state, branch.id());
-    return new Recordings(
-        marksIn(own),
+    List<Merge> others =
         state.merges().values().stream()
             .filter(merge -> !merge.branch().equals(branch.id()))
             .filter(merge -> merge.isOpen() || ended(merge).isAfter(branch.created().time()))
-            .flatMap(merge -> marksIn(List.of(merge)).stream())
-            .map(Mark::row)
-            .collect(Collectors.toSet()),
+            .toList();
+    return new Recordings(
+        marksIn(own),
+        rowsIn(others.stream()),
         state.merges().sequencedValues().reversed().stream()
             .filter(
                 merge -> merge.state() == State.REVERTED && mayHaveShared(merge, branch.id(), own))
             .map(merge -> new Recordings.Reverted(merge.id(), merge.branchName()))
             .findFirst()
-            .orElse(null));
+            .orElse(null),
+        rowsIn(others.stream().filter(merge -> merge.migrations().isApart(branch.id()))),
+        lostTables(own));
+  }
+
+  /**
+   * Returns the edited branches that have no edit in common with a merge. Where a tool keeps only
+   * its present version, a branch that ran the merge's migration and went on has the same rows as
+   * one that undid it again, so only this tells them apart.
+   */
+  public static List<DatabaseId> apartFrom(CatalogState state, Merge merge, MergeResult diff) {
+    Set<String> objects =
+        diff.changes().stream().map(MergeResult.Change::object).collect(Collectors.toSet());
+    if (objects.isEmpty() || ownTables(merge).noneMatch(MigrationTables::mayKeepOneVersion)) {
+      return List.of();
+    }
+    return state.branches().values().stream()
+        .filter(branch -> !branch.definition().editors().isEmpty())
+        .filter(branch ->
+            state.diff(branch).changes().stream()
+                .noneMatch(change -> objects.contains(change.object())))
+        .map(Branch::id)
+        .toList();
   }
 
   /** Notes that the branch's history was recorded after this merge had been requested. */
@@ -49,46 +76,62 @@ public final class MigrationHistory {
     all.addAll(marks);
     all.subList(0, Math.max(0, all.size() - Recordings.MOST_MARKS)).clear();
     for (Merge each : own) {
-      if (each.id() == merge.id() || each.migrations().recorded() != null) {
+      boolean covered = each.id() < merge.id() && each.migrations().recordedAt() == null;
+      if (each.id() == merge.id() || covered || each.migrations().recorded() != null) {
         draft.put(
             each.with(
-                new Merge.Migrations(
-                    each.id() == merge.id() ? List.copyOf(all) : null, each.migrations().under())));
+                each.migrations()
+                    .withRecorded(each.id() == merge.id() ? List.copyOf(all) : null, draft.now())));
       }
     }
   }
 
-  /** Notes that a reset is about to discard a branch's own rows of these history tables. */
+  /** Notes that a reset is about to discard a branch's own rows of these tables. */
   public static void discarding(Draft draft, Branch branch, List<String> tables) {
     if (!branch.definition().edits().isEmpty()) {
       draft.put(branch.with(branch.definition().withResetHistory(tables)));
     }
-    draft
-        .state()
-        .latestMerge(branch.id())
-        .filter(merge -> merge.state() == State.MERGED && merge.migrations().recorded() == null)
-        .ifPresent(merge -> {
-          Review.Rows rows = Objects.requireNonNullElse(merge.review().rows(), Review.Rows.NONE);
-          draft.put(merge.with(merge.review().with(rows.withLostHistory(tables))));
-        });
+    List<Merge> own = mergesOf(draft.state(), branch.id());
+    List<String> known = tables.stream().filter(MigrationTables::isKnown).toList();
+    for (Merge merge : own) {
+      Merge.Migrations before = merge.migrations();
+      if (merge.state() != State.MERGED || before.recordedAt() != null) {
+        continue;
+      }
+      Merge noted = merge;
+      List<String> lost =
+          Stream.concat(before.lostTables().stream(), ownTables(merge).filter(tables::contains))
+              .distinct()
+              .toList();
+      // A release before scopes noted no recordings, so any of its merges may have had one.
+      if (!lost.isEmpty() && (merge.scope() != null || merge.id() == own.getLast().id())) {
+        noted = noted.with(before.withLost(lost));
+      }
+      if (merge.id() == own.getLast().id() && !known.isEmpty()) {
+        noted = noted.with(merge.review().with(rowsOf(merge).withLostHistory(known)));
+      }
+      draft.put(noted);
+    }
   }
 
   /**
    * Returns a merge that is about to be reverted, with the branches that may have run the same
-   * migration, and given their own edit up for production's.
+   * migration: before the merge, giving their own edit up for production's, or after it, to no
+   * effect.
    */
   public static Merge reverting(CatalogState state, Merge merge, SchemaChange revert) {
     Set<TableId> tables = revert.tables().stream().map(TableChange::id).collect(Collectors.toSet());
+    Instant recordedAt = merge.migrations().recordedAt();
     List<DatabaseId> under =
         state.branches().values().stream()
-            .filter(branch -> branch.created().time().isBefore(ended(merge)))
+            .filter(branch -> recordedAt == null || branch.created().time().isBefore(recordedAt))
             .filter(branch ->
                 state.production().changesSince(branch.definition().baseVersion()).stream()
                     .flatMap(change -> change.tables().stream())
                     .noneMatch(table -> tables.contains(table.id())))
             .map(Branch::id)
             .toList();
-    return merge.with(new Merge.Migrations(merge.migrations().recorded(), under));
+    return merge.with(merge.migrations().withUnder(under));
   }
 
   /** A branch that has merged in between may have failed to take production's schema. */
@@ -102,6 +145,31 @@ public final class MigrationHistory {
             .filter(reverted.signatures().requested().time()::isBefore)
             .filter(ended(reverted)::isAfter)
             .isPresent();
+  }
+
+  private static Set<String> lostTables(List<Merge> own) {
+    Set<String> lost = new TreeSet<>();
+    own.forEach(merge -> lost.addAll(merge.migrations().lostTables()));
+    own.reversed().stream()
+        .filter(merge -> merge.state() == State.MERGED)
+        .findFirst()
+        .ifPresent(merge -> lost.addAll(rowsOf(merge).tablesWithLostHistory()));
+    return lost;
+  }
+
+  private static Review.Rows rowsOf(Merge merge) {
+    return Objects.requireNonNullElse(merge.review().rows(), Review.Rows.NONE);
+  }
+
+  private static Stream<String> ownTables(Merge merge) {
+    return rowsOf(merge).own().stream().map(MergeStatus.OwnRows::table);
+  }
+
+  private static Set<Long> rowsIn(Stream<Merge> merges) {
+    return merges
+        .flatMap(merge -> marksIn(List.of(merge)).stream())
+        .map(Mark::row)
+        .collect(Collectors.toSet());
   }
 
   private static List<Mark> marksIn(List<Merge> merges) {

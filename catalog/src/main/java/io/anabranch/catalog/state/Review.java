@@ -28,8 +28,8 @@ public record Review(
    *
    * @param backfills a sentence for each
    * @param misfits the first of them
-   * @param lostHistory the migration tools' tables that have had no own rows since a reset; null if
-   *     there are none
+   * @param lostHistory the tables that have had no own rows since a reset, of which any may be a
+   *     migration tool's; null if there are none
    */
   public record Rows(
       List<MergeStatus.OwnRows> own,
@@ -43,7 +43,9 @@ public record Review(
     public Rows withLostHistory(List<String> tables) {
       List<MergeStatus.OwnRows> others =
           own.stream().filter(rows -> !tables.contains(rows.table())).toList();
-      return new Rows(others, backfills, misfitCount, misfits, tables);
+      List<String> all =
+          Stream.concat(tablesWithLostHistory().stream(), tables.stream()).distinct().toList();
+      return new Rows(others, backfills, misfitCount, misfits, all);
     }
 
     public List<String> tablesWithLostHistory() {

@@ -32,9 +32,14 @@ public final class HistoryCopy {
    * The tables that were compared, and the statements that make production's equal.
    *
    * @param ownRows the rows that it changes, which no other branch is expected to have recorded
+   * @param superseded the former versions that it deletes, of tools that keep only the present one
    */
   public record Plan(
-      List<String> tables, List<String> statements, List<Mark> marks, List<Long> ownRows) {}
+      List<String> tables,
+      List<String> statements,
+      List<Mark> marks,
+      List<Long> ownRows,
+      List<Long> superseded) {}
 
   private final Connection production;
   private final Connection branch;
@@ -85,12 +90,17 @@ public final class HistoryCopy {
         List.copyOf(tables.keySet()),
         steps.stream().map(Step::sql).toList(),
         steps.stream().map(Step::mark).filter(Objects::nonNull).toList(),
-        steps.stream()
-            .filter(step -> !step.supersedes())
-            .map(Step::mark)
-            .filter(Objects::nonNull)
-            .map(Mark::row)
-            .toList());
+        rowsOf(steps, false),
+        rowsOf(steps, true));
+  }
+
+  private static List<Long> rowsOf(List<Step> steps, boolean superseded) {
+    return steps.stream()
+        .filter(step -> step.supersedes() == superseded)
+        .map(Step::mark)
+        .filter(Objects::nonNull)
+        .map(Mark::row)
+        .toList();
   }
 
   /**

@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -213,11 +212,11 @@ record HistoryTable(
     Set<List<String>> keysOnBranch = keys(branch);
     List<Step> steps = new ArrayList<>();
     Map<List<String>, Row> byKey = new HashMap<>();
-    Set<List<String>> listed = new HashSet<>();
+    var listed = new Listing(this);
     for (Row row : production) {
       if (keysOnBranch.contains(row.of(key))) {
         byKey.put(row.of(key), row);
-        listed.add(MigrationNames.of(this, row));
+        listed.add(row);
       } else {
         steps.add(
             new Step(
@@ -234,10 +233,10 @@ record HistoryTable(
       if (present != null && (!ranked || present.get(SCRIPT).equals(row.get(SCRIPT)))) {
         if (!present.of(content()).equals(row.of(content()))) {
           // Stacked branches differ in when they ran a migration, which undoes nothing.
-          boolean same = MigrationNames.of(this, present).equals(MigrationNames.of(this, row));
+          boolean same = MigrationNames.differOnlyInTheRun(this, present, row);
           steps.add(new Step(update(present, row), same ? null : mark(row, row.of(content()))));
         }
-      } else if (listed.add(MigrationNames.of(this, row))) {
+      } else if (listed.add(row)) {
         String sql = insert(ranked ? row.with(RANK, "'" + ++rank + "'") : rebatched.apply(row));
         inserts.add(new Step(sql, mark(row, row.of(content()))));
       }

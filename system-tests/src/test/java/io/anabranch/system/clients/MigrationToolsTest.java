@@ -329,6 +329,128 @@ class MigrationToolsTest {
     }
   }
 
+  @Test
+  void aRevertIsNoticedByABranchThatWasMadeBeforeTheMergeWasRecorded() throws Exception {
+    String[] widen = {"ALTER TABLE invoices ALTER n TYPE bigint", ran("widen")};
+    cluster.execute(PRODUCTION, INVOICES, "ALTER TABLE invoices ADD n int", HISTORY);
+    cluster.execute(branch("widen"), widen);
+    merge("widen");
+    cluster.execute(branch("early"), widen);
+    cluster.ok("record-migrations", "widen");
+    branch("late");
+    cluster.ok("merge", "revert", "widen");
+    cluster.execute(PRODUCTION, "DELETE FROM knex_migrations");
+    for (String name : List.of("early", "late")) {
+      api.await(api.rebaseBranch(name), _ -> {});
+      migrate(name, name);
+    }
+
+    release("late");
+    merge("early");
+    assertRefused("early", "was reverted");
+  }
+
+  @Test
+  void aChangesetIsKnownByItsKeyWhicheverDeploymentRanIt() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        INVOICES,
+        "CREATE TABLE databasechangelog (id text, author text, filename text, deployment_id text)");
+    for (String name : List.of("first", "second", "third")) {
+      cluster.execute(
+          branch(name),
+          "ALTER TABLE invoices ADD tax int, ADD " + name + " int",
+          "INSERT INTO databasechangelog VALUES ('tax', '', '', '%s'), ('%<s', '', '', '%<s')"
+              .formatted(name));
+    }
+    release("first");
+    release("second");
+    cluster.ok("record-migrations", "first");
+
+    api.await(api.rebaseBranch("third"), _ -> {});
+    cluster.execute(
+        branch("undo"),
+        "ALTER TABLE invoices DROP tax",
+        "DELETE FROM databasechangelog WHERE id = 'tax'");
+    release("undo");
+    merge("third");
+    assertRefused("third", "another branch has recorded");
+  }
+
+  @Test
+  void aMigrationThatWasStruckOutIsListedAgainWhenItRunsAgain() throws Exception {
+    String insert = "INSERT INTO flyway_schema_history VALUES ";
+    cluster.execute(
+        PRODUCTION,
+        INVOICES,
+        "CREATE TABLE flyway_schema_history"
+            + " (installed_rank int PRIMARY KEY, version text, type text, script text)",
+        insert + "(1, '4', 'SQL', 'V4'), (2, '4', 'DELETE', 'V4')");
+    cluster.execute(
+        branch("again"), "ALTER TABLE invoices ADD tax int", insert + "(3, '4', 'SQL', 'V4')");
+    release("again");
+
+    assertThat(cluster.ok("record-migrations", "again").get("statements")).isEmpty();
+    assertThat(
+            cluster.query(
+                PRODUCTION, "SELECT type FROM flyway_schema_history ORDER BY installed_rank"))
+        .containsExactly("SQL", "DELETE", "SQL");
+  }
+
+  @Test
+  void anAlembicHeadIsReplacedOnlyByABranchThatRanItToo() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        INVOICES,
+        "CREATE TABLE alembic_version (version_num text PRIMARY KEY)",
+        "INSERT INTO alembic_version VALUES ('base')");
+    revise(branch("tried"), "ADD tax int", "tax");
+    revise("tried", "DROP tax", "base");
+    revise("tried", "ADD memo int", "memo");
+    revise(branch("stacked"), "ADD tax int", "tax");
+    revise("stacked", "ADD due int", "due");
+    branch("idle");
+    revise(branch("tax"), "ADD tax int", "tax");
+    release("tax");
+    merge("tried");
+    assertRefused("tried", "another branch has recorded");
+    release("stacked");
+
+    api.await(api.rebaseBranch("idle"), _ -> {});
+    revise("idle", "ADD note int", "note");
+    release("idle");
+    assertThat(cluster.query(PRODUCTION, "SELECT * FROM alembic_version")).containsExactly("note");
+  }
+
+  private static void revise(String branch, String edit, String revision) throws Exception {
+    cluster.execute(
+        branch,
+        "ALTER TABLE invoices " + edit,
+        "UPDATE alembic_version SET version_num = '" + revision + "'");
+  }
+
+  @Test
+  void aResetIsNoticedAfterLaterRequestsAndInATableOfAnyName() throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HISTORY, "CREATE TABLE ours (name text PRIMARY KEY)");
+    migrate(branch("work"), "tax");
+    merge("work");
+    migrate("work", "memo");
+    api.requestMerge("work");
+    cluster.ok("merge", "cancel", "work");
+    api.await(api.resetBranch("work"), _ -> {});
+    cluster.execute("work", ran("memo"));
+    merge("work");
+    assertRefused("work", "discarded its history");
+
+    cluster.execute(
+        branch("named"), "ALTER TABLE invoices ADD n int", "INSERT INTO ours VALUES ('n')");
+    api.await(api.resetBranch("named"), _ -> {});
+    assertThat(merge("named").warnings()).noneMatch(text -> text.contains("migration history"));
+    assertThat(cluster.run("record-migrations", "named", "--table", "ours").exitCode())
+        .isEqualTo(3);
+    cluster.ok("record-migrations", "named");
+  }
+
   /** The row with a higher id stands for one that another gateway numbered. */
   @Test
   void aMigrationIsNumberedAboveAllThatAreListed() throws Exception {
