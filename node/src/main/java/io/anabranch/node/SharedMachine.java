@@ -12,7 +12,8 @@ import java.util.Set;
 
 /**
  * Tells the branch nodes on a production node's machine how its writes fare. They would otherwise
- * take the whole machine, as they do when it is their own.
+ * take the whole machine, as they do when it is their own. It also tells a node's budget how many
+ * nodes of its own cluster are there.
  */
 final class SharedMachine {
   private static final int GROUP = 0;
@@ -24,6 +25,7 @@ final class SharedMachine {
 
   static void connect(NodeRuntime node) {
     Budget budget = node.scheduler().budget();
+    budget.shareMachineAmong(onMachineOf(node, node.config().cluster()).size());
     if (node.config().cluster() == Cluster.BRANCH) {
       node.transport()
           .receive(
@@ -34,14 +36,17 @@ final class SharedMachine {
                   budget.neighborWrote(writes.all(), writes.slow(), writes.besideAwaited()));
       return;
     }
-    List<NodeId> neighbors =
-        node.cluster().nodes(Cluster.BRANCH, NodeRole.SHARD).stream()
-            .filter(other -> nameOf(other.host()).equals(nameOf(node.config().host())))
-            .map(other -> new NodeId(other.id()))
-            .toList();
+    List<NodeId> neighbors = onMachineOf(node, Cluster.BRANCH);
     budget.onWrites((all, slow, besideAwaited) ->
         neighbors.forEach(
             id -> node.transport().send(id, GROUP, new Writes(all, slow, besideAwaited))));
+  }
+
+  private static List<NodeId> onMachineOf(NodeRuntime node, Cluster cluster) {
+    return node.cluster().nodes(cluster, NodeRole.SHARD).stream()
+        .filter(other -> nameOf(other.host()).equals(nameOf(node.config().host())))
+        .map(other -> new NodeId(other.id()))
+        .toList();
   }
 
   /** Returns the same name for every address of one machine, as far as the addresses tell. */

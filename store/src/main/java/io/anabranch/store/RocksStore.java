@@ -250,6 +250,11 @@ final class RocksStore implements Store, Ledger.Listener {
   }
 
   @Override
+  public void expectReshape(Forest forest, List<TreeId> vouchedEmpty) {
+    ledger.expectReshape(forest, vouchedEmpty);
+  }
+
+  @Override
   public boolean putScratchEarly(long scratch, PackedEntries entries) {
     Space space = Scratches.find(rocks, scratch);
     if (space != null) {

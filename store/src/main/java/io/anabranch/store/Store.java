@@ -35,6 +35,12 @@ public interface Store extends StoreReader, AutoCloseable {
   @Nullable Draft draft(Consumer<RootWriter> changes);
 
   /**
+   * Does ahead most of the work of the next {@link Batch#reshape}, if that is given this very
+   * forest and vouches for these trees. It never changes what the batch does. Any thread.
+   */
+  void expectReshape(Forest forest, List<TreeId> vouchedEmpty);
+
+  /**
    * Sets entries of a scratch outside any batch, or returns false if the scratch does not exist. A
    * crash keeps them if it keeps any batch that commits later. Any thread, while no batch drops it.
    */

@@ -186,6 +186,9 @@ class StoreModelTest {
       Map<FreezeId, Set<TreeId>> held = new HashMap<>();
       freezes.forEach((id, contents) -> held.put(id, Set.copyOf(contents.keySet())));
       Forest forest = new Forest(new LinkedHashMap<>(trees), held);
+      if (lastId % 2 == 0) {
+        replica.store.expectReshape(forest, List.of());
+      }
       replica.apply(requires, batch -> batch.reshape(forest));
       assertThat(replica.<Forest>ask(Store::forest)).isEqualTo(forest);
     }

@@ -94,8 +94,8 @@ final class Allowance {
       boolean neighborAwaited) {}
 
   private final double first;
-  private final double leastAwaited;
   private final double most;
+  private volatile int nodes = 1;
   private double least;
   private double processors;
   private double processorBlame;
@@ -106,9 +106,13 @@ final class Allowance {
 
   Allowance(int machineProcessors) {
     most = machineProcessors;
-    leastAwaited = Math.max(Shares.floor(Priority.AWAITED), most * LEAST_AWAITED_SHARE);
     first = Math.max(most / 8, Math.min(1, most / 2));
     processors = first;
+  }
+
+  /** Any thread. */
+  void shareMachineAmong(int nodes) {
+    this.nodes = nodes;
   }
 
   void step(Step seen) {
@@ -123,14 +127,19 @@ final class Allowance {
     } else {
       processors += RETURN * (Math.max(start(seen.idleShare()), seen.used()) - processors);
     }
-    double stolen = most * Math.min(seen.stolenShare(), MOST_STOLEN_SHARE);
-    least = seen.awaited() ? leastAwaited + PART_OF_STOLEN * stolen : Shares.floor(Priority.BEHIND);
+    least = seen.awaited() ? leastAwaited(seen.stolenShare()) : Shares.floor(Priority.BEHIND);
     processors = Math.clamp(processors, least, most);
+  }
+
+  private double leastAwaited(double stolenShare) {
+    double own = most / nodes;
+    return Math.max(Shares.floor(Priority.AWAITED), own * LEAST_AWAITED_SHARE)
+        + own * PART_OF_STOLEN * Math.min(stolenShare, MOST_STOLEN_SHARE);
   }
 
   /** New work also has its code compiled, and makes each write dearer, so it gets half the room. */
   private double start(double idleShare) {
-    return Math.min(first, most * (idleShare - AWAITED_RESERVE) / 2);
+    return Math.min(first, most * (idleShare - AWAITED_RESERVE) / 2 / nodes);
   }
 
   /** Returns the share of the machine that work leaves idle. */

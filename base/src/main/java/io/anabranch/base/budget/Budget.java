@@ -129,6 +129,14 @@ public final class Budget {
     return budget;
   }
 
+  /**
+   * Hears how many nodes on this machine, this one included, are given the same work at the same
+   * moment. They divide what work starts with, and what it gets in any case.
+   */
+  public void shareMachineAmong(int nodes) {
+    allowance.shareMachineAmong(nodes);
+  }
+
   /** Pays for some bytes, and returns how long to wait before the next. */
   public Duration spend(Priority priority, Cost cost, long bytes) {
     return spendTime(priority, cost.nanos(bytes));

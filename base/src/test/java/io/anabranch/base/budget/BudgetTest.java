@@ -162,6 +162,19 @@ class BudgetTest {
   }
 
   @Test
+  void nodesOnAFullMachineHaveOneFloorAmongThemFromTheStart() {
+    replicas.addAll(List.of(startBudget(), startBudget()));
+    replicas.forEach(node -> node.shareMachineAmong(3));
+    othersBusy = 6;
+    usualP99();
+    List<Work> nodes = replicas.stream().map(node -> new Work(node, AWAITED, 8)).toList();
+    run(1);
+    assertThat(nodes).allSatisfy(work -> assertThat(work.workedMillis).isBetween(200L, 350L));
+    othersBusy = PROCESSORS;
+    assertThat(nodes.getFirst().processorsOver(10)).isCloseTo(0.8 / 3, within(0.02));
+  }
+
+  @Test
   void theFloorOfAwaitedWorkRisesWithWhatTheHostTakes() {
     usualP99();
     othersBusy = PROCESSORS;

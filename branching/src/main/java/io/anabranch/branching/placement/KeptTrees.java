@@ -1,5 +1,7 @@
 package io.anabranch.branching.placement;
 
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Multimaps;
 import io.anabranch.model.change.Reversal;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -12,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -47,12 +50,18 @@ public record KeptTrees(Map<TableId, Set<TreeId>> byTable) {
     Map<TableId, Set<TreeId>> kept = new HashMap<>(byTable);
     change.tables().forEach(table -> kept.remove(table.id()));
     Set<TreeId> emptyRules = new HashSet<>();
+    Map<TableId, TableChange> merges = new HashMap<>();
+    change.tables().forEach(table -> merges.putIfAbsent(table.id(), table));
+    ImmutableListMultimap<TableId, Reversal.Requirement> requirements =
+        Multimaps.index(
+            revert.reversal() == null ? List.of() : revert.reversal().requirements(),
+            Reversal.Requirement::table);
     for (TableChange table : revert.tables()) {
       if (table instanceof TableChange.Altered back
-          && change.find(back.id()).orElseThrow() instanceof TableChange.Altered merged) {
+          && Objects.requireNonNull(merges.get(back.id())) instanceof TableChange.Altered merged) {
         long firstNewId = draft.nextId();
         Placement present = now.placement(back.id());
-        Planner planner = new Planner(now, back, revert, draft);
+        Planner planner = new Planner(now, back, requirements.get(back.id()), draft);
         boolean keepsKey = merged.rows().keepsKey();
         Placement shadow = planner.plan();
         Placement before = old.placement(back.id());
@@ -92,9 +101,9 @@ public record KeptTrees(Map<TableId, Set<TreeId>> byTable) {
 
   /** Places the shadow of one table's revert. */
   private record Planner(
-      Tables now, TableChange.Altered back, SchemaChange revert, ForestDraft draft) {
+      Tables now, TableChange.Altered back, List<Reversal.Requirement> requirements, ForestDraft draft) {
     Placement plan() {
-      return now.shadow(draft, back, revert);
+      return now.shadow(draft, back, requirements);
     }
 
     /** Every row has just been carried over, so the old trees hold what the new ones would. */

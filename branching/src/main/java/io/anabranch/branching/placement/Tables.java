@@ -55,12 +55,7 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
         case TableChange.Dropped(Table before) -> next.remove(before.id());
         case TableChange.Altered altered -> {
           next.remove(altered.id());
-          next.put(
-              altered.after().id(),
-              InPlace.of(altered)
-                  .filter(_ -> keepsRows && !altered.rows().isIdentity())
-                  .map(same -> new InPlacePlacer(draft, placement(altered.id()), same).place())
-                  .orElseGet(() -> stored(draft, altered, keepsIndexes)));
+          next.put(altered.after().id(), placed(draft, altered, keepsIndexes, keepsRows));
         }
       }
     }
@@ -75,6 +70,14 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
     return new Tables(change.applyTo(schema), next);
   }
 
+  private Placement placed(
+      ForestDraft draft, TableChange.Altered altered, boolean keepsIndexes, boolean keepsRows) {
+    return InPlace.of(altered)
+        .filter(_ -> keepsRows && !altered.rows().isIdentity())
+        .map(same -> new InPlacePlacer(draft, placement(altered.id()), same).place())
+        .orElseGet(() -> stored(draft, altered, keepsIndexes));
+  }
+
   private Placement stored(ForestDraft draft, TableChange.Altered change, boolean keepsIndexes) {
     Placement source = placement(change.id());
     RowMapping rows = change.rows();
@@ -82,11 +85,14 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
         .stored(change.before(), source.rows(), change.after(), rows);
   }
 
-  /** Returns production's shadow of one table. */
-  Placement shadow(ForestDraft draft, TableChange.Altered table, SchemaChange change) {
-    return new Tables(Schema.EMPTY, Map.of(table.id(), placement(table.id())))
-        .shadow(draft, change.withTables(List.of(table)), true, true)
-        .placement(table.id());
+  /** Returns production's shadow of one table, whose rows must meet some requirements. */
+  Placement shadow(
+      ForestDraft draft, TableChange.Altered table, List<Reversal.Requirement> requirements) {
+    Placement shadow = placed(draft, table, true, true);
+    for (Reversal.Requirement required : requirements) {
+      shadow = KeptTrees.guard(shadow, placement(table.id()).rows(), required, draft);
+    }
+    return shadow;
   }
 
   /** Turns shadows into roots. Writes enforce the constraints from now on, so the guards go. */

@@ -164,7 +164,11 @@ final class ProductionData {
   Runnable prepare(Step step) {
     State from = state;
     Forest present = store.forest();
-    return () -> prepared.set(Transition.of(from, present, step));
+    return () -> {
+      Transition next = Transition.of(from, present, step);
+      store.expectReshape(next.forest(), List.copyOf(next.emptyRules()));
+      prepared.set(next);
+    };
   }
 
   long position() {

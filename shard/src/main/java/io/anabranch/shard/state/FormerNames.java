@@ -1,16 +1,11 @@
 package io.anabranch.shard.state;
 
 import io.anabranch.model.change.SchemaChange;
-import io.anabranch.model.change.TableChange;
-import io.anabranch.model.schema.Column;
-import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Stream;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,17 +30,10 @@ record FormerNames(List<Former> names, long forgottenAt) {
   /** A name, and the first schema version in which its owner no longer had it. */
   record Former(Name name, long lostAt) {}
 
-  /** Returns these and the names that a visible change frees, which makes the given version. */
+  /** Returns these and the names that a change frees, which makes the given version. */
   FormerNames after(SchemaChange change, long version) {
     var next = new ArrayList<>(names);
-    for (TableChange table : change.tables()) {
-      Set<Name> kept = new HashSet<>(namesAfter(table).toList());
-      namesBefore(table)
-          .filter(name -> !kept.contains(name))
-          // The name of a table that is gone stands for those of its columns.
-          .filter(name -> name.table() == null || table instanceof TableChange.Altered)
-          .forEach(name -> next.add(new Former(name, version)));
-    }
+    NameChanges.in(change).lost().forEach(name -> next.add(new Former(name, version)));
     int excess = next.size() - MOST_KEPT;
     return excess <= 0
         ? new FormerNames(next, forgottenAt)
@@ -54,51 +42,20 @@ record FormerNames(List<Former> names, long forgottenAt) {
   }
 
   /**
-   * Returns the first version from which on no name that a table gains in a change has had another
-   * owner, or 0 if none ever had.
+   * Returns, for each table that gains a name which may have had another owner, the first version
+   * from which on none of its new names has.
    */
-  long unambiguousSince(TableChange change) {
-    Set<Name> had = new HashSet<>(namesBefore(change).toList());
-    return namesAfter(change)
-        .filter(name -> !had.contains(name))
-        .mapToLong(this::lostByOthersAt)
-        .max()
-        .orElse(0);
-  }
-
-  private long lostByOthersAt(Name taken) {
-    return names.stream()
-        .filter(former ->
-            former.name().text().equals(taken.text())
-                && Objects.equals(former.name().table(), taken.table())
-                && former.name().owner() != taken.owner())
-        .mapToLong(Former::lostAt)
-        .reduce(forgottenAt, Math::max);
-  }
-
-  private static Stream<Name> namesBefore(TableChange change) {
-    return switch (change) {
-      case TableChange.Created _ -> Stream.empty();
-      case TableChange.Dropped(Table before) -> namesOf(before);
-      case TableChange.Altered altered -> namesOf(altered.before());
-    };
-  }
-
-  private static Stream<Name> namesAfter(TableChange change) {
-    return switch (change) {
-      case TableChange.Created(Table after) -> namesOf(after);
-      case TableChange.Dropped _ -> Stream.empty();
-      case TableChange.Altered altered -> namesOf(altered.after());
-    };
-  }
-
-  private static Stream<Name> namesOf(Table table) {
-    return Stream.concat(
-        Stream.of(new Name(table.name(), table.id().value(), null)),
-        table.columns().stream().map(column -> nameOf(column, table)));
-  }
-
-  private static Name nameOf(Column column, Table table) {
-    return new Name(column.name(), column.id().value(), table.id());
+  Map<TableId, Long> unambiguousSince(SchemaChange change) {
+    NameChanges changes = NameChanges.in(change);
+    Map<TableId, Long> since = new HashMap<>();
+    if (forgottenAt > 0) {
+      changes.gainers().forEach(table -> since.put(table, forgottenAt));
+    }
+    for (Former former : names) {
+      changes
+          .takersOf(former.name())
+          .forEach(table -> since.merge(table, former.lostAt(), Math::max));
+    }
+    return since;
   }
 }

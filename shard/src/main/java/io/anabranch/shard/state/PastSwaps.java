@@ -1,7 +1,6 @@
 package io.anabranch.shard.state;
 
 import io.anabranch.model.change.SchemaChange;
-import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
@@ -55,7 +54,7 @@ public final class PastSwaps {
   void add(Batch batch, DatabaseId database, SwitchPlan swapped) {
     long from = swapped.fromVersion();
     FormerNames names =
-        formerNames(database).after(StoredChanges.visible(swapped.change()), from + 1);
+        formerNames(database).after(swapped.change(), from + 1);
     Kept known = kept.get(database);
     if (known == null || known.through() != from) {
       forget(batch, database);

@@ -2,7 +2,6 @@ package io.anabranch.shard.state;
 
 import com.google.common.base.Suppliers;
 import io.anabranch.model.change.Footprint;
-import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
@@ -161,13 +160,11 @@ final class SwitchApplier {
       }
     }
     Rewrites.in(plan.change()).forEach(table -> rewrittenAt.put(table, plan.fromVersion() + 1));
-    FormerNames names = state.pastSwaps().formerNames(id);
-    for (TableChange table : StoredChanges.visible(plan.change()).tables()) {
-      long since = names.unambiguousSince(table);
-      if (since > 0) {
-        rewrittenAt.merge(table.id(), since, Math::max);
-      }
-    }
+    state
+        .pastSwaps()
+        .formerNames(id)
+        .unambiguousSince(plan.change())
+        .forEach((table, since) -> rewrittenAt.merge(table, since, Math::max));
     if (plan.resets()) {
       // Whatever a transaction has read may have come from a row that is gone.
       Objects.requireNonNull(role.database(id))

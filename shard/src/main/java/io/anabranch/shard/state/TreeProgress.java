@@ -39,6 +39,7 @@ public record TreeProgress(
     long largest = 0;
     long bytes = 0;
     boolean copying = false;
+    boolean complete = true;
     for (TreeId tree : trees) {
       BuildProgress build = store.progress(tree);
       copied += build.rowsDone();
@@ -47,15 +48,17 @@ public record TreeProgress(
       bytes += build.bytesDone();
       copying |= build.phase() == BuildProgress.Phase.BUILDING;
       largest = Math.max(largest, build.rowsTotal());
-      tableRows += store.forest().trees().get(tree) instanceof TreeDef.Rows ? build.rowsTotal() : 0;
+      TreeDef definition = store.forest().trees().get(tree);
+      complete &= definition != null && build.phase() == BuildProgress.Phase.COMPLETE;
+      tableRows += definition instanceof TreeDef.Rows ? build.rowsTotal() : 0;
     }
     long rows = Math.max(tableRows, largest);
-    boolean ready = Trees.ready(store, trees);
+    boolean ready = complete || Trees.ready(store, trees);
     double work = copied * (1 - READ_BACK_SHARE) + verified * READ_BACK_SHARE;
     return new TreeProgress(
         ready,
         copying && !ready,
-        Trees.failure(store, trees).isPresent(),
+        !complete && Trees.failure(store, trees).isPresent(),
         copied >= total ? rows : (long) ((double) rows * copied / total),
         rows,
         bytes,

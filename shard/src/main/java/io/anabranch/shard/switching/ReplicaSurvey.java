@@ -24,7 +24,15 @@ public final class ReplicaSurvey {
   private static final Duration CALL_TIMEOUT = Duration.ofMillis(500);
   private static final Duration TIME_TO_APPLY = Duration.ofSeconds(1);
   private static final Duration FIRST_PAUSE = Duration.ofMillis(2);
-  private static final Duration LONGEST_PAUSE = Duration.ofMillis(50);
+  private static final Duration USUAL_PAUSE = Duration.ofMillis(50);
+
+  /**
+   * Past the usual pause, each is longer by one part in so many, which is then about what it adds
+   * to the wait. All of a node's shards may wait for minutes, and their asking would fill it.
+   */
+  private static final int GROWTH_ONE_IN = 8;
+
+  private static final Duration LONGEST_PAUSE = Duration.ofMillis(500);
 
   private final Term term;
   private final LocalShard shard;
@@ -119,6 +127,8 @@ public final class ReplicaSurvey {
   }
 
   static Duration longer(Duration pause) {
-    return Comparators.min(pause.multipliedBy(2), LONGEST_PAUSE);
+    return pause.compareTo(USUAL_PAUSE) < 0
+        ? Comparators.min(pause.multipliedBy(2), USUAL_PAUSE)
+        : Comparators.min(pause.plus(pause.dividedBy(GROWTH_ONE_IN)), LONGEST_PAUSE);
   }
 }

@@ -14,6 +14,7 @@ import io.anabranch.protocol.SwitchRequests.Progress;
 import io.anabranch.protocol.SwitchRequests.Wait;
 import io.anabranch.raft.StateMachine.HandoverCause;
 import io.anabranch.shard.commit.Cuts;
+import io.anabranch.shard.state.NameChanges;
 import io.anabranch.shard.state.Rewrites;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.SwitchRecord;
@@ -95,8 +96,10 @@ public final class Switches {
             .scheduler()
             .offload(() -> {
               Wire.encode(SwitchPlan.class, plan);
+              NameChanges.in(plan.change());
+              Rewrites.in(plan.change());
               preparation.run();
-              return Rewrites.in(plan.change());
+              return Done.DONE;
             }));
   }
 

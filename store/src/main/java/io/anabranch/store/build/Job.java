@@ -38,6 +38,12 @@ final class Job {
   /** A commit waits for at most one slice. */
   private static final long SHORTEST_SLICE_NANOS = 150_000;
 
+  /**
+   * Waking the loop and this thread for a slice costs about as much as the shortest slice, and no
+   * clock here sees it. So a copy, which pays for its time, takes slices that are worth it.
+   */
+  private static final long SHORTEST_PAID_SLICE_NANOS = 1_000_000;
+
   private static final long LONGEST_SLICE_NANOS = 5_000_000;
 
   /** Ends a slice under a simulated clock too, which stands still. */
@@ -104,7 +110,7 @@ final class Job {
     long loaded = scheduler.nanos();
     if (build.live()) {
       // Catching up never rests, since writes add to its work.
-      inSlices((from, goOn) -> ledger.catchUp(build, from, goOn), _ -> {});
+      inSlices((from, goOn) -> ledger.catchUp(build, from, goOn), SHORTEST_SLICE_NANOS, _ -> {});
     }
     Failpoints.reach("build.caught-up");
     long caughtUp = scheduler.nanos();
@@ -143,7 +149,7 @@ final class Job {
 
   private Build copy() {
     Build placed = onLoop(() -> ledger.place(start));
-    inSlices((from, goOn) -> ledger.copy(placed, from, goOn), runner::pay);
+    inSlices((from, goOn) -> ledger.copy(placed, from, goOn), SHORTEST_PAID_SLICE_NANOS, runner::pay);
     return onLoop(() -> ledger.load(placed, placed.spaces(), Map.of()));
   }
 
@@ -172,7 +178,7 @@ final class Job {
   }
 
   /** The listener hears each slice's processor time, before the next starts. */
-  private void inSlices(Slice slice, LongConsumer used) {
+  private void inSlices(Slice slice, long shortestNanos, LongConsumer used) {
     record Sliced(@Nullable Bytes next, long processorNanos) {}
     LongSupplier processorNanos = runner.workers().builders()::processorNanos;
     for (Bytes next = Bytes.EMPTY; next != null; ) {
@@ -181,7 +187,7 @@ final class Job {
       Sliced sliced =
           onLoop(() -> {
             long before = processorNanos.getAsLong();
-            Bytes end = slice.runFrom(from, allowance(queued));
+            Bytes end = slice.runFrom(from, allowance(queued, shortestNanos));
             return new Sliced(end, processorNanos.getAsLong() - before);
           });
       used.accept(sliced.processorNanos());
@@ -193,9 +199,9 @@ final class Job {
    * A slice that had to wait for long commits may take longer itself, or a bulk load would starve
    * it.
    */
-  private BooleanSupplier allowance(long queued) {
+  private BooleanSupplier allowance(long queued, long shortestNanos) {
     long start = scheduler.nanos();
-    long nanos = Math.clamp((start - queued) / 3, SHORTEST_SLICE_NANOS, LONGEST_SLICE_NANOS);
+    long nanos = Math.clamp((start - queued) / 3, shortestNanos, LONGEST_SLICE_NANOS);
     AtomicLong least = new AtomicLong();
     return () -> Math.max(least.addAndGet(LEAST_NANOS_PER_KEY), scheduler.nanos() - start) < nanos;
   }

@@ -64,7 +64,7 @@ public final class Draft {
     }
 
     @Override
-    boolean isEmpty(Space space) {
+    public boolean isEmpty(Space space) {
       presumedEmpty.add(space);
       return super.isEmpty(space);
     }

@@ -15,6 +15,7 @@ import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.SpaceScan;
 import io.anabranch.store.rocks.View;
+import io.anabranch.store.rocks.Writes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -24,9 +25,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +57,7 @@ public final class Ledger {
   private final Set<TreeId> heldBack = new HashSet<>();
   private final Set<TreeId> deferred = new LinkedHashSet<>();
   private final Set<Long> changedBuilds = new LinkedHashSet<>();
+  private final AtomicReference<@Nullable ReshapeDraft> expected = new AtomicReference<>();
   private volatile Header header;
   private volatile Shape shape;
   private Followers followers;
@@ -111,6 +115,18 @@ public final class Ledger {
     // No family of a shape that is read within a view is dropped before the view closes.
     try (View _ = rocks.view()) {
       return Draft.of(rocks, shape, stepBytes, changes);
+    }
+  }
+
+  /** Works out a reshape for the next step that edits the shape. Any thread. */
+  public void expectReshape(Forest forest, List<TreeId> empty) {
+    try (View view = rocks.view()) {
+      expected.set(
+          new ReshapeDraft(
+              view, Writes.ahead(rocks), shape, header.nextSlot(), forest, empty, staging));
+    } catch (RuntimeException _) {
+      // The step then does the work, and meets the same trouble if it lasts.
+      expected.set(null);
     }
   }
 
@@ -251,7 +267,7 @@ public final class Ledger {
 
   private void edit(Consumer<ShapeEditor> edit) {
     Step step = begin();
-    step.edit = edit;
+    step.edit(edit);
     step.commit();
   }
 
@@ -260,7 +276,7 @@ public final class Ledger {
 
     private final List<TreeId> empty = new ArrayList<>();
     private ChangeLog log = header.log();
-    private @Nullable Consumer<ShapeEditor> edit;
+    private @Nullable Supplier<ShapeEditor> edit;
 
     private boolean droppedScratch;
     private boolean touchedRows;
@@ -340,7 +356,28 @@ public final class Ledger {
 
     @Override
     public void reshape(Forest forest) {
-      edit = editor -> editor.reshape(forest, staging, empty);
+      edit = () -> reshaped(forest);
+    }
+
+    private ShapeEditor reshaped(Forest forest) {
+      ReshapeDraft ahead = expected.getAndSet(null);
+      return ahead != null
+              && !touchedRows
+              && staging.trees().isEmpty()
+              && ahead.holds(writer, shape, forest, empty)
+          ? ahead.addTo(writer)
+          : edited(editor -> editor.reshape(forest, staging, empty));
+    }
+
+    private void edit(Consumer<ShapeEditor> change) {
+      edit = () -> edited(change);
+    }
+
+    private ShapeEditor edited(Consumer<ShapeEditor> change) {
+      expected.set(null);
+      var editor = new ShapeEditor(writer, shape, shareDone);
+      change.accept(editor);
+      return editor;
     }
 
     @Override
@@ -349,7 +386,7 @@ public final class Ledger {
     }
 
     private Build commit(Build changed) {
-      edit = editor -> editor.update(changed);
+      edit(editor -> editor.update(changed));
       commit();
       return changed;
     }
@@ -367,13 +404,11 @@ public final class Ledger {
         write(appliedIndex);
         return;
       }
-      ShapeEditor editor = new ShapeEditor(writer, shape, shareDone);
-      edit.accept(editor);
+      ShapeEditor editor = edit.get();
       ShapeDraft draft = editor.finish(heldBack);
       Shape next = draft.finish();
-      draft.write(writer.writes());
+      draft.write(writer.writes()).forEach(space -> writer.setTally(space, Tally.ZERO));
       Set<Space> released = draft.released();
-      released.forEach(space -> writer.setTally(space, Tally.ZERO));
       write(appliedIndex);
       writer.forget(released);
       staging.forget(editor.adopted());

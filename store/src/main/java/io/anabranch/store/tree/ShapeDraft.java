@@ -9,10 +9,11 @@ import io.anabranch.store.rocks.Writes;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
@@ -30,6 +31,7 @@ final class ShapeDraft {
   private final Set<Long> changedBuilds = new LinkedHashSet<>();
   private final Set<TreeId> changedEfforts = new HashSet<>();
   private final Set<Space> leftSpaces = new HashSet<>();
+  private final Set<Space> released = new HashSet<>();
   private PMap<TreeId, Tree> trees = TreePMap.empty(Comparator.comparingLong(TreeId::value));
   private PMap<FreezeId, Freeze> freezes =
       TreePMap.empty(Comparator.comparingLong(FreezeId::value));
@@ -141,17 +143,21 @@ final class ShapeDraft {
     return changedBuilds;
   }
 
-  /** Returns the spaces that the last shape used and this one does not. */
+  /** Returns the spaces that the last shape used and this one, as far as written, does not. */
   Set<Space> released() {
-    return leftSpaces.stream().filter(space -> !uses.contains(space)).collect(Collectors.toSet());
+    return released;
   }
 
-  /** Writes the records that changed. */
-  void write(Writes writes) {
+  /** Writes the records that changed since the last call, and returns the spaces that they left. */
+  List<Space> write(Writes writes) {
     write(writes, Space.TREES, TreeId::value, Tree.class, changedTrees, trees);
     write(writes, Space.FREEZES, FreezeId::value, Freeze.class, changedFreezes, freezes);
     write(writes, Space.BUILDS, Long::longValue, Build.class, changedBuilds, builds);
     write(writes, Space.EFFORTS, TreeId::value, Effort.class, changedEfforts, efforts);
+    List<Space> left = leftSpaces.stream().filter(space -> !uses.contains(space)).toList();
+    released.addAll(left);
+    Stream.of(changedTrees, changedFreezes, changedEfforts, leftSpaces).forEach(Set::clear);
+    return left;
   }
 
   private static <K, V> void write(

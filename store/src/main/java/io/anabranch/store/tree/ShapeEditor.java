@@ -9,6 +9,7 @@ import io.anabranch.store.FreezeId;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.Writes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -40,7 +41,23 @@ final class ShapeEditor {
   /** About what a scan that writes nothing costs. */
   private static final double SHARE_OF_A_SCAN = 0.1;
 
-  private final StepWriter writer;
+  /** An edit that was made ahead leaves its step so many trees to look at, and the rest wait. */
+  private static final int MOST_LEFT_TO_A_STEP = 4 * MOST_STARTS;
+
+  /** What an edit takes from its store. */
+  interface Ground {
+    Writes writes();
+
+    Space newTreeSpace();
+
+    Space newRecordSpace();
+
+    boolean isEmpty(Space space);
+
+    Tally tally(Space space);
+  }
+
+  private Ground writer;
   private final ToDoubleFunction<Build> shareDone;
   private final Shape old;
   private final ShapeDraft draft;
@@ -50,7 +67,7 @@ final class ShapeEditor {
   /** The trees whose builds may be able to start after this edit. */
   private final Set<TreeId> candidates = new LinkedHashSet<>();
 
-  ShapeEditor(StepWriter writer, Shape old, ToDoubleFunction<Build> shareDone) {
+  ShapeEditor(Ground writer, Shape old, ToDoubleFunction<Build> shareDone) {
     this.shareDone = shareDone;
     this.writer = writer;
     this.old = old;
@@ -99,6 +116,20 @@ final class ShapeEditor {
       TreeDef kept = Wire.shared(TreeDef.class, definition);
       draft.putTree(id, present == null ? create(id, kept, staging) : redefine(id, present, kept));
     }
+  }
+
+  /** Does and writes all that it can of what {@link #finish} and the step would. */
+  void suspend() {
+    candidates.removeIf(id -> waiting(id).isEmpty());
+    candidates.stream().skip(MOST_LEFT_TO_A_STEP).forEach(deferred::add);
+    deferred.forEach(candidates::remove);
+    draft.outline();
+    draft.write(writer.writes()).forEach(space -> Tally.ZERO.write(writer.writes(), space));
+  }
+
+  /** Goes on in a step, whose batch has what was written so far. */
+  void resume(Ground step) {
+    writer = step;
   }
 
   /** Makes {@link #finish} look at every tree that is not complete. */
@@ -245,7 +276,7 @@ final class ShapeEditor {
             .noneMatch(head -> head.definition() instanceof TreeDef.Rule)
         && newChildrenOf(build.source()).findAny().isPresent()
         && newChildrenOf(build.source()).allMatch(TreeDef.Rule.class::isInstance)
-        && sourceTally(build.members().getFirst().definition()).count() > 0
+        && !sourceIsEmpty(build.members().getFirst().definition())
         && shareDone.applyAsDouble(build) < SHARE_OF_A_SCAN;
   }
 
@@ -387,7 +418,7 @@ final class ShapeEditor {
     waiting(id)
         .map(Build.Member::definition)
         .filter(eligible.and(this::sourceIsReadable))
-        .filter(definition -> sourceTally(definition).count() == 0)
+        .filter(this::sourceIsEmpty)
         .ifPresent(definition -> {
           completeAsEmpty(id, definition);
           draft.outline().childrenOf(id).forEach(child -> completeIfEmpty(child, eligible));
@@ -414,10 +445,10 @@ final class ShapeEditor {
     return definition.at() != null || tree(definition.source()).spaces() != null;
   }
 
-  private Tally sourceTally(TreeDef.Derived definition) {
+  private boolean sourceIsEmpty(TreeDef.Derived definition) {
     return definition.at() == null
-        ? writer.tally(Objects.requireNonNull(tree(definition.source()).spaces()).entries())
-        : Shape.held(draft.freezes(), definition.source(), definition.at()).entries().tally();
+        ? writer.isEmpty(Objects.requireNonNull(tree(definition.source()).spaces()).entries())
+        : Shape.held(draft.freezes(), definition.source(), definition.at()).entries().tally().count() == 0;
   }
 
   private Tree tree(TreeId id) {

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 
 /** The writer of the ledger's steps, each of which it commits whole or drops. For the loop. */
-final class StepWriter extends Writer {
+final class StepWriter extends Writer implements ShapeEditor.Ground {
   private final UndoLog undo;
   private final LongConsumer onSpill;
   private final Map<Space, Tally> committedTallies = new HashMap<>();
@@ -51,11 +51,18 @@ final class StepWriter extends Writer {
     return nextSlot;
   }
 
-  Space newTreeSpace() {
+  /** Takes the slots before this one as used. */
+  void skipTo(long slot) {
+    nextSlot = slot;
+  }
+
+  @Override
+  public Space newTreeSpace() {
     return new Space(Space.SHARED_FAMILY, nextSlot++);
   }
 
-  Space newRecordSpace() {
+  @Override
+  public Space newRecordSpace() {
     return new Space(Space.RECORDS_FAMILY, nextSlot++);
   }
 

@@ -41,7 +41,7 @@ abstract class Writer {
     return handledBytes;
   }
 
-  Writes writes() {
+  public Writes writes() {
     return writes;
   }
 
@@ -105,7 +105,7 @@ abstract class Writer {
     change(space, key, isEmpty(space) ? null : get(space, key), after);
   }
 
-  boolean isEmpty(Space space) {
+  public boolean isEmpty(Space space) {
     return tally(space).count() == 0;
   }
 
@@ -113,7 +113,7 @@ abstract class Writer {
     setTally(space, tally(space).change(key, before, after));
   }
 
-  Tally tally(Space space) {
+  public Tally tally(Space space) {
     Tally changed = changedTallies.get(space);
     return changed != null ? changed : committedTally(space);
   }
