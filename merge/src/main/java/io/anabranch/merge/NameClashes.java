@@ -35,23 +35,27 @@ final class NameClashes {
         "type ",
         schema -> types(schema).filter(named -> merged.findType(named.name()).isPresent()));
     for (Table table : merged.tables()) {
-      find(
-          merged,
-          "column " + table.name() + ".",
-          schema -> schema.findTable(table.id()).stream().flatMap(NameClashes::columns));
-      find(
-          merged,
-          "constraint " + table.name() + ".",
-          schema ->
-              schema.findTable(table.id()).stream()
-                  .flatMap(each -> rules(each, Rule::isConstraint)));
+      findIn(table, "column ", NameClashes::columns);
+      findIn(table, "constraint ", each -> rules(each, Rule::isConstraint));
     }
   }
 
+  /** Looking a table up reads all the others, so that is done only to describe a clash. */
+  private void findIn(Table merged, String kind, Function<Table, Stream<Named>> namespace) {
+    find(
+        namespace.apply(merged),
+        kind + merged.name() + ".",
+        schema -> schema.findTable(merged.id()).stream().flatMap(namespace));
+  }
+
   private void find(Schema merged, String prefix, Function<Schema, Stream<Named>> namespace) {
+    find(namespace.apply(merged), prefix, namespace);
+  }
+
+  private void find(
+      Stream<Named> merged, String prefix, Function<Schema, Stream<Named>> namespace) {
     Set<String> seen = new HashSet<>();
-    namespace
-        .apply(merged)
+    merged
         .map(Named::name)
         .filter(name -> !seen.add(name))
         .distinct()

@@ -13,6 +13,7 @@ import io.anabranch.merge.Effects;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.protocol.DatabaseId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -74,7 +75,7 @@ public final class Approvals {
   public static List<String> uncovered(CatalogState state, Merge merge, MergeResult diff) {
     Scope scope = merge.scope();
     List<Diff.Change> added = new ArrayList<>(MergePlanner.changesOf(diff));
-    added.removeAll(merge.proposal().changes());
+    added.removeAll(new HashSet<>(merge.proposal().changes()));
     List<String> lines = new ArrayList<>();
     // A merge that an older version opened has only its SQL to go by.
     if (scope == null
