@@ -101,7 +101,10 @@ public record KeptTrees(Map<TableId, Set<TreeId>> byTable) {
 
   /** Places the shadow of one table's revert. */
   private record Planner(
-      Tables now, TableChange.Altered back, List<Reversal.Requirement> requirements, ForestDraft draft) {
+      Tables now,
+      TableChange.Altered back,
+      List<Reversal.Requirement> requirements,
+      ForestDraft draft) {
     Placement plan() {
       return now.shadow(draft, back, requirements);
     }

@@ -53,8 +53,7 @@ public final class PastSwaps {
 
   void add(Batch batch, DatabaseId database, SwitchPlan swapped) {
     long from = swapped.fromVersion();
-    FormerNames names =
-        formerNames(database).after(swapped.change(), from + 1);
+    FormerNames names = formerNames(database).after(swapped.change(), from + 1);
     Kept known = kept.get(database);
     if (known == null || known.through() != from) {
       forget(batch, database);

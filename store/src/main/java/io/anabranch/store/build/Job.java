@@ -40,9 +40,10 @@ final class Job {
 
   /**
    * Waking the loop and this thread for a slice costs about as much as the shortest slice, and no
-   * clock here sees it. So a copy, which pays for its time, takes slices that are worth it.
+   * clock here sees it. So a copy, which pays for its time, takes longer ones: the largest about so
+   * many, of a millisecond each.
    */
-  private static final long SHORTEST_PAID_SLICE_NANOS = 1_000_000;
+  private static final int SLICES_OF_A_COPY = 20;
 
   private static final long LONGEST_SLICE_NANOS = 5_000_000;
 
@@ -149,7 +150,11 @@ final class Job {
 
   private Build copy() {
     Build placed = onLoop(() -> ledger.place(start));
-    inSlices((from, goOn) -> ledger.copy(placed, from, goOn), SHORTEST_PAID_SLICE_NANOS, runner::pay);
+    long nanos = runner.workers().smallRows() * LEAST_NANOS_PER_KEY / SLICES_OF_A_COPY;
+    inSlices(
+        (from, goOn) -> ledger.copy(placed, from, goOn),
+        Math.clamp(nanos, SHORTEST_SLICE_NANOS, LONGEST_SLICE_NANOS),
+        runner::pay);
     return onLoop(() -> ledger.load(placed, placed.spaces(), Map.of()));
   }
 

@@ -448,7 +448,11 @@ final class ShapeEditor {
   private boolean sourceIsEmpty(TreeDef.Derived definition) {
     return definition.at() == null
         ? writer.isEmpty(Objects.requireNonNull(tree(definition.source()).spaces()).entries())
-        : Shape.held(draft.freezes(), definition.source(), definition.at()).entries().tally().count() == 0;
+        : Shape.held(draft.freezes(), definition.source(), definition.at())
+                .entries()
+                .tally()
+                .count()
+            == 0;
   }
 
   private Tree tree(TreeId id) {
