@@ -38,16 +38,18 @@ final class ReshapeDraft {
     this.empty = empty;
     this.firstSlot = firstSlot;
     var ground = new Ahead(view, ahead, firstSlot);
-    editor = new ShapeEditor(ground, shape, _ -> throwNotAhead());
+    editor =
+        new ShapeEditor(
+            ground,
+            shape,
+            _ -> {
+              throw new Writes.NotAhead();
+            });
     editor.reshape(forest, staging, empty);
     editor.suspend();
     nextSlot = ground.nextSlot;
     foundEmpty = ground.foundEmpty;
     records = ahead.encode();
-  }
-
-  private static <T> T throwNotAhead() {
-    throw new Writes.NotAhead();
   }
 
   /** Returns whether it is the reshape that a batch asks for, and is still right. */
@@ -95,7 +97,7 @@ final class ReshapeDraft {
 
     @Override
     public Space newRecordSpace() {
-      return throwNotAhead();
+      throw new Writes.NotAhead();
     }
 
     /** A space that has become empty since is found so by the step, or else by a build. */
@@ -113,7 +115,7 @@ final class ReshapeDraft {
 
     @Override
     public Tally tally(Space space) {
-      return throwNotAhead();
+      throw new Writes.NotAhead();
     }
   }
 }
