@@ -114,6 +114,11 @@ final class FakeShards {
     return shards.get(shard).schemas.put(DatabaseId.PRODUCTION, schema);
   }
 
+  /** Takes a shard's branches back to the schemas that they started with. */
+  synchronized void loseEdits(int shard) {
+    shards.get(shard).schemas.keySet().removeAll(shards.get(shard).branches.keySet());
+  }
+
   synchronized boolean hasMirror() {
     return shards.stream().anyMatch(shard -> shard.mirror);
   }

@@ -104,6 +104,15 @@ class RestoreTest extends CatalogFixture {
   }
 
   @Test
+  void aBranchWhoseEditItsShardHasLostIsReported() {
+    catalog.approved("b", "ALTER TABLE t ADD COLUMN n int");
+    assertThat(admin.branchStatus("b").problem()).isNull();
+    catalog.branches.loseEdits(1);
+    assertThat(admin.branchStatus("b").problem()).contains("has lost changes of the schema");
+    assertThat(admin.branches().branches().getFirst().problem()).contains("has lost changes");
+  }
+
+  @Test
   void aUrlNamesTheAddressThatTheGatewayGives() {
     try (var _ =
         catalog.productionGateway.serve(

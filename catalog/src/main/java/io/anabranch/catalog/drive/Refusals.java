@@ -102,6 +102,12 @@ public final class Refusals {
         .formatted(name);
   }
 
+  /** Says that a shard's replicas were all put back from copies that lack a branch's last edits. */
+  public static String olderBranch(String name) {
+    return "the branch cluster has lost changes of the schema of branch %1$s, and the own writes since. Give its shards their latest data folders back, or run: anabranch branch drop %1$s"
+        .formatted(name);
+  }
+
   /** Says that a shard has no trace of a branch, since all its replicas have lost their disks. */
   public static String lostBranch(String name) {
     return "the branch cluster has lost branch %1$s, with its own rows; an approved merge can still be applied, or run: anabranch branch drop %1$s"

@@ -117,6 +117,10 @@ final class BranchReports {
       return Refusals.lostBranch(branch.name());
     }
     for (BranchReport report : reportsOn(branch, shards)) {
+      if (branch.phase() != Branch.Phase.SEEDING
+          && report.schemaVersion() < branch.definition().version()) {
+        return Refusals.olderBranch(branch.name());
+      }
       if (report.building().failure() != null) {
         return "a build failed, and will be tried again: " + report.building().failure();
       }
