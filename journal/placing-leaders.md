@@ -69,4 +69,4 @@ On 48 shards two branch leaders fell silent as their copy began, and lost an ele
 
 - A move for slowness or work waits for a warm successor, which can take 90 s after a start.
 - A successor that has only rehearsed uses more processor than its predecessor for its first seconds.
-- Stalls that take under a tenth of the time are below the 90th percentile, though they can own the p99.
+- Stalls of under 100 ms that are rare stay above the 90th percentile, though they can own the p99. [Longer ones count](bugs/slow-leader-stays.md).

@@ -8,8 +8,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Samples a replica's {@link Delays} while its group takes writes. The samples fall at random
- * times, because ticks could keep missing a pause that comes as regularly as a processor quota's.
+ * Samples a replica's {@link Delays} while its group takes writes or serves reads. The samples fall
+ * at random times, because ticks could keep missing a pause that comes as regularly as a processor
+ * quota's.
  */
 final class DelayProbe {
   private static final long LONGEST_GAP_NANOS = Ticks.LENGTH.toNanos();
@@ -17,6 +18,9 @@ final class DelayProbe {
 
   /** An occasional entry, such as one that opens a term, is no reason to start. */
   private static final int FEWEST_ENTRIES_A_SECOND = 5;
+
+  /** Gateways and the catalog read a few times a second from a group that no client uses. */
+  private static final int FEWEST_READS_A_SECOND = 20;
 
   private static final int IDLE_SECONDS = 3;
 
@@ -29,6 +33,7 @@ final class DelayProbe {
 
   private long ticks;
   private long lastIndex;
+  private long reads;
   private int quietSeconds = IDLE_SECONDS;
   private boolean sampling;
   private long samples;
@@ -44,10 +49,11 @@ final class DelayProbe {
     if (++ticks % Ticks.SECOND == 0) {
       long index = replica.log.last().index();
       quietSeconds =
-          index - lastIndex >= FEWEST_ENTRIES_A_SECOND
+          index - lastIndex >= FEWEST_ENTRIES_A_SECOND || reads >= FEWEST_READS_A_SECOND
               ? 0
               : Math.min(quietSeconds + 1, IDLE_SECONDS);
       lastIndex = index;
+      reads = 0;
     }
     if (sampling) {
       delays.tick();
@@ -55,6 +61,10 @@ final class DelayProbe {
       sampling = true;
       sampleLater();
     }
+  }
+
+  void noteRead() {
+    reads++;
   }
 
   void hear(NodeId peer, Timing timing) {

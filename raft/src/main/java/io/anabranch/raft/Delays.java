@@ -1,11 +1,13 @@
 package io.anabranch.raft;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.common.primitives.Longs;
 import io.anabranch.net.NodeId;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 
 /**
  * What a replica's machine would add to the slower writes, if it led: the longest of the waits for
@@ -27,6 +29,17 @@ final class Delays {
   private static final int WAKE_UPS_OF_A_WRITE = 4;
 
   private static final long MOST_MICROS = Duration.ofMinutes(1).toNanos() / 1000;
+
+  /**
+   * A stall is one sample however long it is, so stalls can take half the time and stay above the
+   * percentile. They count once there have been a few within a while.
+   */
+  private static final long STALL_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final int STALLS_THAT_COUNT = 4;
+  private static final int STALL_MEMORY_TICKS = 20 * Ticks.SECOND;
+
+  private record Stall(long atTick, long nanos) {}
 
   /** A peak halves in about two seconds. */
   private static final double PEAK_DECAY = 0.983;
@@ -63,6 +76,7 @@ final class Delays {
   private final Samples wakeUps = new Samples(64, 6);
   private final Samples syncs = new Samples(32, 3);
   private final Map<NodeId, Samples> roundTrips = new HashMap<>();
+  private final Queue<Stall> stalls = EvictingQueue.create(STALLS_THAT_COUNT);
   private long ticks;
   private int measuredMicros;
   private int peakMicros;
@@ -80,6 +94,9 @@ final class Delays {
 
   void wokeLate(long nanos) {
     wakeUps.add(nanos);
+    if (nanos >= STALL_NANOS) {
+      stalls.add(new Stall(ticks, nanos));
+    }
   }
 
   void synced(long nanos) {
@@ -104,9 +121,17 @@ final class Delays {
             .limit(peersForMajority)
             .max()
             .orElse(0);
-    long worst = Longs.max(WAKE_UPS_OF_A_WRITE * wakeUps.high(), syncs.high(), roundTrip);
+    long worst =
+        Longs.max(WAKE_UPS_OF_A_WRITE * wakeUps.high(), syncs.high(), roundTrip, repeatedStall());
     measuredMicros = (int) Math.min(worst / 1000, MOST_MICROS);
     peakMicros = Math.max(measuredMicros, (int) (peakMicros * PEAK_DECAY));
+  }
+
+  private long repeatedStall() {
+    stalls.removeIf(stall -> ticks - stall.atTick() > STALL_MEMORY_TICKS);
+    return stalls.size() < STALLS_THAT_COUNT
+        ? 0
+        : stalls.stream().mapToLong(Stall::nanos).min().orElseThrow();
   }
 
   int leaderMicros() {
@@ -133,9 +158,10 @@ final class Delays {
     rememberedUntilTick = ticks + memoryTicks;
   }
 
-  /** Says that the writes have stopped. No delay harms anyone then, and none is sampled. */
+  /** Says that the requests have stopped. No delay harms anyone then, and none is sampled. */
   void clear() {
     wakeUps.clear();
+    stalls.clear();
     syncs.clear();
     roundTrips.clear();
     measuredMicros = 0;

@@ -95,7 +95,7 @@ final class Leadership {
   }
 
   void readBarrier(CompletableFuture<Void> barrier) {
-
+    replica.delayProbe.noteRead();
     unconfirmed.add(barrier);
     confirmReads();
   }

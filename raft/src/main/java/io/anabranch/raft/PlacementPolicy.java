@@ -81,6 +81,9 @@ final class PlacementPolicy {
   /** A log may end in entries that only open a term, and that nobody applies. */
   private static final int NEAR_THE_END = 16;
 
+  /** A leader with such a delay holds writes for longer than a cold successor would. */
+  private static final int WORSE_THAN_COLD_MICROS = 400_000;
+
   private final @Nullable NodeId preferred;
   private final boolean needsWorkToServe;
   private final Map<Reason, Integer> heldTicks = new EnumMap<>(Reason.class);
@@ -266,6 +269,9 @@ final class PlacementPolicy {
 
   /** A cold replica would hold writes for longer than is promised, and it is soon warm. */
   private static boolean waitsForWarmth(Reason reason, Leader leader, Follower peer) {
+    if (reason == Reason.SLOWNESS && leader.condition().delayMicros() >= WORSE_THAN_COLD_MICROS) {
+      return false;
+    }
     return reason.cause.canWait()
         && peer.condition().cold()
         && (reason.cause == HandoverCause.PREFERENCE || !leader.condition().cold());

@@ -61,10 +61,10 @@ final class Replica {
   final LeadersHistory history;
   final Admission admission;
   final Delays delays;
+  final DelayProbe delayProbe;
   private final StateMachine<?> machine;
   private final SnapshotFetcher fetcher;
   private final Compaction compaction;
-  private final DelayProbe delayProbe;
   private final List<CompletableFuture<Void>> awaitingSuccessor = new ArrayList<>();
   private @Nullable Leadership leadership;
   private @Nullable Following following;

@@ -158,6 +158,16 @@ class PlacementPolicyTest {
   }
 
   @Test
+  void onlyAVerySlowLeaderLeavesForAColdSuccessor() {
+    preferred.cold = true;
+    other.cold = true;
+    leader.delayMillis = 200;
+    assertThat(nextMove()).isEmpty();
+    leader.delayMillis = 500;
+    assertThat(nextMove().map(Move::reason)).hasValue(Reason.SLOWNESS);
+  }
+
+  @Test
   void briefTroubleMovesNothing() {
     preferred.cold = true;
     for (int tick = 0; tick < FOR_EVER; tick++) {

@@ -1,5 +1,6 @@
 package io.anabranch.simulation.raft;
 
+import io.anabranch.raft.RaftGroup;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -46,6 +47,38 @@ class SlowLeaderSimulationTest {
           slow.process.backlog(Duration.ofMillis(250));
           // Batches here hold an entry or two, so the queue takes seconds to work off.
           group.director.sleep(PROMISE.multipliedBy(2));
+          group.world.check(group.others(slow).stream().anyMatch(Member::leads), "it is replaced");
+        });
+  }
+
+  @Test
+  void aLeaderThatStallsEverySecondIsReplaced() {
+    Group.run(
+        3,
+        group -> {
+          Member slow = calmLeader(group);
+          for (int stall = 0; stall < 8; stall++) {
+            slow.process.pause(Duration.ofMillis(200));
+            group.director.sleep(Duration.ofSeconds(1));
+          }
+          group.world.check(group.others(slow).stream().anyMatch(Member::leads), "it is replaced");
+        });
+  }
+
+  @Test
+  void aSlowLeaderThatOnlyServesReadsIsReplaced() {
+    Group.run(
+        3,
+        group -> {
+          Member slow = calmLeader(group);
+          group.members.forEach(member -> member.writing = false);
+          group.director.sleep(PROMISE);
+          throttle(group, member -> member == slow);
+          RaftGroup<Long> reader = slow.machine.group();
+          for (int read = 0; read < 600; read++) {
+            reader.readBarrier(reader.status().term());
+            group.director.sleep(Duration.ofMillis(10));
+          }
           group.world.check(group.others(slow).stream().anyMatch(Member::leads), "it is replaced");
         });
   }
