@@ -6,6 +6,6 @@
 
 **Cause.** The text was read as the integer that had been described, and every conversion to text counted as exact.
 
-**Fix.** A parameter that comes as text and is wanted as text is used as it was sent.
+**Fix.** A parameter that comes as text and is wanted as text is used as it was sent. That [missed other rows](prepared-boolean-misses-its-rows-as-text.md), so one with two readings is now refused.
 
 **Test.** `PreparedAcrossMergesTest.parametersKeepTheTypesThatWereDescribed`.

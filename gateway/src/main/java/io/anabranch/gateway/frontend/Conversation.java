@@ -2,7 +2,6 @@ package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.limits.MemoryBudget;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.Session;
@@ -324,9 +323,8 @@ final class Conversation implements AutoCloseable {
 
   private void describePortal(Portal portal) {
     requireDescribable(portal.statement);
-    List<ResultColumn> columns = portal.columns();
-    if (columns != null) {
-      runner.describe(portal.statement.describe(columns), portal.resultFormats);
+    if (portal.columns() != null) {
+      runner.describe(portal.describe(), portal.resultFormats);
     } else {
       refreshFor(portal.statement.shared);
       describeResult(portal.statement, portal.resultFormats);
@@ -347,9 +345,7 @@ final class Conversation implements AutoCloseable {
 
   private void describeResult(PreparedStatement statement, Formats formats) {
     if (statement.shared != null && runner.givesRows(statement.shared)) {
-      runner.describe(
-          statement.describe(Objects.requireNonNull(statement.shared.plan(session).columns())),
-          formats);
+      runner.describe(statement.describe(statement.shared.plan(session)), formats);
     } else {
       output.empty('n');
     }

@@ -178,7 +178,8 @@ final class PlanRunner {
           LateRows.mayComeFrom(statement.statement(), plan)
               ? new LateRows(rows, Objects.requireNonNull(columns), execution)
               : rows.onClose(execution::close);
-      return new Portal.Started(new Outcome(outcome.command(), outcome.count(), rows), columns);
+      return new Portal.Started(
+          new Outcome(outcome.command(), outcome.count(), rows), columns, plan.positions());
     } catch (RuntimeException e) {
       execution.close();
       throw e instanceof RejectedRowException rejected ? rejected.error() : e;

@@ -3,6 +3,7 @@ package io.anabranch.gateway.frontend;
 import io.anabranch.base.SqlException;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.exec.ResultColumn;
+import io.anabranch.gateway.plan.Positions;
 import io.anabranch.gateway.session.Session;
 import java.util.List;
 import java.util.Objects;
@@ -16,7 +17,11 @@ final class Portal implements AutoCloseable {
    * A statement that has run as far as its first row. Its rows have the given columns, or there are
    * none.
    */
-  record Started(Outcome outcome, @Nullable List<ResultColumn> columns) {}
+  record Started(Outcome outcome, @Nullable List<ResultColumn> columns, Positions positions) {
+    Started(Outcome outcome) {
+      this(outcome, null, new Positions());
+    }
+  }
 
   /** A portal moves down this list only. All but the first have freed their rows. */
   enum State {
@@ -79,6 +84,12 @@ final class Portal implements AutoCloseable {
   /** Returns the columns of a statement that has started and gives rows. */
   @Nullable List<ResultColumn> columns() {
     return started == null ? null : started.columns();
+  }
+
+  /** Returns the columns to tell the client, of a statement that has started and gives rows. */
+  List<ResultColumn> describe() {
+    Started known = Objects.requireNonNull(started);
+    return statement.describe(Objects.requireNonNull(known.columns()), known.positions());
   }
 
   /** Starts the statement, unless that has been done. */

@@ -163,7 +163,7 @@ final class PortalRunner {
     String tag = started.outcome().tag(0);
     if (started.columns() != null) {
       // A client that never asks for the columns goes by those of its first rows.
-      List<ResultColumn> kept = portal.statement.describe(started.columns());
+      List<ResultColumn> kept = portal.describe();
       if (description != Description.NONE) {
         describe(kept, portal.resultFormats);
       }
@@ -197,14 +197,14 @@ final class PortalRunner {
         && plan.columns() != null
         && !(statement.statement() instanceof Copy)
         && (description == Description.ALWAYS || !plan.writes())) {
-      describe(portal.statement.describe(plan.columns()), portal.resultFormats);
+      describe(portal.statement.describe(plan), portal.resultFormats);
     }
   }
 
   private Portal.Started start(Portal portal, SharedStatement statement, boolean alone) {
     session.advisoryLocks().requireStillHeld();
     if (statement.statement() instanceof SessionStatement command && !statement.isPlanned()) {
-      return new Portal.Started(Outcome.done(commands.run(command, portal)), null);
+      return new Portal.Started(Outcome.done(commands.run(command, portal)));
     }
     batch.noteStatement();
     if (statement.statement() instanceof Write || statement.statement() instanceof Copy.In) {
@@ -231,7 +231,7 @@ final class PortalRunner {
     }
     work.addDdl(parsed, alone);
     session.isolation().statementStarts(alone);
-    return new Portal.Started(Outcome.done(ddl.tag()), null);
+    return new Portal.Started(Outcome.done(ddl.tag()));
   }
 
   private Portal.Started copyIn(Copy.In copy, boolean alone) {
@@ -255,7 +255,7 @@ final class PortalRunner {
   }
 
   private static Portal.Started copied(long rows) {
-    return new Portal.Started(new Outcome("COPY", rows, RowSource.EMPTY), null);
+    return new Portal.Started(new Outcome("COPY", rows, RowSource.EMPTY));
   }
 
   private long sendRows(RowSource rows, List<ResultColumn> columns, Formats formats, int maxRows) {

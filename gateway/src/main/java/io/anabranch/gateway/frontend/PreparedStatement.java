@@ -1,7 +1,10 @@
 package io.anabranch.gateway.frontend;
 
 import io.anabranch.gateway.exec.ResultColumn;
+import io.anabranch.gateway.plan.Planned;
+import io.anabranch.gateway.plan.Positions;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +52,15 @@ final class PreparedStatement {
     return parameterTypes;
   }
 
-  List<ResultColumn> describe(List<ResultColumn> planned) {
-    described = expected(planned);
+  List<ResultColumn> describe(Planned plan) {
+    return describe(Objects.requireNonNull(plan.columns()), plan.positions());
+  }
+
+  List<ResultColumn> describe(List<ResultColumn> planned, Positions positions) {
+    if (described == null) {
+      described = planned;
+      reshaper.noteDescribed(positions);
+    }
     return described;
   }
 }

@@ -8,6 +8,7 @@ import io.anabranch.gateway.exec.RowOrder;
 import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.exec.Sorter;
 import io.anabranch.gateway.plan.Planned;
+import io.anabranch.gateway.plan.Positions;
 import io.anabranch.gateway.wire.OutdatedStatement;
 import io.anabranch.model.type.Type;
 import java.util.Arrays;
@@ -28,6 +29,12 @@ final class Reshaper {
    * ever. So the next such value gives the error that they do know.
    */
   private boolean reportedMisfit;
+
+  private Positions describedPositions = new Positions();
+
+  void noteDescribed(Positions positions) {
+    describedPositions = positions;
+  }
 
   /** An enum is sent as its text, and the version that was described may lack a newer value. */
   static List<ResultColumn> withEnumsAsText(List<ResultColumn> described) {
@@ -50,6 +57,15 @@ final class Reshaper {
                   column, position, ExactConversion.of(now.get(position).type(), column.type()));
             })
             .toList();
+    // With the same columns in the same order, the client gets what a new statement would.
+    if (!plan.positions().keeps(describedPositions)
+        && !sources.stream()
+            .map(Source::position)
+            .toList()
+            .equals(IntStream.range(0, now.size()).boxed().toList())) {
+      throw OutdatedStatement.error(
+          "The columns under * have changed, and with them the rows or their order.");
+    }
     // A driver runs the statement again after that error, so no row may have gone out before it.
     boolean buffered = reportedMisfit;
     RowSource reshaped =

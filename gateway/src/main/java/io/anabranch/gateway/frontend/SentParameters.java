@@ -171,8 +171,7 @@ final class SentParameters {
     if (raw == null) {
       return null;
     }
-    // Read as the old type, 02134 would be compared with a text as 2134.
-    if (!binary && (!described || wanted.isText())) {
+    if (!binary && !described) {
       return parse(wanted, raw);
     }
     Type sent = sentTypes.get(parameter).element();
@@ -183,13 +182,23 @@ final class SentParameters {
     if (sent.isText() || !isMeantAsSent(raw, binary, parameter)) {
       return parse(wanted, raw);
     }
-    Object value = asSent(raw, binary, parameter);
+    Object converted;
     try {
-      return ExactConversion.of(sent, wanted).apply(value, environment);
+      converted =
+          ExactConversion.of(sent, wanted).apply(asSent(raw, binary, parameter), environment);
     } catch (SqlException _) {
-      throw OutdatedStatement.error(
-          "Parameter $%d was described as %s, and its value is no %s."
-              .formatted(parameter + 1, sent.sqlName(), wanted.sqlName()));
+      throw outdated(parameter, "its value is no " + wanted.sqlName());
     }
+    // The client may mean the text 02134 or the number 2134, whose rows now hold another text.
+    if (!binary && wanted.isText() && !parse(wanted, raw).equals(converted)) {
+      throw outdated(parameter, "it is another text if it is read as that");
+    }
+    return converted;
+  }
+
+  private SqlException outdated(int parameter, String problem) {
+    return OutdatedStatement.error(
+        "Parameter $%d was described as %s, and %s."
+            .formatted(parameter + 1, sentTypes.get(parameter).element().sqlName(), problem));
   }
 }

@@ -205,7 +205,7 @@ final class Joins {
     if (!source.lateral() && !names.rangesRead.isEmpty()) {
       throw SqlException.unsupported("reading an earlier item of FROM without LATERAL");
     }
-    return plan.renamed(source.columnAliases());
+    return plan.renamed(source.columnAliases(), names.planning.positions);
   }
 
   static QueryPlan values(List<List<Term>> rows, Binder binder) {

@@ -24,6 +24,7 @@ final class Outputs {
   final List<ResultColumn> columns = new ArrayList<>();
   final List<Expr> values = new ArrayList<>();
   private final Binder binder;
+  private final Positions positions;
   private final Map<Term, Integer> written = new HashMap<>();
 
   /**
@@ -45,6 +46,7 @@ final class Outputs {
       List<Type> hints,
       Runnable laterClauses) {
     this.binder = binder;
+    this.positions = names.planning.positions;
     Map<Integer, Term> bareParameters = new TreeMap<>();
     for (int item = 0; item < outputs.size(); item++) {
       Query.Output output = outputs.get(item);
@@ -136,6 +138,7 @@ final class Outputs {
             SqlState.INVALID_COLUMN_REFERENCE,
             clause + " position " + position + " is not in select list");
       }
+      positions.notePicked(List.of(columns.get(position - 1)), columns);
       return java.util.OptionalInt.of(position - 1);
     }
     if (term instanceof Term.Numeral || term instanceof Term.Text || term instanceof Term.Null) {

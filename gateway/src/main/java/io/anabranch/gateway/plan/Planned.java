@@ -24,6 +24,7 @@ public record Planned(
     Set<Integer> arrayParameters,
     Slots slots,
     @Nullable List<ResultColumn> columns,
+    Positions positions,
     Command command,
     Effect effect,
     String verb,

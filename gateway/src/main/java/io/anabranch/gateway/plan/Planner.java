@@ -83,6 +83,7 @@ public final class Planner {
         planning.arrays.used(),
         planning.slots,
         plan.columns(),
+        planning.positions,
         planning.atOneInstant(
             execution -> new Outcome(command, count, plan.rows().open(execution))),
         planning.locks ? Planned.Effect.LOCKS : Planned.Effect.READS,
@@ -99,6 +100,7 @@ public final class Planner {
         planning.arrays.used(),
         planning.slots,
         plan.returning().isEmpty() ? null : plan.returning(),
+        planning.positions,
         planning.atOneInstant(plan.command()),
         plan.atOnce() && !planning.locks ? Planned.Effect.WRITES_AT_ONCE : Planned.Effect.WRITES,
         plan.verb(),

@@ -43,6 +43,7 @@ final class Planning {
   final Slots slots;
   final Parameters parameters;
   final ArrayParameters arrays;
+  final Positions positions = new Positions();
   final List<String> steps = new ArrayList<>();
   private final Set<QueryPlan> commonsRead = Sets.newIdentityHashSet();
   private final Set<Query> subqueries = Sets.newIdentityHashSet();

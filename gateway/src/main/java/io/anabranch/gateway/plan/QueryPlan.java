@@ -27,6 +27,13 @@ record QueryPlan(List<ResultColumn> columns, Relation rows, @Nullable LockChain 
     return ResultColumn.types(columns);
   }
 
+  /** Like {@link #renamed(List)}, for a query whose columns may depend on the schema. */
+  QueryPlan renamed(List<String> names, Positions positions) {
+    QueryPlan renamed = renamed(names);
+    positions.notePicked(columns.subList(0, names.size()), columns);
+    return renamed;
+  }
+
   /** Returns the plan with its first columns renamed. */
   QueryPlan renamed(List<String> names) {
     if (names.size() > columns.size()) {

@@ -5,6 +5,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.LockTrail;
 import io.anabranch.gateway.exec.Relation;
+import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowOrder;
 import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.introspect.SystemTables;
@@ -64,7 +65,8 @@ final class QueryPlanner {
 
   private static CommonQuery define(Query.Common common, Names names) {
     Names inner = names.inner();
-    QueryPlan plan = plan(common.query(), inner, List.of()).renamed(common.columns());
+    QueryPlan plan =
+        plan(common.query(), inner, List.of()).renamed(common.columns(), names.planning.positions);
     var defined = new CommonQuery(plan, inner.isCorrelated());
     names.define(common.name(), defined);
     return defined;
@@ -98,6 +100,9 @@ final class QueryPlanner {
       throw new SqlException(
           SqlState.INVALID_COLUMN_REFERENCE,
           "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+    }
+    if (query.distinct()) {
+      names.planning.positions.notePicked(distinguishing(outputs, table), outputs.columns);
     }
     Paging asked = Paging.of(query, names);
     Paging paging = distinctOn == null ? asked : new Paging(null, null);
@@ -152,6 +157,19 @@ final class QueryPlanner {
             outputs.types(),
             order,
             paging));
+  }
+
+  /** Returns the outputs that tell rows apart, for which a table's whole key is enough. */
+  private static List<ResultColumn> distinguishing(Outputs outputs, @Nullable Table table) {
+    List<Integer> key =
+        table == null
+            ? List.of()
+            : table.keyColumns().stream()
+                .map(column -> outputs.values.indexOf(column.reference()))
+                .toList();
+    return key.isEmpty() || key.contains(-1)
+        ? outputs.columns
+        : key.stream().map(outputs.columns::get).toList();
   }
 
   private void bindConditions(@Nullable Joins joins, Binder ofGroups) {

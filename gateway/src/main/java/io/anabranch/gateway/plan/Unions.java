@@ -132,6 +132,10 @@ final class Unions {
         IntStream.range(0, left.columns().size())
             .mapToObj(i -> common(left.columns().get(i), right.columns().get(i)))
             .toList();
+    names.planning.positions.notePaired(left.columns(), right.columns());
+    if (!all) {
+      names.planning.positions.notePicked(columns, columns);
+    }
     List<Type> types = ResultColumn.types(columns);
     List<Relation> parts = Stream.of(left, right).map(part -> converted(part, types)).toList();
     Relation both =

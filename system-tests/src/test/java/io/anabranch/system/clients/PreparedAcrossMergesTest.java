@@ -50,7 +50,9 @@ class PreparedAcrossMergesTest {
       assertThat(run(client, "paid 2024-01-01T13:00:00+01:00")).isEqualTo("2024-01-01 12:00:00");
       // No operator compares the text column with an integer, so the values are converted.
       assertThat(run(client, "code 0x00000007")).isEqualTo("1");
-      assertThat(run(client, "code 007")).isEqualTo("0");
+      assertThat(run(client, "code 007")).isEqualTo("E 0A000");
+      assertThat(run(client, "code 7")).isEqualTo("1");
+      assertThat(run(client, "code 7a")).isEqualTo("0");
       assertThat(run(client, "both 7|20")).isEqualTo("1");
       assertThat(run(client, "both 7|19.6")).isEqualTo("E 0A000");
 
@@ -70,7 +72,7 @@ class PreparedAcrossMergesTest {
         List.of(
             "SELECT *, coalesce(tax, 0), coalesce(id, 0) FROM invoices",
             "SELECT * FROM (SELECT *, tax + 1, tax + 2 FROM invoices) i",
-            "SELECT *, tax + 1, * FROM invoices UNION SELECT *, tax + 1, * FROM invoices",
+            "SELECT *, tax + 1, * FROM invoices UNION ALL SELECT *, tax + 1, * FROM invoices",
             "UPDATE invoices SET tax = 9 RETURNING *, id + tax AS gross");
     try (var client = new RawClient(cluster.url(PRODUCTION))) {
       List<String> before = new ArrayList<>();
@@ -86,6 +88,70 @@ class PreparedAcrossMergesTest {
           "ALTER TABLE invoices ADD fee int");
       for (int i = 0; i < statements.size(); i++) {
         assertThat(run(client, "s" + i)).as(statements.get(i)).isEqualTo(before.get(i));
+      }
+    }
+  }
+
+  @Test
+  void aParameterThatHasTwoReadingsAsTextIsRefused() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE bills (id int PRIMARY KEY, paid boolean, at timestamptz)",
+        "INSERT INTO bills VALUES (1, true, '2024-01-01 10:00Z')");
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      prepare(client, "paid", "SELECT count(*) FROM bills WHERE paid = $1");
+      prepare(client, "any", "SELECT count(*) FROM bills WHERE paid = ANY($1)");
+      prepare(client, "at", "SELECT count(*) FROM bills WHERE at = $1");
+      merge("texts", "ALTER TABLE bills ALTER paid TYPE text, ALTER at TYPE text");
+      for (String unsure : List.of("paid t", "any {t,f}", "at 2024-01-01T10:00:00.000Z")) {
+        assertThat(run(client, unsure)).as(unsure).isEqualTo("E 0A000");
+      }
+      for (String sure : List.of("paid true", "paid 0x01", "any {true,maybe}")) {
+        assertThat(run(client, sure)).as(sure).isEqualTo("1");
+      }
+    }
+  }
+
+  @Test
+  void aColumnThatIsNotShownDecidesNoRowAndNoOrder() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE sales (id int PRIMARY KEY, net int)",
+        "CREATE TABLE quotes (id int PRIMARY KEY, net int)",
+        "INSERT INTO sales VALUES (1, 200), (2, 100)",
+        "INSERT INTO quotes VALUES (1, 200), (2, 100)");
+    List<String> outdated =
+        List.of(
+            "SELECT *, net + 1 FROM sales ORDER BY 3",
+            "SELECT DISTINCT ON (3) *, net + 1 FROM sales",
+            "SELECT *, net + 1 FROM sales GROUP BY id, 3",
+            "SELECT * FROM (SELECT *, net + 1 FROM sales ORDER BY 3 LIMIT 1) s",
+            "SELECT * FROM (SELECT *, net + 1 FROM sales) s (a, b, c) ORDER BY c",
+            "WITH s (a, b, c) AS (SELECT *, net + 1 FROM sales) SELECT * FROM s ORDER BY c",
+            "SELECT * FROM sales UNION SELECT * FROM quotes",
+            "SELECT DISTINCT * FROM (SELECT * FROM sales UNION ALL SELECT * FROM quotes) s",
+            "SELECT *, 0 FROM sales UNION ALL SELECT 0, * FROM quotes");
+    List<String> kept =
+        List.of(
+            "SELECT * FROM sales ORDER BY 2",
+            "SELECT DISTINCT * FROM sales ORDER BY net",
+            "SELECT DISTINCT ON (2) * FROM sales",
+            "SELECT * FROM (SELECT * FROM sales ORDER BY 2 LIMIT 1) s (a, b)",
+            "SELECT * FROM sales UNION ALL SELECT * FROM quotes ORDER BY 2",
+            "SELECT id, net FROM (SELECT * FROM sales UNION SELECT * FROM quotes) s ORDER BY 2");
+    List<String> all = Stream.concat(outdated.stream(), kept.stream()).toList();
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      for (int i = 0; i < all.size(); i++) {
+        prepare(client, "s" + i, all.get(i));
+      }
+      merge(
+          "ranks",
+          "ALTER TABLE sales ADD n int USING id, ALTER net TYPE numeric",
+          "ALTER TABLE quotes ADD n int USING id + 1");
+      for (int i = 0; i < all.size(); i++) {
+        assertThat(run(client, "s" + i))
+            .as(all.get(i))
+            .isEqualTo(i < outdated.size() ? "E 0A000" : "2|100");
       }
     }
   }
