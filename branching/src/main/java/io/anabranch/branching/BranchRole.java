@@ -6,6 +6,7 @@ import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDatabase;
 import io.anabranch.branching.branch.BranchDraft;
 import io.anabranch.branching.branch.ClashWatch;
+import io.anabranch.branching.branch.FollowedRows;
 import io.anabranch.branching.branch.Quota;
 import io.anabranch.branching.branch.Rules;
 import io.anabranch.branching.feed.Feeder;
@@ -22,6 +23,7 @@ import io.anabranch.branching.support.Handlers;
 import io.anabranch.branching.support.Waiters;
 import io.anabranch.branching.verify.Verifier;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
@@ -29,9 +31,12 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.Database;
+import io.anabranch.shard.role.FedRows;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
+import io.anabranch.shard.txn.FeedDeletes;
 import io.anabranch.store.Batch;
+import io.anabranch.store.Snapshot;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
 import java.time.Duration;
@@ -40,13 +45,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A shard of the branch cluster: one mirror of its production shard, and every branch. */
 public final class BranchRole implements ShardRole {
   /** What runs while this replica leads. */
   record Leadership(
-      Feeder feeder, Verifier verifier, Quota quota, BuildWatch builds, KeyMoveDriver moves) {}
+      Feeder feeder,
+      Verifier verifier,
+      Quota quota,
+      BuildWatch builds,
+      KeyMoveDriver moves,
+      FeedDeletes deletes) {}
 
   private record Decoded(Bytes bytes, MirrorCommand command) {}
 
@@ -91,7 +102,7 @@ public final class BranchRole implements ShardRole {
   }
 
   private MirrorMachine machine() {
-    return new MirrorMachine(data());
+    return new MirrorMachine(data(), leadership == null ? null : leadership.deletes());
   }
 
   @Override
@@ -114,7 +125,16 @@ public final class BranchRole implements ShardRole {
   @Override
   public void load() {
     data = new MirrorData(host.shard().store());
+    if (leadership != null) {
+      leadership.deletes().restart(lastFedPosition());
+    }
     followMirror();
+  }
+
+  /** Returns the last position of which the mirror has any rows. */
+  private long lastFedPosition() {
+    MirrorData.Parts parts = data().parts();
+    return (parts == null ? data().feed().applied() : parts.commit()).position();
   }
 
   private void followMirror() {
@@ -152,6 +172,27 @@ public final class BranchRole implements ShardRole {
   public long position(DatabaseId id) {
     Branch branch = data().branch(id);
     return branch == null ? 0 : data().applied(branch).position();
+  }
+
+  @Override
+  public @Nullable FedRows followFeed(
+      DatabaseId id, Database database, TableId table, Supplier<Snapshot> snapshot) {
+    if (!FollowedRows.isFed(database, table)) {
+      return null;
+    }
+    FeedDeletes deletes = leadership().deletes();
+    Snapshot rows = snapshot.get();
+    try {
+      return new FollowedRows(
+          database, table, rows, MirrorData.positionIn(rows), () -> present(id), deletes);
+    } catch (RuntimeException e) {
+      rows.close();
+      throw e;
+    }
+  }
+
+  private FollowedRows.Moment present(DatabaseId id) {
+    return new FollowedRows.Moment(data().started(id), data().store(), lastFedPosition());
   }
 
   @Override
@@ -301,7 +342,8 @@ public final class BranchRole implements ShardRole {
             new Verifier(host, production, feeder),
             new Quota(),
             new BuildWatch(host),
-            new KeyMoveDriver(host));
+            new KeyMoveDriver(host),
+            new FeedDeletes(lastFedPosition()));
     feeder.start();
     leadership.builds().stateChanged();
     leadership.moves().stateChanged();
@@ -334,6 +376,7 @@ public final class BranchRole implements ShardRole {
       leadership.feeder().stop();
       leadership.builds().stop();
       leadership.moves().stop();
+      leadership.deletes().close();
       leadership = null;
       copier.setLeading(false);
       host.waiters().check();

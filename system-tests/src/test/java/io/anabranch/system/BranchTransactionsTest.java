@@ -85,8 +85,11 @@ class BranchTransactionsTest {
               "UPDATE %s SET code = 2 WHERE id = 0".formatted(t));
           cluster.ok("branch", "wait", t);
           assertThatThrownBy(() ->
-                  cluster.execute(t, "UPDATE %s SET v = 'twice' WHERE code = -1".formatted(t)))
-              .hasMessageContaining("has changed the key");
+                  cluster.execute(
+                      t,
+                      "SET lock_timeout = '200ms'",
+                      "UPDATE %s SET v = 'twice' WHERE code = -1".formatted(t)))
+              .hasMessageContaining("lock timeout");
           cluster.execute(t, "ALTER TABLE %s ADD note text".formatted(t));
           assertThat(statement.executeUpdate("UPDATE %s SET note = 'once'".formatted(t))).isOne();
           open.commit();

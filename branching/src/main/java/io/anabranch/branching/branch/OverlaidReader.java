@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
 import io.anabranch.branching.read.PlacedReader;
 import io.anabranch.branching.read.Trees;
@@ -89,6 +90,34 @@ final class OverlaidReader implements TableReader {
         .flatMap(hidesRows ? identities : identity.ofSource(base, trees))
         .map(identity::sourceOf)
         .orElse(RowChange.FOUND);
+  }
+
+  @Override
+  public boolean isFed(Bytes key) {
+    return !hasOwnRows || own.get(key) == null;
+  }
+
+  /** Returns the key in production of the row that has, or would have, this key on the branch. */
+  @Nullable Bytes sourceKey(Bytes key) {
+    return Iterables.getFirst(base.sourceKeys(key, trees), null);
+  }
+
+  @Nullable Bytes sourceRow(Bytes sourceKey) {
+    return trees.open(base.sourceRows()).get(sourceKey);
+  }
+
+  /** Returns the key on the branch of one of production's rows, unless it cannot be converted. */
+  Optional<Bytes> keyOf(Bytes sourceRow) {
+    return RowIdentity.keysBy(base.mapping()).apply(sourceRow);
+  }
+
+  Optional<Bytes> identityOf(Bytes sourceKey) {
+    return identity.ofSource(base, trees).apply(sourceKey);
+  }
+
+  /** Returns whether the branch has replaced or deleted the row with an identity. */
+  boolean holds(Bytes rowIdentity) {
+    return hidesRows && hidden.get(rowIdentity) != null;
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Store;
+import io.anabranch.store.StoreReader;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.NavigableMap;
@@ -89,6 +90,11 @@ public final class MirrorData {
 
   public FeedPosition feed() {
     return feed;
+  }
+
+  /** Returns the position of the mirror in a snapshot. */
+  public static long positionIn(StoreReader snapshot) {
+    return FEED.read(snapshot).orElse(FeedPosition.START).applied().position();
   }
 
   public @Nullable Parts parts() {

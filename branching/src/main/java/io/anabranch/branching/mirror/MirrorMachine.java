@@ -16,6 +16,7 @@ import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.role.BuildQuorum;
+import io.anabranch.shard.txn.FeedDeletes;
 import io.anabranch.store.Batch;
 import io.anabranch.store.LogExtent;
 import io.anabranch.store.TreeId;
@@ -33,9 +34,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MirrorMachine {
   private final MirrorData data;
+  private final @Nullable FeedDeletes deletes;
 
-  public MirrorMachine(MirrorData data) {
+  /** Takes a list that it keeps up to date and never reads, if this replica wants one. */
+  public MirrorMachine(MirrorData data, @Nullable FeedDeletes deletes) {
     this.data = data;
+    this.deletes = deletes;
   }
 
   /** Returns the trees that this replica needs before it can apply a command. */
@@ -242,6 +246,9 @@ public final class MirrorMachine {
             false));
     data.forgetParts(batch);
     data.put(batch, new MirrorData.FeedPosition(seed.checkpoint().tail(), data.feed().received()));
+    if (deletes != null) {
+      deletes.restart(seed.checkpoint().tail().position());
+    }
     reshape(
         batch,
         reshaping -> {
@@ -307,7 +314,7 @@ public final class MirrorMachine {
 
   private void applyPart(Batch batch, MirrorCommand.ApplyPart part) {
     if (isFed() && new MirrorData.Parts(part.commit(), part.from()).equals(data.parts())) {
-      write(batch, part.changes());
+      write(batch, part.commit(), part.changes());
       data.put(batch, new MirrorData.Parts(part.commit(), part.from() + part.changes().size()));
     }
   }
@@ -326,7 +333,7 @@ public final class MirrorMachine {
     LogTail applied = data.feed().applied();
     for (LogEntry entry : entries) {
       if (follows(entry, applied)) {
-        write(batch, ((LogEvent.Commit) entry.event()).changes());
+        write(batch, entry.tail(), ((LogEvent.Commit) entry.event()).changes());
         applied = entry.tail();
       }
     }
@@ -334,7 +341,10 @@ public final class MirrorMachine {
   }
 
   /** A mirror that was lost stays empty, since a change needs the row that it replaces. */
-  private void write(Batch batch, List<RowChange> changes) {
+  private void write(Batch batch, LogTail commit, List<RowChange> changes) {
+    if (deletes != null) {
+      deletes.add(commit.position(), changes);
+    }
     if (!data.lost().mirror()) {
       data.tables().write(batch, changes);
     }

@@ -1,20 +1,26 @@
 package io.anabranch.shard.exec;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.shard.role.FedRows;
+import io.anabranch.shard.role.FedRows.Plain;
 import io.anabranch.shard.txn.MoveHistory;
 import io.anabranch.shard.txn.MoveHistory.Since;
 import io.anabranch.shard.txn.Moves.Departed;
+import io.anabranch.shard.txn.TableAccess;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps track of the rows that a statement found at its instant, while other transactions delete
- * them or change their primary keys. Where it cannot, it fails the statement, and the gateway
- * starts that again.
+ * them or change their primary keys, and on a branch the feed too. Where it cannot, it fails the
+ * statement, and the gateway starts that again.
  */
 final class Candidates implements AutoCloseable {
   private final MoveHistory history;
@@ -22,10 +28,23 @@ final class Candidates implements AutoCloseable {
   private final TableId table;
   private final @Nullable Begun begun;
   private final Since found;
+  private final @Nullable FedRows fed;
+  private final Set<Bytes> concluded;
 
-  /** Starts with the rows of a view that was taken at a log index. */
+  /** Starts with the rows of a view. */
   Candidates(
-      MoveHistory history, DatabaseId database, TableId table, @Nullable Begun begun, long index) {
+      MoveHistory history,
+      @Nullable FedRows fed,
+      DatabaseId database,
+      TableId table,
+      @Nullable Begun begun,
+      View view) {
+    long index = view.logIndex();
+    this.fed = fed;
+    this.concluded =
+        fed == null
+            ? Set.of()
+            : view.concluded().stream().map(RowChange::key).collect(Collectors.toSet());
     this.history = history;
     this.database = database;
     this.table = table;
@@ -36,11 +55,38 @@ final class Candidates implements AutoCloseable {
   }
 
   /** Returns the key that a candidate has now, or null if the statement must leave it alone. */
-  @Nullable Bytes follow(Bytes key, Predicate<Bytes> exists) {
+  @Nullable Bytes follow(Bytes key, TableAccess rows) {
     requireHistorySince(found.index());
+    FedRows.Fate fate = fed == null ? Plain.UNTOUCHED : fed.fate(key);
+    if (fate == Plain.UNTOUCHED || wasOwn(key, rows)) {
+      return followCommits(key, rows);
+    }
+    return switch (fate) {
+      // A write that is not applied yet may be about to take the place of a row that has moved.
+      case FedRows.Shown(Bytes now) when now.equals(key) || rows.isFed(now) -> now;
+      case Plain plain when plain == Plain.GONE -> null;
+      case Plain plain when plain == Plain.WRITTEN -> followWritten(key, rows);
+      case FedRows.Shown _, Plain _ -> throw StatementRequests.movesForgotten();
+    };
+  }
+
+  private boolean wasOwn(Bytes key, TableAccess rows) {
+    return fed == null || concluded.contains(key) || rows.writtenEarlier(key) || !fed.wasFed(key);
+  }
+
+  /** The branch's version of a row is elsewhere if its writer found it before the feed moved it. */
+  private @Nullable Bytes followWritten(Bytes key, TableAccess rows) {
+    Bytes now = followCommits(key, rows);
+    if (now != null && (rows.current(now) == null || rows.isFed(now))) {
+      throw StatementRequests.movesForgotten();
+    }
+    return now;
+  }
+
+  private @Nullable Bytes followCommits(Bytes key, TableAccess rows) {
     return switch (history.fate(found, database, table, key)) {
       case MoveHistory.At(Bytes now) -> now;
-      case MoveHistory.Unsure(Bytes now) when exists.test(now) ->
+      case MoveHistory.Unsure(Bytes now) when rows.current(now) != null ->
           throw StatementRequests.movesForgotten();
       // No other shard will find a row that has left, since they all look at the same past.
       case MoveHistory.Gone gone
@@ -53,6 +99,9 @@ final class Candidates implements AutoCloseable {
   @Override
   public void close() {
     history.unfollow(found.index());
+    if (fed != null) {
+      fed.close();
+    }
   }
 
   /**

@@ -223,13 +223,17 @@ final class RunningStatement implements ShardTransaction.Running {
   }
 
   private void find(Compiler.OnTable compiled, View view) {
+    TableId table = compiled.plan().source().table();
     candidates =
         new Candidates(
             transactions.moveHistory(),
+            term.shard()
+                .role()
+                .followFeed(statement.database(), view.database(), table, view.snapshot()),
             statement.database(),
-            compiled.plan().source().table(),
+            table,
             statement.arguments().begun(),
-            view.logIndex());
+            view);
     Scan.Slice whole;
     try (Snapshot store = view.snapshot().get()) {
       whole = reads.atOnce(view, store, statement, compiled, transaction);
@@ -351,7 +355,7 @@ final class RunningStatement implements ShardTransaction.Running {
   private boolean takeCandidate(RowWork rows) {
     Candidate candidate = found.get(next);
     Bytes key =
-        candidates == null ? candidate.key() : candidates.follow(candidate.key(), rows::exists);
+        candidates == null ? candidate.key() : candidates.follow(candidate.key(), rows.table());
     if (lastKey != null && !lastKey.equals(key)) {
       // The lock that it waited for is on a key that the row has left.
       transactions.locks().releaseLatest(transaction, locksBeforeItem);

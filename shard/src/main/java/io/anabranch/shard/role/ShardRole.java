@@ -3,14 +3,17 @@ package io.anabranch.shard.role;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.store.Batch;
+import io.anabranch.store.Snapshot;
 import io.anabranch.store.TreeId;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,15 @@ public interface ShardRole extends AutoCloseable {
 
   /** Returns production's newest position, or a branch's P. */
   long position(DatabaseId id);
+
+  /**
+   * Starts to follow the rows that a statement finds in a snapshot of a database, while this
+   * replica leads. Returns null if only the shard's transactions change the table.
+   */
+  default @Nullable FedRows followFeed(
+      DatabaseId id, Database database, TableId table, Supplier<Snapshot> snapshot) {
+    return null;
+  }
 
   /** Throws the error that refuses a commit of this many more bytes, if there is one. */
   void admit(DatabaseId id, long bytes);
@@ -79,6 +91,11 @@ public interface ShardRole extends AutoCloseable {
    */
   default int unfinishedWork() {
     return 0;
+  }
+
+  /** Returns whether it has no files of its own left to delete. Any thread. */
+  default boolean settled() {
+    return true;
   }
 
   /** Returns whether this replica could answer nobody until it has copied its data. Any thread. */

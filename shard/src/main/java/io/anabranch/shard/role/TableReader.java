@@ -24,6 +24,11 @@ public interface TableReader {
     return null;
   }
 
+  /** Returns whether a row under the key would be production's on a branch, and not its own. */
+  default boolean isFed(Bytes key) {
+    return false;
+  }
+
   /**
    * Returns whether the feed can give a row another key. Then a source names the row itself, and a
    * transaction may meet a row again that it has written under its earlier key.

@@ -73,6 +73,11 @@ public final class StagedTable implements TableReader {
   }
 
   @Override
+  public boolean isFed(Bytes key) {
+    return staged.write(table, key) == null && below.isFed(key);
+  }
+
+  @Override
   public boolean keysCanMove() {
     return below.keysCanMove();
   }

@@ -18,6 +18,7 @@ import io.anabranch.shard.staging.StagedTable;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.term.Term;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * lock throws {@link LockTable.Busy} before it has written anything.
  */
 public final class TableAccess {
+  /** No source starts with this. */
+  private static final byte FOUND_ROW = 2;
+
   private final Transactions transactions;
   private final ShardTransaction transaction;
   private final int step;
@@ -130,6 +134,49 @@ public final class TableAccess {
     }
     RowVersion earlier = staged == null ? null : staged.write(table, key);
     return earlier != null && earlier.origin().step() > earlierStep;
+  }
+
+  /** Returns whether the transaction had written a key before this step. */
+  public boolean writtenEarlier(Bytes key) {
+    WriteSet.Write own = transaction.writes().find(table, key);
+    while (own != null && own.step() >= step) {
+      own = own.previous();
+    }
+    return own != null || (staged != null && staged.writeThrough(table, key, step - 1) != null);
+  }
+
+  /** Returns whether the {@link #current} row of a key, if it has one, is the feed's. */
+  public boolean isFed(Bytes key) {
+    return !writtenAfter(-1, key)
+        && transactions.unapplied().find(LockKey.row(transaction.database(), table, key)) == null
+        && committed.table().isFed(key);
+  }
+
+  /**
+   * Locks the row that has a key. If the feed can give it another, it is first locked by its
+   * source, so that the lock stays with it. That is not the lock of {@link #claimSource}, which
+   * says that the row was written.
+   */
+  public void lockFoundRow(Bytes key) {
+    TableReader rows = committed.table();
+    if (rows.keysCanMove() && !writtenAfter(-1, key) && committed.get(key) != null) {
+      Bytes source = rows.sourceOf(key, true);
+      if (source != null && RowChange.namesRow(source)) {
+        Bytes name =
+            Bytes.wrap(
+                ByteBuffer.allocate(1 + source.length())
+                    .put(FOUND_ROW)
+                    .put(source.array())
+                    .array());
+        transactions
+            .locks()
+            .acquire(
+                transaction,
+                LockKey.unique(transaction.database(), rules.table().primaryKey().id(), name),
+                step);
+      }
+    }
+    lockRow(key);
   }
 
   /** Locks a row. One that earlier writers have released is busy until they are logged. */

@@ -1,0 +1,142 @@
+package io.anabranch.branching.branch;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.role.FedRows;
+import io.anabranch.shard.role.ForwardingDatabase;
+import io.anabranch.shard.role.TableReader;
+import io.anabranch.shard.txn.FeedDeletes;
+import io.anabranch.shard.txn.FeedDeletes.Answer;
+import io.anabranch.store.Snapshot;
+import io.anabranch.store.StoreReader;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Follows production's rows by their keys in production, from the snapshot in which a statement
+ * found them to the branch as it is now.
+ */
+public final class FollowedRows implements FedRows {
+  /** A branch, and where it and the mirror stand in production's log. */
+  public record Moment(Branch branch, StoreReader store, long mirrorPosition) {
+    long position() {
+      return branch.hold() == null ? mirrorPosition : branch.hold().at().position();
+    }
+  }
+
+  private final TableId table;
+  private final Snapshot snapshot;
+  private final long foundAt;
+  private final BaseTable baseThen;
+  private final RowIdentity identityThen;
+  private final TableReader shownThen;
+  private final OverlaidReader then;
+  private final Supplier<Moment> present;
+  private final FeedDeletes deletes;
+
+  /** Takes over the snapshot. The table must be one that has rows of production. */
+  public FollowedRows(
+      Database database,
+      TableId table,
+      Snapshot snapshot,
+      long mirrorPosition,
+      Supplier<Moment> present,
+      FeedDeletes deletes) {
+    Branch branch = branchOf(database);
+    this.table = table;
+    this.snapshot = snapshot;
+    this.present = present;
+    this.deletes = deletes;
+    foundAt = new Moment(branch, snapshot, mirrorPosition).position();
+    baseThen = Objects.requireNonNull(branch.base().tables().get(table));
+    identityThen = branch.overlay().identity(table, baseThen);
+    shownThen = database.table(table, snapshot);
+    then = new OverlaidReader(branch, table, baseThen, snapshot);
+    deletes.keepAfter(foundAt);
+  }
+
+  /** Returns whether a table of a branch has rows of production. */
+  public static boolean isFed(Database database, TableId table) {
+    return branchOf(database).base().tables().containsKey(table);
+  }
+
+  private static Branch branchOf(Database database) {
+    return database instanceof ForwardingDatabase outer
+        ? branchOf(outer.below())
+        : ((BranchDatabase) database).branch();
+  }
+
+  @Override
+  public boolean wasFed(Bytes key) {
+    return shownThen.isFed(key);
+  }
+
+  @Override
+  public Fate fate(Bytes key) {
+    Moment now = present.get();
+    BaseTable base = now.branch().base().tables().get(table);
+    boolean sharesKey = baseThen.keepsKey() && base != null && base.keepsKey();
+    if (now.position() == foundAt && sharesKey) {
+      return Plain.UNTOUCHED;
+    }
+    // Production's keys may mean other rows in another tree.
+    if (base == null || !base.sourceRows().equals(baseThen.sourceRows())) {
+      return Plain.UNKNOWN;
+    }
+    Bytes source = then.sourceKey(key);
+    if (source == null) {
+      return Plain.UNKNOWN;
+    }
+    Answer deleted = deleted(source, now);
+    if (sharesKey && deleted == Answer.NO) {
+      return Plain.UNTOUCHED;
+    }
+    if (!identityThen.equals(now.branch().overlay().identity(table, base))) {
+      return Plain.UNKNOWN;
+    }
+    var rows = new OverlaidReader(now.branch(), table, base, now.store());
+    Bytes row = rows.sourceRow(source);
+    boolean written = then.identityOf(source).filter(rows::holds).isPresent();
+    if (row == null || deleted == Answer.YES) {
+      // The branch's version outlives production's. And a row whose key in production has changed
+      // may be the same row by the key that the branch goes by.
+      return written || (row == null && !sharesKey && rows.get(key) != null)
+          ? Plain.UNKNOWN
+          : Plain.GONE;
+    }
+    boolean unchanged = row.equals(then.sourceRow(source));
+    if (deleted == Answer.FORGOTTEN && !unchanged) {
+      return Plain.UNKNOWN;
+    }
+    if (sharesKey) {
+      return Plain.UNTOUCHED;
+    }
+    Optional<Bytes> keyNow = unchanged ? Optional.of(key) : rows.keyOf(row);
+    if (written) {
+      return keyNow.equals(Optional.of(key)) ? Plain.WRITTEN : Plain.UNKNOWN;
+    }
+    return keyNow
+        .filter(at -> rows.showsProductionAt(at) && source.equals(rows.sourceKey(at)))
+        .<Fate>map(Shown::new)
+        .orElse(Plain.GONE);
+  }
+
+  private Answer deleted(Bytes source, Moment now) {
+    if (now.position() == foundAt) {
+      return Answer.NO;
+    }
+    Answer answer = deletes.deletedAfter(foundAt, table, source);
+    // A branch that is held may not have come to the delete.
+    return answer == Answer.YES && now.position() != now.mirrorPosition()
+        ? Answer.FORGOTTEN
+        : answer;
+  }
+
+  @Override
+  public void close() {
+    deletes.release(foundAt);
+    snapshot.close();
+  }
+}

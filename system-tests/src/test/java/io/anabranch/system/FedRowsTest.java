@@ -1,0 +1,170 @@
+package io.anabranch.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.anabranch.testkit.cluster.TestCluster;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Which rows a write on a branch means, while the feed moves, deletes and replaces them. */
+class FedRowsTest {
+  private static final String PRODUCTION = TestCluster.PRODUCTION;
+  private static final String PAY_ALL = "UPDATE %s SET paid = paid + 1 RETURNING id";
+
+  @SuppressWarnings("NullAway.Init")
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() {
+    cluster = TestCluster.start(1, 1);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void itFollowsARowThatMovesAndLeavesTheOneThatTakesItsKey() throws Exception {
+    create("moved", true);
+    assertThat(
+            payAllAround(
+                "moved",
+                "UPDATE moved SET code = 25 WHERE id = 2",
+                "UPDATE moved SET code = 5 WHERE id = 3",
+                "INSERT INTO moved VALUES (1, 5, 20, 0)"))
+        .containsExactly(1, 2, 3, 4);
+    assertThat(rows("moved")).containsExactly("1|10|1", "2|25|1", "3|5|1", "4|40|1", "5|20|0");
+  }
+
+  @Test
+  void itSkipsADeletedRowWhoseKeyIsInUseAgainButNotAnOwnRow() throws Exception {
+    for (boolean ownKey : new boolean[] {false, true}) {
+      String t = "replaced_" + ownKey;
+      create(t, ownKey);
+      cluster.execute(t, "UPDATE %s SET paid = 10 WHERE id = 3".formatted(t));
+      assertThat(
+              payAllAround(
+                  t,
+                  "DELETE FROM %s WHERE id > 1".formatted(t),
+                  "INSERT INTO %s VALUES (1, 2, 20, 0), (1, 3, 30, 0)".formatted(t)))
+          .containsExactly(1, 3);
+      assertThat(rows(t)).containsExactly("1|10|1", "2|20|0", "3|30|11");
+    }
+  }
+
+  @Test
+  void onAPausedBranchTheFeedTakesNoRowAway() throws Exception {
+    create("paused", false);
+    cluster.ok("branch", "create", "witness");
+    cluster.ok("branch", "pause", "paused");
+    try (Connection holder = open("paused", "SELECT 1 FROM paused WHERE id = 1 FOR UPDATE")) {
+      Future<List<Integer>> update = waiting("paused", PAY_ALL.formatted("paused"));
+      cluster.execute(PRODUCTION, "DELETE FROM paused");
+      cluster.ok("branch", "wait", "witness");
+      holder.commit();
+      assertThat(update.get()).containsExactly(1, 2, 3, 4);
+    }
+  }
+
+  @Test
+  void aLoneWriteWaitsForTheTransactionThatHoldsAMovedRow() throws Exception {
+    create("held", true);
+    record Case(int id, String hold, boolean commits, List<Integer> taken) {}
+    for (Case each :
+        List.of(
+            new Case(1, "UPDATE held SET paid = 10 WHERE id = 1", true, List.of(1)),
+            new Case(2, "UPDATE held SET paid = 10 WHERE id = 2", false, List.of(2)),
+            new Case(3, "SELECT 1 FROM held WHERE id = 3 FOR UPDATE", true, List.of(3)),
+            new Case(4, "DELETE FROM held WHERE id = 4", true, List.of()))) {
+      String pay =
+          "UPDATE held SET paid = paid + 1 WHERE id = %d RETURNING id".formatted(each.id());
+      try (Connection holder = open("held", each.hold())) {
+        Future<List<Integer>> early = waiting("held", pay);
+        cluster.execute(PRODUCTION, "UPDATE held SET code = code + 1 WHERE id = " + each.id());
+        cluster.ok("branch", "wait", "held");
+        Future<List<Integer>> late = waiting("held", pay);
+        if (each.commits()) {
+          holder.commit();
+        } else {
+          holder.rollback();
+        }
+        assertThat(early.get()).as(each.hold()).isEqualTo(each.taken());
+        assertThat(late.get()).as(each.hold()).isEqualTo(each.taken());
+      }
+    }
+    assertThat(rows("held")).containsExactly("1|10|12", "2|21|2", "3|31|2");
+  }
+
+  /** Makes a table, and a branch of the same name. */
+  private static void create(String t, boolean ownKey) throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE %s (a int, id int, code int NOT NULL, paid int, PRIMARY KEY (a, id))"
+            .formatted(t),
+        "INSERT INTO %s SELECT 1, n, 10 * n, 0 FROM generate_series(1, 4) n".formatted(t));
+    cluster.ok("branch", "create", t);
+    if (ownKey) {
+      cluster.execute(
+          t, "ALTER TABLE %s DROP CONSTRAINT %s_pkey, ADD PRIMARY KEY (a, code)".formatted(t, t));
+    }
+  }
+
+  /** Updates every row, and changes production while that waits at the first. */
+  private static List<Integer> payAllAround(String t, String... changes) throws Exception {
+    try (Connection holder = open(t, "SELECT 1 FROM %s WHERE id = 1 FOR UPDATE".formatted(t))) {
+      Future<List<Integer>> update = waiting(t, PAY_ALL.formatted(t));
+      cluster.execute(PRODUCTION, changes);
+      cluster.ok("branch", "wait", t);
+      holder.commit();
+      return update.get();
+    }
+  }
+
+  private static Connection open(String branch, String sql) throws SQLException {
+    Connection connection = cluster.connect(branch);
+    connection.setAutoCommit(false);
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+    return connection;
+  }
+
+  private static Future<List<Integer>> waiting(String branch, String sql) throws SQLException {
+    Connection connection = cluster.connect(branch);
+    var task = new FutureTask<>(() -> ids(connection, sql));
+    Thread.ofVirtual().start(task);
+    assertThatThrownBy(() -> task.get(500, TimeUnit.MILLISECONDS))
+        .as(sql)
+        .isInstanceOf(TimeoutException.class);
+    return task;
+  }
+
+  private static List<Integer> ids(Connection connection, String sql) throws SQLException {
+    try (connection;
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      var ids = new ArrayList<Integer>();
+      while (rows.next()) {
+        ids.add(rows.getInt(1));
+      }
+      return ids.stream().sorted().toList();
+    }
+  }
+
+  private static List<String> rows(String t) throws SQLException {
+    return cluster.query(t, "SELECT id, code, paid FROM %s ORDER BY id".formatted(t));
+  }
+}
