@@ -1,9 +1,15 @@
-# A merge's estimate of disk misses edits that enlarge rows
+# A merge's estimate of disk missed edits that enlarge rows
 
 **Found by:** The project's own records.
 
-**How it shows.** A conversion gave 20,000 small rows 6.4 MB of hashes. The estimate was 0.4 MB.
+**How it showed.** A conversion gave 20,000 small rows 6.4 MB of hashes. The estimate was 0.4 MB.
 
-**Cause.** It is a multiple of the table's present size.
+**Cause.** It was a multiple of the table's present size.
 
-**Still open, and no fix was tried.** The size of a computed value, and how well it compresses, do not follow from the schema. A fix needs a sample of translated rows from each shard, or the size of the branch's own copy.
+**Fix.** Each shard converts some rows at both ends of each copied table, off its loop. `RowGrowth` compresses them before and after as the store would, and the estimate adds the difference for every row.
+
+**Test.** `MergeRequestTest.theEstimateOfDiskCountsValuesThatGrowAsTheyCompress`.
+
+**Along the way.** The size of the branch's own copy would be exact, but a merge can be requested before that is built. Sizes without compression would refuse a merge that pads every row with blanks.
+
+**Left.** It is a sample, and misses growth that only the middle of a table has. A new index is still taken for a share of its table.

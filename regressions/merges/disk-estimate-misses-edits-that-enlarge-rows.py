@@ -3,7 +3,7 @@
 Trigger: a branch gives each of 20,000 small rows 640 characters that hardly compress.
 Right: the estimate of disk is at least half of those characters' 6.4 MB of entropy. The control adds nothing to the rows.
 
-Status: open
+Status: fixed
 """
 
 from lib import Bug, CONTROL, Cluster, run

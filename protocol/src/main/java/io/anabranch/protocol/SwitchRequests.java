@@ -1,10 +1,12 @@
 package io.anabranch.protocol;
 
 import io.anabranch.base.WireTag;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,12 +125,37 @@ public final class SwitchRequests {
   /** Ends a switch. Sent to the decision shard first, which answers SWAPPED if it is too late. */
   public record Cancel(DatabaseId database, long switchId) implements Request<Progress> {}
 
-  /** Asks for exact row counts and disk use. */
-  public record Measure(DatabaseId database) implements Request<Sizes> {}
+  /**
+   * Asks for exact row counts and disk use.
+   *
+   * @param copies the conversions whose growth is to be forecast, if any
+   */
+  public record Measure(DatabaseId database, @Nullable Map<TableId, RowMapping> copies)
+      implements Request<Sizes> {
+    public Measure(DatabaseId database) {
+      this(database, null);
+    }
+  }
 
   /** One shard's tables, and the room and processors of its leader's machine. */
   public record Sizes(List<TableSize> tables, long freeDiskBytes, int processors) {}
 
-  /** One table on one shard, with its indexes. */
-  public record TableSize(TableId table, long rows, long diskBytes) {}
+  /**
+   * One table on one shard, with its indexes.
+   *
+   * @param growthBytes about how much more disk its converted rows take, if that was asked
+   */
+  public record TableSize(TableId table, long rows, long diskBytes, @Nullable Long growthBytes) {
+    public TableSize(TableId table, long rows, long diskBytes) {
+      this(table, rows, diskBytes, null);
+    }
+
+    public TableSize growingBy(long bytes) {
+      return new TableSize(table, rows, diskBytes, bytes);
+    }
+
+    public long diskBytesOfCopy() {
+      return diskBytes + (growthBytes == null ? 0 : growthBytes);
+    }
+  }
 }

@@ -247,6 +247,28 @@ class MergeRequestTest {
     assertThat(cluster.query(PRODUCTION, "SELECT * FROM migrations")).isEmpty();
   }
 
+  @Test
+  void theEstimateOfDiskCountsValuesThatGrowAsTheyCompress() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE grows (id int PRIMARY KEY, body text)",
+        "INSERT INTO grows SELECT g, g FROM generate_series(1, 10000) g");
+    String convert = "ALTER TABLE grows ALTER body TYPE text USING ";
+    branch("hashes");
+    cluster.execute("hashes", convert + "md5(body) || md5(body || 'a') || md5(body || 'b')");
+    branch("blanks");
+    cluster.execute("blanks", convert + "body || repeat(' ', 1000)");
+    branch("same");
+    cluster.execute("same", convert + "upper(body)");
+    long same = api.requestMerge("same").estimate().diskBytes();
+
+    // The hashes take 0.96 MB, and the blanks 10 MB until they are compressed. For a revert,
+    // either also keeps 0.32 MB of fingerprints. The estimate is 1.5 times all that.
+    assertThat(api.requestMerge("hashes").estimate().diskBytes() - same)
+        .isBetween(960_000L, 2_500_000L);
+    assertThat(api.requestMerge("blanks").estimate().diskBytes() - same).isLessThan(960_000L);
+  }
+
   private static void table(String name, String column) throws SQLException {
     cluster.execute(
         PRODUCTION,

@@ -11,6 +11,7 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.merge.MergeResult;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.TableWork;
 import io.anabranch.model.schema.TableId;
@@ -62,15 +63,19 @@ public final class MergePlanner {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
     }
     Map<TableId, TableCost> costs = new LinkedHashMap<>();
+    Map<TableId, RowMapping> copies = new LinkedHashMap<>();
     for (TableChange change : Keeping.foreseen(state, branch, diff.forProduction()).tables()) {
       if (change instanceof TableChange.Altered altered && TableWork.of(change) != TableWork.NONE) {
         costs.put(change.id(), TableCost.of(altered));
+        if (TableWork.of(change) == TableWork.COPY) {
+          copies.put(change.id(), altered.rows());
+        }
       }
     }
     List<Sizes> sizes =
         costs.isEmpty()
             ? List.of()
-            : leader.production().askAll(new SwitchRequests.Measure(DatabaseId.PRODUCTION));
+            : leader.production().askAll(new SwitchRequests.Measure(DatabaseId.PRODUCTION, copies));
     requireRoom(leader, sizes, costs);
     double forecast =
         Math.max(

@@ -28,9 +28,7 @@ record TableCost(TableChange.Altered change, TableWork work, List<Index> indexes
   /** A table whose rows take more disk than this costs as if it had more of them. */
   private static final int BYTES_OF_A_USUAL_ROW = 100;
 
-  /**
-   * A copy is about as large as its table; the rest is for sorting its indexes, and for the log.
-   */
+  /** Beyond the copy itself, this is for sorting its indexes, and for the log. */
   private static final double ROOM_OF_A_COPY = 1.5;
 
   private static final double ROOM_OF_AN_INDEX = 0.3;
@@ -75,7 +73,8 @@ record TableCost(TableChange.Altered change, TableWork work, List<Index> indexes
 
   long diskBytes(TableSize size) {
     return Math.round(
-        size.diskBytes()
-            * (work == TableWork.COPY ? ROOM_OF_A_COPY : indexes.size() * ROOM_OF_AN_INDEX));
+        work == TableWork.COPY
+            ? size.diskBytesOfCopy() * ROOM_OF_A_COPY
+            : size.diskBytes() * (indexes.size() * ROOM_OF_AN_INDEX));
   }
 }

@@ -28,6 +28,7 @@ import io.anabranch.shard.term.Term;
 import io.anabranch.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -252,11 +253,14 @@ public final class LeaderEndpoints {
         .term
         .confirm()
         .thenCompose(_ -> leader.outcomes.settleBeforeSwitch(request.database()))
-        .thenApply(_ ->
+        .thenCompose(_ ->
+            RowGrowth.measure(
+                shard,
+                leader.term.database(request.database()),
+                Objects.requireNonNullElse(request.copies(), Map.of())))
+        .thenApply(tables ->
             new SwitchRequests.Sizes(
-                leader.term.database(request.database()).sizes(shard.store()),
-                shard.store().freeDiskBytes(),
-                shard.scheduler().budget().processors()))
+                tables, shard.store().freeDiskBytes(), shard.scheduler().budget().processors()))
         .exceptionallyCompose(failure ->
             // The caller asks again, and a replica with a sound disk will lead by then.
             CompletableFuture.failedFuture(
