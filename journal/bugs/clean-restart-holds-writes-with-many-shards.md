@@ -29,9 +29,10 @@ We had expected the handovers to be the whole cause. Our first measurement was w
 
 ## What is left
 
-104 ms still misses the promise. It comes while the new process starts beside its peers, on cores that were 3 to 9% idle.
+That 104 ms came while the new process started beside its peers, on cores that were 3 to 9% idle, on a busy host. It did not come again on 8 cores that nothing else used.
+From the stop until 8 s after the node was back, the slowest write took 38 and 53 ms at `b66318f8`, and 57 and 70 ms with [the later fix](builds-on-a-shared-machine-hold-writes.md), which does nothing for restarts.
 
-A whole cluster that starts cold still falls behind its first writes, by 0.3 to 0.8 s in those runs, while the compiler takes two or three cores. We did not try to mend that, nor a slow leader that has no warm successor.
+A whole cluster that starts cold still falls behind its first writes, by 0.3 to 0.8 s in those runs, while the compiler takes two or three cores. On those other cores, the slowest of the first 20 s of writes took 49 to 179 ms in eleven runs, which began after the table was loaded. We did not try to mend that, nor a slow leader that has no warm successor.
 
 ## Tests
 

@@ -17,8 +17,31 @@ the records of each tree, and the rest to the switch's own records. The code has
 - The begin no longer works out the change's footprint unless another switch is under way, which was a sixth of it.
 - The first version of [turns](small-merges-hold-writes-with-many-shards.md) made this worse, at 676 ms: it found repeated requests by hashing their whole plans on the loop. It now uses the switch's id.
 
-The cause stands. The next shape depends on tallies and slot numbers that each commit may change, so preparing it on another thread needs a store that can check such a draft. We did not get to that.
+- The leader now works out the next shape off the loop, with its records encoded, when it prepares the begin and when it arms (`ReshapeDraft`). The step checks that the shape and the next slot
+  are the same and that the tables found empty still are. Otherwise it does the work itself, as before.
+- What a revert keeps was worked out in quadratic time, 1.5 s for 3,000 altered tables, and on a follower's loop. The names that a swap frees and takes were each sought among 1,024 former ones. Both are linear now, and the leader does them ahead.
+- Asking whether a tree is complete no longer searches for its record.
+
+The slowest write in ms, on one shard of three replicas and 8 cores that nothing else used:
+
+| The branch | `b66318f8`: merge | revert | Now: merge | revert |
+| --- | --- | --- | --- | --- |
+| Creates 3,000 tables; three alternating runs, without the last item | 208, 210, 166 | 87, 87, 63 | 172, 259, 90 | 55, 52, 43 |
+| The same with it, three more runs | | | 184, 147, 134 | 47, 42, 35 |
+| Alters 3,000 tables; one run each, under a profiler, without the last item | **472** | **388** | 137 | 129 |
+| Creates 6,000; one run | [could not be merged](merge-request-of-thousands-of-tables-stalls-the-catalog.md) | | 236 | 57 |
+| Creates 12,000; one run | | | **562** | 104 |
+
+With 3,000 new tables, the wait at the begin fell from 170 to 210 ms to 50 to 110. The wait at their swap did not fall, and is now the longer one.
+
+## What is left
+
+The loop still hands the records to RocksDB, copies the plan into the switch's record, and walks all the trees for each report to the catalog. The profile of the leader explains only a part of the wait at the swap, and we did not trace the rest.
+Followers prepare nothing, so one that is handed the lead just then holds writes for longer.
+
+No attempt is aborted for being slow. Once the swap is decided it cannot be. Refusing to vote while the draft is stale was considered, but any other build on the shard makes it stale, and could starve the merge.
 
 ## Test
 
-The script of this name, which is expected to fail.
+`ExpectedReshapeTest` checks that the step does not read the forest, and fails without the draft. It also covers drafts that have gone stale, and `StoreModelTest` drafts about half of its reshapes.
+The script of this name stays open: it shows on busy cores.

@@ -84,3 +84,5 @@ It has no script, since it takes over two minutes and all of 8 cores.
 **The quota** was imitated, by stopping each node for the rest of every 100 ms once it had used its share, and telling it of two processors. With 0.7 processors, and a node that believed in eight, the floor alone was more than the quota, and writes fell 13 s behind.
 
 **A table larger than memory** was not tried, since the machine has 125 GB.
+
+The first of these cases was [taken up again](builds-on-a-shared-machine-hold-writes.md), and so were [the large commits](swap-beside-large-commits-holds-writes.md).

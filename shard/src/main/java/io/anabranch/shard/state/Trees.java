@@ -13,24 +13,23 @@ public final class Trees {
 
   /** Returns whether each tree is complete here, or staged. */
   public static boolean ready(Store store, Collection<TreeId> trees) {
-    return trees.stream()
-        .allMatch(tree ->
-            inPhase(store, tree, BuildProgress.Phase.COMPLETE) || store.staged().contains(tree));
+    return trees.stream().allMatch(tree -> store.isComplete(tree) || store.staged().contains(tree));
   }
 
   public static boolean complete(Store store, Collection<TreeId> trees) {
-    return trees.stream().allMatch(tree -> inPhase(store, tree, BuildProgress.Phase.COMPLETE));
+    return trees.stream().allMatch(store::isComplete);
   }
 
   /** Returns why the build of one of the trees failed, if one did. */
   public static Optional<String> failure(Store store, Collection<TreeId> trees) {
     return trees.stream()
-        .filter(tree -> inPhase(store, tree, BuildProgress.Phase.FAILED))
+        .filter(tree -> hasFailed(store, tree))
         .map(tree -> Objects.requireNonNullElse(store.progress(tree).failure(), "the build failed"))
         .findFirst();
   }
 
-  private static boolean inPhase(Store store, TreeId tree, BuildProgress.Phase phase) {
-    return store.forest().trees().containsKey(tree) && store.progress(tree).phase() == phase;
+  private static boolean hasFailed(Store store, TreeId tree) {
+    return store.forest().trees().containsKey(tree)
+        && store.progress(tree).phase() == BuildProgress.Phase.FAILED;
   }
 }

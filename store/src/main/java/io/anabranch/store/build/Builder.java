@@ -10,7 +10,6 @@ import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.tree.Build;
 import io.anabranch.store.tree.Effort;
 import io.anabranch.store.tree.Ledger;
-import io.anabranch.store.tree.Tree;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import java.nio.file.Path;
@@ -271,8 +270,7 @@ public final class Builder {
   }
 
   public BuildProgress progress(TreeId id) {
-    Tree tree = ledger.shape().tree(id);
-    if (tree != null && tree.spaces() != null) {
+    if (ledger.shape().isComplete(id)) {
       Effort effort = ledger.shape().effort(id);
       return new BuildProgress(
           BuildProgress.Phase.COMPLETE,

@@ -61,8 +61,7 @@ public final class Reading implements Snapshot {
 
   @Override
   public boolean isComplete(TreeId tree) {
-    Tree found = shape.tree(tree);
-    return found != null && found.spaces() != null;
+    return shape.isComplete(tree);
   }
 
   @Override

@@ -37,6 +37,7 @@ public final class Shape {
   final PMap<TreeId, Effort> efforts;
   final PMap<TreeId, Build> buildsByMember;
   final PSet<TreeId> unpurged;
+  final PSet<TreeId> incomplete;
   final SpaceUses uses;
   final Outline outline;
 
@@ -47,8 +48,14 @@ public final class Shape {
     efforts = draft.efforts();
     buildsByMember = draft.buildsByMember();
     unpurged = draft.unpurged();
+    incomplete = draft.incomplete();
     uses = draft.uses();
     outline = draft.outline();
+  }
+
+  /** A switch asks this of all its trees many times, so it spares the search for each record. */
+  public boolean isComplete(TreeId id) {
+    return outline.forest().trees().containsKey(id) && !incomplete.contains(id);
   }
 
   Spaces root(TreeId id) {

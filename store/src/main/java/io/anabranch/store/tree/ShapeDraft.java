@@ -39,6 +39,7 @@ final class ShapeDraft {
   private PMap<TreeId, Effort> efforts = HashTreePMap.empty();
   private PMap<TreeId, Build> buildsByMember = HashTreePMap.empty();
   private PSet<TreeId> unpurged = TreePSet.empty(Comparator.comparingLong(TreeId::value));
+  private PSet<TreeId> incomplete = TreePSet.empty(Comparator.comparingLong(TreeId::value));
   private SpaceUses uses = SpaceUses.NONE;
   private @Nullable Outline outline;
 
@@ -51,6 +52,7 @@ final class ShapeDraft {
     efforts = shape.efforts;
     buildsByMember = shape.buildsByMember;
     unpurged = shape.unpurged;
+    incomplete = shape.incomplete;
     uses = shape.uses;
     outline = shape.outline;
   }
@@ -79,6 +81,10 @@ final class ShapeDraft {
     return unpurged;
   }
 
+  PSet<TreeId> incomplete() {
+    return incomplete;
+  }
+
   SpaceUses uses() {
     return uses;
   }
@@ -98,6 +104,7 @@ final class ShapeDraft {
     replace(SpaceUses.Use.of(old), SpaceUses.Use.of(tree));
     trees = put(trees, id, tree, changedTrees);
     Spaces spaces = tree == null ? null : tree.spaces();
+    incomplete = tree != null && spaces == null ? incomplete.plus(id) : incomplete.minus(id);
     unpurged =
         spaces != null && spaces.unpurgedFrom() != null ? unpurged.plus(id) : unpurged.minus(id);
   }
