@@ -51,3 +51,12 @@ CREATE TABLE quote_line (id bigint GENERATED ALWAYS AS IDENTITY (SEQUENCE NAME q
 ALTER SEQUENCE quote_line_id_seq1 AS bigint;
 ALTER SEQUENCE quote_line_id_seq AS integer;
 SELECT pg_get_serial_sequence('quote', 'line_id'), pg_get_serial_sequence('quote_line', 'id');
+
+-- The result of to_regclass is a number wherever one is wanted, and an OID is its catalog's key.
+SELECT count(*) > 0 FROM pg_attribute WHERE attrelid = to_regclass('"Described"') AND attnum > 0;
+SELECT relname FROM pg_class WHERE oid IN (to_regclass('"Described"'), to_regclass('missing'));
+SELECT to_regclass('"Described"') = '"Described"'::regclass, to_regclass('"Described"')::oid = '"Described"'::regclass::oid, to_regclass('pg_class');
+SELECT obj_description(to_regclass('"Described"'), 'pg_class'), pg_table_is_visible(to_regclass('missing'));
+SELECT c.relname, quote_ident(c.relname), count(*) > 0 FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid WHERE c.relname = 'Described' GROUP BY c.oid;
+SELECT n.nspname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace GROUP BY c.oid;
+SELECT relname FROM (SELECT oid, relname FROM pg_class) c GROUP BY oid;

@@ -116,3 +116,16 @@ SELECT 2 > ANY(ARRAY[3, 1.5]), 'b' LIKE ANY(ARRAY['a%', 'b%']), 1 <> ALL(ARRAY[2
 SELECT g % 2, (SELECT count(*) FROM loans WHERE id > g % 2) FROM generate_series(0, 1) g GROUP BY 1 ORDER BY 1;
 SELECT g, (SELECT count(*) FROM loans WHERE id > g % 2) FROM generate_series(0, 1) g GROUP BY g ORDER BY 1;
 SELECT sum(g) IN (SELECT id FROM loans) FROM generate_series(0, 1) g;
+
+-- EXISTS computes no select list, unless the rows depend on it.
+SELECT EXISTS (SELECT 1 / (id - 1) FROM thousand WHERE id = 1), EXISTS (SELECT 1 / (id - 1) FROM thousand WHERE id = 0);
+SELECT EXISTS (SELECT DISTINCT 1 / (g - 1) FROM generate_series(1, 2) g ORDER BY 1 LIMIT 1);
+SELECT EXISTS (SELECT DISTINCT ON (id) id FROM thousand ORDER BY id, 1 / (id - 1)), EXISTS (SELECT id FROM thousand LIMIT 0);
+SELECT EXISTS (SELECT pg_advisory_lock(41));
+SELECT pg_advisory_unlock(41);
+SELECT EXISTS (SELECT DISTINCT id / 2000 FROM thousand OFFSET 1), EXISTS (SELECT count(*) FROM thousand WHERE false), EXISTS (SELECT generate_series(1, 0));
+SELECT EXISTS (SELECT missing FROM thousand);
+
+-- Two literals that begin a UNION are text, also in an INSERT.
+INSERT INTO thousand SELECT '1001' UNION SELECT '1002';
+INSERT INTO thousand SELECT '1001' UNION SELECT 1002;

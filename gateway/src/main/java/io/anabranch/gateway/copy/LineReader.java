@@ -203,13 +203,15 @@ final class LineReader extends RecordReader {
     for (; stop < lineEnd && buffer[stop] != delimiter; stop++) {
       if (buffer[stop] == '\\') {
         escaped = true;
-        stop = Math.min(stop + 1, lineEnd - 1);
+        stop++;
       }
     }
-    if (isNullMarker(start, stop)) {
+    // A backslash that ends the input is dropped.
+    int end = stop > lineEnd ? lineEnd - 1 : stop;
+    if (isNullMarker(start, end)) {
       addNull();
     } else {
-      addField(start, escaped ? unescape(start, stop) : stop);
+      addField(start, escaped ? unescape(start, end) : end);
     }
     return stop;
   }
@@ -220,9 +222,6 @@ final class LineReader extends RecordReader {
     while (read < stop) {
       int value = buffer[read++];
       if (value == '\\') {
-        if (read == stop) {
-          break;
-        }
         boolean hex =
             buffer[read] == 'x' && read + 1 < stop && Character.digit(buffer[read + 1], 16) >= 0;
         if (hex || Character.digit(buffer[read], 8) >= 0) {

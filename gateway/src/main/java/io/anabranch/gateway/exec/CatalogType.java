@@ -12,13 +12,14 @@ public sealed interface CatalogType {
 
   /** Returns pg_type's typlen. */
   default int size() {
-    return this == Scalar.NAME ? 64 : -1;
+    return this == Scalar.NAME ? 64 : this == Scalar.VOID ? 4 : -1;
   }
 
   /** The types of single values. */
   enum Scalar implements CatalogType {
     NAME(19),
-    JSON(114);
+    JSON(114),
+    VOID(2278);
 
     private final int oid;
 

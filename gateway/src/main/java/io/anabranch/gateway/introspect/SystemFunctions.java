@@ -50,6 +50,9 @@ public final class SystemFunctions {
   private static final Pattern WITH_EFFECT =
       Pattern.compile("pg_(try_)?advisory_.*|setval|set_config|pg_sleep");
 
+  private static final Pattern VOID =
+      Pattern.compile("pg_advisory_((xact_)?lock|unlock_all)|pg_sleep");
+
   static {
     defineSessionFunctions();
     defineLockFunctions();
@@ -70,6 +73,11 @@ public final class SystemFunctions {
   /** Returns whether a call changes something, so that it must be made as often as is written. */
   public static boolean hasEffect(String name) {
     return WITH_EFFECT.matcher(name).matches();
+  }
+
+  /** Returns whether the result, which is held as an empty text, has the type void. */
+  public static boolean isVoid(String name) {
+    return VOID.matcher(name).matches();
   }
 
   private static void defineSessionFunctions() {
@@ -321,7 +329,12 @@ public final class SystemFunctions {
         TEXT,
         List.of(TEXT),
         1,
-        call -> relation(call).map(Catalog.Rel::printedName).orElse(null));
+        call -> {
+          String catalog = call.text(0).replace("pg_catalog.", "");
+          return Oids.CATALOGS.containsKey(catalog)
+              ? catalog
+              : relation(call).map(Catalog.Rel::printedName).orElse(null);
+        });
     define("quote_ident", TEXT, List.of(TEXT), 1, call -> SqlPrinter.identifier(call.text(0)));
   }
 

@@ -77,6 +77,14 @@ final class GatewayTerms {
       case Term.Operator operator
           when !isEquality(operator) && operator.operands().stream().anyMatch(this::isArray) ->
           throw SqlException.unsupported("the operator " + operator.symbol() + " on arrays");
+      case Term.Operator operator when isEquality(operator) && comparesOids(operator.operands()) ->
+          binder.bind(
+              new Term.Operator(
+                  operator.symbol(),
+                  operator.operands().stream().map(GatewayTerms::asOid).toList()));
+      case Term.Form(Term.Form.Kind kind, List<Term> operands)
+          when kind == Term.Form.Kind.IN && comparesOids(operands) ->
+          binder.bind(new Term.Form(kind, operands.stream().map(GatewayTerms::asOid).toList()));
       case Term.Subquery subquery -> new Subqueries(names).value(subquery);
       case Term.Quantified quantified
           when quantified.array() instanceof Term.Subquery(Term.Subquery.Use use, Query query)
@@ -107,6 +115,20 @@ final class GatewayTerms {
 
   private static boolean isEquality(Term.Operator operator) {
     return operator.symbol().equals("=") || operator.symbol().equals("<>");
+  }
+
+  private static boolean comparesOids(List<Term> operands) {
+    return operands.stream().anyMatch(GatewayTerms::isToRegclass)
+        && operands.stream().noneMatch(Term.Text.class::isInstance);
+  }
+
+  /** The result of to_regclass is held as its name. */
+  private static Term asOid(Term term) {
+    return isToRegclass(term) ? Term.Call.of("regclassin", List.of(term)) : term;
+  }
+
+  private static boolean isToRegclass(Term term) {
+    return term instanceof Term.Call call && call.name().equals("to_regclass");
   }
 
   /** An array is held as its text, which orders and joins in another way. */
@@ -175,8 +197,12 @@ final class GatewayTerms {
     }
     List<Expr> bound =
         IntStream.range(0, call.arguments().size())
-            .mapToObj(i ->
-                binder.bindAs(call.arguments().get(i), function.parameters().get(i), call.name()))
+            .mapToObj(i -> {
+              Term argument = call.arguments().get(i);
+              Type type = function.parameters().get(i);
+              return binder.bindAs(
+                  type.isInteger() ? asOid(argument) : argument, type, call.name());
+            })
             .toList();
     List<Formula> arguments = Formula.all(bound);
 
@@ -184,6 +210,7 @@ final class GatewayTerms {
         slots.computed(
             function.result(),
             execution -> function.apply(execution, Formula.evaluate(arguments, execution)));
+    slots.holding(SystemFunctions.isVoid(call.name()) ? CatalogType.Scalar.VOID : null, result);
     return SystemFunctions.hasEffect(call.name()) || bound.stream().anyMatch(slots::hasEffect)
         ? slots.withEffect(result)
         : result;
@@ -224,7 +251,7 @@ final class GatewayTerms {
     }
     return switch (cast.type().name()) {
       case "oid" ->
-          binder.bind(new Term.Cast(cast.operand(), new TypeName("int8", List.of(), false)));
+          binder.bind(new Term.Cast(asOid(cast.operand()), new TypeName("int8", List.of(), false)));
       case "name", "regproc" -> Typing.cast(binder.bind(cast.operand()), Type.TEXT);
       // A name stands for its number, to be compared; a number for its name, to be shown.
       case String type when OBJECT_TYPES.contains(type) ->

@@ -210,8 +210,9 @@ final class Grouping implements Scope {
   Expr overGroups(Expr expr, @Nullable Table table) {
     Optional<Names.Attribute> column = attribute(expr);
     if (column.isPresent()
-        && table != null
-        && table.keyColumns().stream().allMatch(key -> keys.contains(key.reference()))) {
+        && (table == null
+            ? names.catalogKey(expr).filter(keys::contains).isPresent()
+            : table.keyColumns().stream().allMatch(key -> keys.contains(key.reference())))) {
       groupBy(expr);
     }
     if (keys.contains(expr)) {

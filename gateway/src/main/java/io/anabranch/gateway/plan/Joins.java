@@ -7,6 +7,7 @@ import io.anabranch.gateway.exec.JoinStep;
 import io.anabranch.gateway.exec.Relation;
 import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowSource;
+import io.anabranch.gateway.introspect.SystemTable;
 import io.anabranch.gateway.introspect.SystemTables;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Typing;
@@ -140,7 +141,13 @@ final class Joins {
   private void from(Query.Source source, boolean optional, List<String> using) {
     switch (source) {
       case Query.Join join -> join(join, optional || !using.isEmpty());
-      case Query.FromTable table -> add(table(table.name()), table.alias(), false, optional, using);
+      case Query.FromTable table -> {
+        QueryPlan plan = table(table.name());
+        add(plan, table.alias(), false, optional, using);
+        if (plan.rows() instanceof SystemTable) {
+          names.noteCatalog();
+        }
+      }
       case Query.FromQuery query -> {
         Names inner = names.inner();
         QueryPlan plan = subquery(query, inner);

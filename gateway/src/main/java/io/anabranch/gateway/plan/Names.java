@@ -48,6 +48,7 @@ final class Names implements Scope {
   private final Map<Term, Expr> boundTerms = new HashMap<>();
   private final Set<Term> toBindOnce = new HashSet<>();
   private final List<Attribute> ownMentions = new ArrayList<>();
+  private final Map<Expr, Expr> catalogKeys = new HashMap<>();
   private boolean correlated;
   private boolean onShards;
   private boolean limited;
@@ -99,6 +100,25 @@ final class Names implements Scope {
 
   void noteExists() {
     inExists = true;
+  }
+
+  boolean isInExists() {
+    return inExists;
+  }
+
+  /** Notes that the last range is a system catalog, whose OID, if it has one, is its key. */
+  void noteCatalog() {
+    List<Attribute> attributes = ranges.getLast().attributes();
+    for (Attribute key : attributes) {
+      if (key.column().name().equals("oid")) {
+        attributes.forEach(attribute -> catalogKeys.put(attribute.value(), key.value()));
+      }
+    }
+  }
+
+  /** Returns the key of the system catalog that this is a column of. */
+  Optional<Expr> catalogKey(Expr column) {
+    return Optional.ofNullable(catalogKeys.get(column));
   }
 
   /** Returns whether its reader may want only its first rows. */

@@ -61,7 +61,7 @@ final class Outputs {
         }
         continue;
       }
-      if (term instanceof Term.Parameter && isUntyped(term, binder)) {
+      if (term instanceof Term.Parameter && binder.isUntyped(term)) {
         bareParameters.put(values.size(), term);
       }
       Expr value =
@@ -87,7 +87,7 @@ final class Outputs {
   }
 
   private Expr bind(Term term, int position, List<Type> hints) {
-    return isUntyped(term, binder) && position < hints.size()
+    return binder.isUntyped(term) && position < hints.size()
         ? binder.bindAs(term, hints.get(position).unlimited(), "SELECT")
         : binder.bind(term);
   }
@@ -105,13 +105,6 @@ final class Outputs {
     ResultColumn column = columns.get(position);
     values.set(position, value);
     columns.set(position, new ResultColumn(column.name(), type, null, null, column.place()));
-  }
-
-  /** Returns whether a term takes its type from its place. A parameter may have one already. */
-  static boolean isUntyped(Term term, Binder binder) {
-    return term instanceof Term.Text
-        || term instanceof Term.Null
-        || (term instanceof Term.Parameter && binder.bindOpen(term).type().equals(Type.UNKNOWN));
   }
 
   List<Type> types() {

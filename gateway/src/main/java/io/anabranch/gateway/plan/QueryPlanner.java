@@ -10,6 +10,7 @@ import io.anabranch.gateway.exec.RowOrder;
 import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.introspect.SystemTables;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
@@ -50,7 +51,7 @@ final class QueryPlanner {
     QueryPlan plan =
         query.unions().isEmpty()
             ? new QueryPlanner(query, names, hints).select()
-            : Unions.plan(query, names, hints);
+            : Unions.plan(query, names);
     if (commons.isEmpty()) {
       return plan;
     }
@@ -106,6 +107,25 @@ final class QueryPlanner {
     }
     Paging asked = Paging.of(query, names);
     Paging paging = distinctOn == null ? asked : new Paging(null, null);
+    // As in PostgreSQL, the select list and the order are checked, but not computed.
+    if (names.isInExists()
+        && !grouped
+        && query.offset() == null
+        && query.locking() == null
+        && windows().isEmpty()
+        && within(SetFunctions::returnsRows).isEmpty()) {
+      List<Expr> one = List.of(Exprs.TRUE);
+      return new QueryPlan(
+          List.of(new ResultColumn("exists", Type.BOOLEAN)),
+          table != null
+              ? RowValues.plan(names, table, filter, one, RowOrder.NONE, asked, null)
+              : Relations.finish(
+                  Relations.project(input.get(), null, one),
+                  false,
+                  List.of(Type.BOOLEAN),
+                  RowOrder.NONE,
+                  asked));
+    }
     Function<Relation, QueryPlan> result =
         rows -> visible(outputs, distinctOn == null ? rows : distinctOn.firstOfEach(rows, asked));
     if (table != null && !grouped && !query.distinct()) {

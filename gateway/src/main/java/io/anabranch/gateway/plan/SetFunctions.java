@@ -168,8 +168,11 @@ final class SetFunctions {
   private static QueryPlan series(Term.Call call, String name, Binder binder) {
     var given = new IdentityHashMap<Term, Expr>();
     call.arguments().stream()
-        .filter(term -> !Outputs.isUntyped(term, binder))
+        .filter(term -> !binder.isUntyped(term))
         .forEach(term -> given.put(term, binder.bind(term)));
+    if (!given.values().stream().allMatch(bound -> bound.type().isInteger())) {
+      throw SqlException.unsupported("generate_series over anything but integers");
+    }
     Type type =
         given.values().stream().anyMatch(bound -> bound.type().equals(Type.BIGINT))
             ? Type.BIGINT
@@ -182,9 +185,6 @@ final class SetFunctions {
                     : binder.bindAs(term, type, "generate_series"))
             .toList();
 
-    if (!bounds.stream().allMatch(bound -> bound.type().isInteger())) {
-      throw SqlException.unsupported("generate_series over anything but integers");
-    }
     Type result =
         bounds.stream().anyMatch(bound -> bound.type().equals(Type.BIGINT))
             ? Type.BIGINT

@@ -39,11 +39,10 @@ final class Unions {
     this.names = names;
   }
 
-  /** A column that no part gives a type takes the hinted one. */
-  static QueryPlan plan(Query query, Names names, List<Type> hints) {
+  static QueryPlan plan(Query query, Names names) {
     // A later part may begin to read after the first rows have gone to the client.
     names.planning.readsAgainOrLate = true;
-    QueryPlan united = new Unions(names).unite(query, hints);
+    QueryPlan united = new Unions(names).unite(query);
     names.add("*UNION*", united.columns(), Set.of());
     Outputs outputs =
         new Outputs(
@@ -57,7 +56,7 @@ final class Unions {
         Relations.finish(united.rows(), false, united.types(), order, Paging.of(query, names)));
   }
 
-  private QueryPlan unite(Query query, List<Type> hints) {
+  private QueryPlan unite(Query query) {
     List<Part> parts =
         Stream.concat(Stream.of(query.firstPart()), query.unions().stream().map(Query.Union::query))
             .map(part -> part(part.withoutParentheses()))
@@ -66,7 +65,7 @@ final class Unions {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, "each UNION query must have the same number of columns");
     }
-    QueryPlan united = typed(parts.getFirst(), column -> firstType(parts, column, hints));
+    QueryPlan united = typed(parts.getFirst(), column -> firstType(parts, column));
     for (int i = 1; i < parts.size(); i++) {
       united =
           unite(united, typed(parts.get(i), united.types()::get), query.unions().get(i - 1).all());
@@ -79,7 +78,7 @@ final class Unions {
     List<Query.Output> outputs = new ArrayList<>(query.outputs());
     for (int item = 0; item < outputs.size() && query.unions().isEmpty(); item++) {
       Query.Output output = outputs.get(item);
-      if (Outputs.isUntyped(output.value(), names.binder())) {
+      if (names.binder().isUntyped(output.value())) {
         byPlace.put(ResultColumn.Place.of(item), output.value());
         outputs.set(item, new Query.Output(new Term.Null(), output.name()));
       }
@@ -95,14 +94,14 @@ final class Unions {
     return new Part(plan, untyped);
   }
 
-  private static Type firstType(List<Part> parts, int column, List<Type> hints) {
-    // PostgreSQL makes text of two literals that come first. An INSERT has a better guess.
+  private static Type firstType(List<Part> parts, int column) {
+    // PostgreSQL makes text of two literals that come first.
     return parts.stream()
-        .limit(column < hints.size() ? parts.size() : 2)
+        .limit(2)
         .filter(part -> !part.untyped().containsKey(column))
         .map(part -> part.plan().columns().get(column).type())
         .findFirst()
-        .orElse(column < hints.size() ? hints.get(column) : Type.TEXT);
+        .orElse(Type.TEXT);
   }
 
   /** Gives the part's untyped outputs their values. */
@@ -117,7 +116,7 @@ final class Unions {
         .forEach((column, term) -> {
           // A parameter that another mention has typed meanwhile keeps that type.
           Expr value =
-              Outputs.isUntyped(term, names.binder())
+              names.binder().isUntyped(term)
                   ? names.binder().bindAs(term, types.apply(column).unlimited(), "UNION")
                   : names.binder().bind(term);
           values.set(column, value);

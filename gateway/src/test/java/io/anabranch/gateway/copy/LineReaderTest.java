@@ -23,6 +23,13 @@ class LineReaderTest {
   }
 
   @Test
+  void aBackslashThatEndsTheInputIsNoPartOfItsField() {
+    assertReads("(NULL '')", "a\t\\", "1:[a, null]");
+    assertReads("", "\\N\\", "1:[null]");
+    assertReads("", "a\\\\", "1:[a\\]");
+  }
+
+  @Test
   void quotedFieldsSpanLinesAndCountThem() {
     assertReads("CSV", "\"a\r\n\"\"b\",,\"\"\r\nx\"y,z\"", "2:[a\r\n\"b, null, ]", "3:[xy,z]");
   }

@@ -253,6 +253,13 @@ public final class Binder {
     }
   }
 
+  /** Returns whether a term takes its type from its place. A parameter may have one already. */
+  public boolean isUntyped(Term term) {
+    return term instanceof Term.Text
+        || term instanceof Term.Null
+        || (term instanceof Term.Parameter && bindOpen(term).type().equals(Type.UNKNOWN));
+  }
+
   private Expr quantified(Term.Quantified term) {
     List<Term> elements = Expansions.elements(term.array());
     if (elements.isEmpty()) {
@@ -264,7 +271,14 @@ public final class Binder {
     }
     boolean membership = term.symbol().equals(term.all() ? "<>" : "=");
     int before = termsBound.get();
-    Expr value = bindOpen(term.value());
+    Expr given = bindOpen(term.value());
+    // Such an array is text, whose trailing blanks count.
+    Expr value =
+        given.type().kind() == Type.Kind.CHAR
+                && elements.stream().anyMatch(Term.Parameter.class::isInstance)
+                && elements.stream().allMatch(this::isUntyped)
+            ? Typing.cast(given, Type.TEXT)
+            : given;
     if (!membership && elements.size() > 1) {
       term.value().requireNotRandom("this comparison with a list");
       count((long) (termsBound.get() - before) * (elements.size() - 1));

@@ -202,6 +202,25 @@ class PreparedAcrossMergesTest {
     }
   }
 
+  @Test
+  void jdbcRecoversFromADateThatIsNoMidnightInItsZone() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE days (k int PRIMARY KEY, day date)",
+        "INSERT INTO days VALUES (1, '2024-01-31')");
+    String sql = "SELECT day FROM days";
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      connection.unwrap(PGConnection.class).setPrepareThreshold(1);
+      Sql.execute(connection, "SET timezone = 'America/New_York'");
+      assertThat(query(connection, sql)).containsExactly("2024-01-31");
+      merge(
+          "instants",
+          "ALTER TABLE days ALTER day TYPE timestamptz USING day::timestamp AT TIME ZONE 'UTC'");
+      Sql.assertFails("22003", "no longer fits", () -> query(connection, sql));
+      assertThat(query(connection, sql)).containsExactly("2024-01-30 19:00:00-05");
+    }
+  }
+
   /** Each use prepares anew, as an application does on a pooled connection. */
   private static void insertThrough(Connection... connections) throws SQLException {
     for (Connection connection : connections) {

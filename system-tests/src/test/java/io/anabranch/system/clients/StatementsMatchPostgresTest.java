@@ -65,6 +65,7 @@ class StatementsMatchPostgresTest {
               with + "SELECT generate_series(1, 2), row_number() OVER () FROM l",
               with + "SELECT DISTINCT ON (id) id, generate_series(1, 2) FROM l",
               "SELECT generate_series(1, 2) FROM refusing",
+              "SELECT generate_series('2024-01-01'::timestamp, '2024-01-03', '1 day')",
               "SELECT ARRAY[1.0] = ARRAY[1.00]",
               "SELECT ARRAY[10] > ARRAY[9] FROM pg_class",
               "SELECT ARRAY[1, 2] || 3",
