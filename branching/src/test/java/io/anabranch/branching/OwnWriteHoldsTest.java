@@ -230,6 +230,22 @@ class OwnWriteHoldsTest {
     assertShows("1,1,10,p", "1,2,20,p", "1,3,30,p", "1,100,1,p");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a, code", "a, v, code"})
+  void aLongMoveGoesByTheRowsOfTheSwap(String ownKey) {
+    List<String> rows =
+        IntStream.range(100, 9_100).mapToObj(i -> "1," + i + "," + i + ",p").toList();
+    pair.insertTogether(rows);
+    pair.ddl(branch, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (" + ownKey + ")");
+    pair.await(branch);
+    pair.deleteTogether(branch, rows);
+    pair.whileMirrorIsCutOff(() -> {
+      pair.alterProduction(BY_CODE);
+      pair.put(PRODUCTION, "1,-1,9099,p");
+    });
+    assertShows("1,1,10,p", "1,2,20,p", "1,3,30,p");
+  }
+
   @Test
   void aLateWriteToAMovedRowIsSearchedForBeforeTheSwap() {
     pair.alterProduction(BY_CODE + ", ALTER v TYPE text USING v || ''");

@@ -212,10 +212,11 @@ public final class BranchDraft {
     if (base == null) {
       return;
     }
+    boolean wasHeld = hold != null;
+    Optional<Base> planned = planLive(mirror, untouched(base, change));
     Optional<Base> next =
-        planLive(mirror, untouched(base, change))
-            .flatMap(
-                planned -> withoutBuilding(base, planned, change, old.treesOf(swapped), mirror));
+        planned.flatMap(
+            wanted -> withoutBuilding(base, wanted, change, old.treesOf(swapped), mirror));
     if (next.isPresent() && pendingCanFollow(mirror)) {
       if (context.rules() == Rules.CURRENT && identities.movesInSlices(original, next.get())) {
         holdUnlessHeld(before, old.current());
@@ -223,6 +224,12 @@ public final class BranchDraft {
       fed = next.get();
     } else {
       detach(before, old.current());
+    }
+    if (!wasHeld && hold != null && planned.isPresent() && context.rules() == Rules.CURRENT) {
+      hold =
+          hold.at(
+              new Hold.Swap(
+                  mirror.schema().version(), identities.rekeyedBy(original, planned.get())));
     }
   }
 
@@ -490,6 +497,6 @@ public final class BranchDraft {
         trees.stream()
             .filter(forest::containsKey)
             .collect(Collectors.toMap(tree -> tree, forest::get));
-    hold = new Hold(freeze, at, mirror, frozen, withoutTargets(base), null);
+    hold = new Hold(freeze, at, mirror, frozen, withoutTargets(base), null, null);
   }
 }

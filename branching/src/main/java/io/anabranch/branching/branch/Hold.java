@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param frozen the trees that the freeze holds, as they were defined at P
  * @param base what the branch reads: frozen trees, and any that were built from them since
  * @param moves of the tables whose hidden keys must move before the branch can be fed
+ * @param swap the one that came just after P, if it moves hidden keys
  */
 public record Hold(
     FreezeId freeze,
@@ -30,7 +31,20 @@ public record Hold(
     Tables mirror,
     Map<TreeId, TreeDef> frozen,
     Base base,
-    @Nullable Map<TableId, Rekeying> moves) {
+    @Nullable Map<TableId, Rekeying> moves,
+    @Nullable Swap swap) {
+  /**
+   * A swap of production's that gave these tables' hidden keys another identity. The frozen rows
+   * are of its moment, so they say which keys those are, whenever they move.
+   *
+   * @param version of production's schema after it
+   */
+  public record Swap(long version, Set<TableId> tables) {}
+
+  Hold at(Swap next) {
+    return new Hold(freeze, at, mirror, frozen, base, moves, next);
+  }
+
   public Trees trees(StoreReader store) {
     return Trees.of(store, tree -> frozen.containsKey(tree) ? freeze : null);
   }
@@ -49,11 +63,11 @@ public record Hold(
   }
 
   Hold withBase(Base next) {
-    return new Hold(freeze, at, mirror, frozen, next, moves);
+    return new Hold(freeze, at, mirror, frozen, next, moves, swap);
   }
 
   Hold withMoves(Map<TableId, Rekeying> next) {
-    return new Hold(freeze, at, mirror, frozen, base, next.isEmpty() ? null : next);
+    return new Hold(freeze, at, mirror, frozen, base, next.isEmpty() ? null : next, swap);
   }
 
   /** Returns a planner that uses frozen trees where they serve, and otherwise builds from them. */

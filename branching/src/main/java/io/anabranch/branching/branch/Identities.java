@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -145,6 +146,13 @@ final class Identities {
                   && (!movers.canRead(rows)
                       || !movers.movesAtOnce(branch, target.former(), rows, leavesHold));
             });
+  }
+
+  /** Returns the tables whose hidden keys change when a branch reads these rows. */
+  Set<TableId> rekeyedBy(Branch branch, Base fed) {
+    return feedingTargets(branch, fed)
+        .map(target -> target.former().table().id())
+        .collect(Collectors.toSet());
   }
 
   /** Returns the moves that must be done before a held branch reads fed rows. */

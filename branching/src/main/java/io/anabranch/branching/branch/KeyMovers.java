@@ -100,6 +100,7 @@ final class KeyMovers {
     TreeId tree = rows == null || !next.leavesHold() ? null : laterRows(next.table().id(), rows);
     if (rows == null
         || tree == null
+        || movesAsOfSwap(before, former, next)
         || KeyMappings.isCreated(before.anchor(), former.table().id())) {
       return null;
     }
@@ -118,6 +119,18 @@ final class KeyMovers {
     return oldKey == null || newKey == null
         ? null
         : new KeyMover.Rows(tree, store.tree(tree, null), oldKey, newKey, converted);
+  }
+
+  private boolean movesAsOfSwap(Branch before, FormerTable former, NextTable next) {
+    Hold.Swap swap = before.hold() == null ? null : before.hold().swap();
+    Table table = former.table();
+    return swap != null
+        && swap.tables().contains(table.id())
+        && mappings
+            .span(swap.version(), next.version())
+            .key(table.id(), table.layout())
+            .filter(RowMapping::keepsKey)
+            .isPresent();
   }
 
   /** A move keeps converted keys between its slices, so they must not depend on the moment. */
