@@ -19,7 +19,7 @@ A table with over 10,000 duplicates among production's rows is now searched in t
 
 ## What stays
 
-- For such tables the warning and the count in `branch status` trail the rows by one background pass. Exact ones would make each query wait for a search, or each fed row look into every branch. `branch misfits` reads the present rows.
+- For such tables the warning and the count in `branch list` trail the rows by one background pass. Exact ones would make each query wait for a search, or each fed row look into every branch. `branch misfits` reads the present rows, and [now `branch status` does](status-count-of-misfits-trails.md).
 - A merge request tries at most 50,000 misfits on a shard where production has loosened the table. The merge itself finds every one. This was not changed.
 
 ## Tests

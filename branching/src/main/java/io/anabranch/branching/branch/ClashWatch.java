@@ -29,7 +29,10 @@ public final class ClashWatch {
   /** Keeps the background searches of a shard to a tenth of one core. */
   private static final int REST_PER_WORK = 9;
 
-  private record Result(List<Object> fingerprint, long count) {}
+  /** A bare count is asked for often, and not waited for long. */
+  private static final Duration LONGEST_COUNT = Duration.ofSeconds(1);
+
+  private record Result(List<Object> fingerprint, long count, long nanos) {}
 
   /** The tree of a table's own rows names the table and its branch at once. */
   private final Map<TreeId, Result> results = new ConcurrentHashMap<>();
@@ -57,18 +60,36 @@ public final class ClashWatch {
       return TableMisfits.Others.NONE;
     }
     TreeId name = name(branch, table);
-    Result result = isLarge(clashes) ? results.get(name) : refresh(name, clashes);
+    if (!isLarge(clashes)) {
+      return new TableMisfits.Others(refresh(name, clashes), List.of());
+    }
+    Result result = results.get(name);
     return new TableMisfits.Others(result == null ? 0 : result.count(), List.of());
   }
 
-  /** Counts a table's clashes as they are in a snapshot, and gives the first. Not for the loop. */
+  /**
+   * Counts a table's clashes as they are in a snapshot, and gives the first. If none is wanted and
+   * a search is slow, the last count stands. Not for the loop.
+   */
   public TableMisfits.Others search(Branch branch, Table table, StoreReader snapshot, int limit) {
     Clashes clashes = branch.clashes(table, snapshot);
     if (clashes == null || clashes.ownValues() == 0) {
       return TableMisfits.Others.NONE;
     }
+    TreeId name = name(branch, table);
+    if (limit > 0) {
+      return search(name, clashes, limit);
+    }
+    Result last = results.get(name);
+    boolean isSlow = last != null && isLarge(clashes) && last.nanos() > LONGEST_COUNT.toNanos();
+    return new TableMisfits.Others(
+        last != null && isSlow ? last.count() : refresh(name, clashes), List.of());
+  }
+
+  private TableMisfits.Others search(TreeId name, Clashes clashes, int limit) {
+    long start = scheduler.nanos();
     TableMisfits.Others found = clashes.search(limit);
-    results.put(name(branch, table), new Result(clashes.fingerprint(), found.count()));
+    results.put(name, new Result(clashes.fingerprint(), found.count(), scheduler.nanos() - start));
     return found;
   }
 
@@ -133,14 +154,11 @@ public final class ClashWatch {
         || (values > 0 && clashes.duplicates() > DUPLICATES_SEARCHED_AT_ONCE);
   }
 
-  private Result refresh(TreeId name, Clashes clashes) {
-    List<Object> fingerprint = clashes.fingerprint();
+  private long refresh(TreeId name, Clashes clashes) {
     Result result = results.get(name);
-    if (result == null || !result.fingerprint().equals(fingerprint)) {
-      result = new Result(fingerprint, clashes.search(0).count());
-      results.put(name, result);
-    }
-    return result;
+    return result != null && result.fingerprint().equals(clashes.fingerprint())
+        ? result.count()
+        : search(name, clashes, 0).count();
   }
 
   private static TreeId name(Branch branch, Table table) {

@@ -85,6 +85,11 @@ public final class Shards {
     return poll(request, patience).stream().flatMap(answer -> answer.value().stream()).toList();
   }
 
+  /** Returns each shard's answer, if it gave one in time. */
+  public <R> List<Optional<R>> tryAll(Request<R> request, Duration patience) {
+    return poll(request, patience).stream().map(Answer::value).toList();
+  }
+
   /** What a shard said, if it did so in time, and when. */
   record Answer<R>(int shard, Optional<R> value, long atNanos) {
     boolean lacks(Predicate<R> wanted) {

@@ -43,6 +43,7 @@ final class BranchReports {
   /** The list of branches is still given while the branch cluster is down. */
   private static final Duration LIST_PATIENCE = Duration.ofSeconds(1);
 
+  private static final Duration COUNT_PATIENCE = Duration.ofSeconds(2);
   private static final Duration OUTAGE_PATIENCE = Duration.ofMillis(300);
   private static final int LISTED_MISFITS = 1_000;
   private static final int LISTED_BYTES = 8 << 20;
@@ -153,9 +154,12 @@ final class BranchReports {
     CatalogState state = term.state();
     Branch branch = Guards.branch(state, name);
     List<ShardReport> reports = inspect();
+    // A report on all branches has only the count of the last search.
+    List<Optional<Misfit.Listing>> misfits =
+        leader.branches().tryAll(new BranchRequests.ListMisfits(branch.id(), 0), COUNT_PATIENCE);
     List<BranchStatus.Shard> shards =
         IntStream.range(0, reports.size())
-            .mapToObj(shard -> shardStatus(branch, shard, reports.get(shard)))
+            .mapToObj(shard -> shardStatus(branch, shard, reports.get(shard), misfits.get(shard)))
             .toList();
     BranchState fed = stateOf(state, branch, reportsOn(branch, reports));
     Branch.Rebased rebased = branch.rebased();
@@ -175,7 +179,8 @@ final class BranchReports {
             : new BranchStatus.Rebased(rebased.time().toString(), rebased.tables()));
   }
 
-  private static BranchStatus.Shard shardStatus(Branch branch, int shard, ShardReport report) {
+  private static BranchStatus.Shard shardStatus(
+      Branch branch, int shard, ShardReport report, Optional<Misfit.Listing> misfits) {
     return reportsOn(branch, List.of(report)).stream()
         .findFirst()
         .map(on ->
@@ -185,7 +190,7 @@ final class BranchReports {
                 on.appliedPosition(),
                 on.productionPosition(),
                 on.lagMillis(),
-                on.misfitRows(),
+                misfits.map(Misfit.Listing::count).orElse(on.misfitRows()),
                 on.ownRows()))
         .orElseGet(() ->
             new BranchStatus.Shard(shard, 0, 0, report.mirror().productionPosition(), 0, 0, 0));
