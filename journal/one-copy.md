@@ -25,7 +25,7 @@ in between read the mirror or kept its rows. Reading the code for those gave fou
 of production's, the next adoption, and anything that gives a branch its own primary key, because a write under such a key looks up the
 row that it hides. We first missed that a second seed also gives such a branch new trees.
 
-A replica gives up only when every peer says that it has nothing. A majority's word is not enough: a replica that lost its disk
+At first a replica gave up only when every peer said that it had nothing ([now the logs can tell](bugs/lost-first-copy-waits-for-an-operator.md)). A majority's word is not enough: a replica that lost its disk
 cannot remember having had the seed, and the silent one may hold a pause. Safety does not rest on those answers, though. A replica
 that went on without rows stalls at the entry that says a majority has them, and takes a snapshot.
 

@@ -1,18 +1,26 @@
-# A shard whose first copy is out of reach waits for an operator
+# A shard whose first copy was out of reach waited for an operator
 
-Found in the project's own records. The code was read, and nothing was changed or run.
+Found in the project's own records.
 
-## How it shows
+## How it showed
 
-A branch answers once one replica has the seed. If that replica is gone before a majority has the seed, the shard's statements fail with `57P03` until it is started or replaced.
+A branch answers once one replica has the seed. That replica died before a majority had the seed, and production's checkpoint was gone too. The shard's statements failed with `57P03` until the node was started or replaced.
 
-## Why it stays
+## Cause
 
-One fault does not lead there. `SeedSources` then copies production's checkpoint, which is kept until the seed is secured. The wait needs that checkpoint to be out of reach too.
+The others gave a seed up only when every replica said that it had none. A majority's word seemed not enough: a replica that has lost its disk cannot remember having had the seed, and the silent one may then hold the only rows of a paused branch.
 
-Giving up on the silent replica after a time would end the wait, but a peer that has lost its disk cannot remember having had the seed. The silent one may then hold the only rows
-of a paused branch, which no new seed brings back. See [one copy](../one-copy.md#when-every-copy-is-lost). `status` names the node to start or replace, and no answer is wrong meanwhile.
+## Fix
 
-The rebase is needed when all copies are gone and production has since rewritten values. The old values then exist nowhere, so the branch cannot be shown under its old schema.
+The log remembers. Nothing that a new seed cannot make again is logged before `SeedSecured`, and a replica that has lost its disk gets its log back before it votes. So after a minute's wait a replica asks the others to read their logs.
+If a majority of voting replicas has no such entry, committed or not, it goes on without the rows, as when all have said so. A replica that is wrong after all still stalls at that entry.
 
-Waiting for a majority before the first branch answers would remove both cases, and would make the first `branch create` wait for a second copy.
+## What stays
+
+A seed that was secured, of which one holder is silent and the other has lost its disk, is waited for: the silent one may hold a pause. So is a later seed.
+
+If production has rewritten values before the new seed, the branch answers only after a rebase, since the old values exist nowhere.
+
+## Tests
+
+`SilentSeedSimulationTest` plays both cases.

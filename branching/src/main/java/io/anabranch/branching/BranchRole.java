@@ -19,6 +19,7 @@ import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.mirror.MirrorMachine;
 import io.anabranch.branching.seed.GuardedDatabase;
 import io.anabranch.branching.seed.SeedCopier;
+import io.anabranch.branching.seed.SeedWitness;
 import io.anabranch.branching.support.Handlers;
 import io.anabranch.branching.support.Waiters;
 import io.anabranch.branching.verify.Verifier;
@@ -81,6 +82,7 @@ public final class BranchRole implements ShardRole {
     clashes = new ClashWatch(shard.scheduler(), shard.loop(), shard::store, this::ledBranches);
     new BranchService(host, copier, clashes, this::leadership).register(handlers);
     new OwnWriteService(host).register(handlers);
+    SeedWitness.register(handlers, shard, this::data);
   }
 
   private MirrorData data() {

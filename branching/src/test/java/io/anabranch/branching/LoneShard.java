@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -226,6 +227,11 @@ final class LoneShard implements ShardHost, AutoCloseable {
   @Override
   public CompletableFuture<Void> awaitTrees(Set<TreeId> trees, BuildQuorum quorum) {
     return when(() -> has(trees));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> logLacks(Predicate<Bytes> sought) {
+    throw new AssertionError("a lone shard has no peers to ask");
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Opens a replica, and carries calls and messages from any thread onto its strand. */
 public final class Raft<R> implements RaftGroup<R> {
@@ -37,6 +38,7 @@ public final class Raft<R> implements RaftGroup<R> {
   private final Loop machineLoop;
 
   private final Strand strand;
+  private final RaftLog log;
   private final Applier<R> applier;
   private final Replica replica;
   private final List<Transport.Registration> registrations;
@@ -82,7 +84,7 @@ public final class Raft<R> implements RaftGroup<R> {
     DurableFiles.delete(SnapshotLender.outgoing(config));
     strand = new Strand(scheduler, loop);
     long applied = machine.appliedIndex();
-    var log = new RaftLog(disk, config, scheduler, strand, applied);
+    log = new RaftLog(disk, config, scheduler, strand, applied);
     var files =
         new FileTransfer(transport, scheduler, FileTransfer.Purpose.SNAPSHOT, config.group());
     applier = new Applier<>(machine, loop, strand, log, applied);
@@ -171,6 +173,25 @@ public final class Raft<R> implements RaftGroup<R> {
       CompletableFuture<T> result, Reason reason, String message) {
     machineLoop.execute(() -> result.completeExceptionally(new RaftException(reason, message)));
     return result;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> lacks(Predicate<Bytes> sought) {
+    var lacks = new CompletableFuture<Boolean>();
+    strand.execute(
+        () -> {
+          if (votes()) {
+            new LogSearch(log, strand, applier.appliedIndex() + 1, sought, lacks).run();
+          } else {
+            lacks.complete(false);
+          }
+        },
+        () -> lacks.complete(false));
+    return lacks.thenApply(lacking -> lacking && votes());
+  }
+
+  private boolean votes() {
+    return status().role() != RaftStatus.Role.RECOVERING;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.anabranch.raft;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * One replica of a replicated log. Any thread may call it. The futures of {@link #propose} and
@@ -31,6 +32,13 @@ public interface RaftGroup<R> extends AutoCloseable {
    * and it has applied all that was committed at the call. Concurrent calls share a round trip.
    */
   CompletableFuture<Void> readBarrier(long term);
+
+  /**
+   * Completes with true only if this replica votes, and no entry that it has logged and not
+   * applied, committed or not, is such a command. The test must be quick, and sees no command of
+   * many entries.
+   */
+  CompletableFuture<Boolean> lacks(Predicate<Bytes> sought);
 
   /** Offers a stalled state machine its commands again. Harmless at any other time. */
   void resume();

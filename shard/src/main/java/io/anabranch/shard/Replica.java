@@ -6,6 +6,7 @@ import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.Wire;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Transport;
@@ -42,6 +43,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +51,7 @@ import org.slf4j.LoggerFactory;
 /** One replica's parts, as its role and its leader reach them. */
 final class Replica implements ShardHost, LocalShard {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  private static final int SHORT_COMMAND_BYTES = 256;
   private static final Duration DISK_WATCH_INTERVAL = Duration.ofMillis(500);
 
   private final ShardConfig config;
@@ -438,6 +441,15 @@ final class Replica implements ShardHost, LocalShard {
   @Override
   public CompletableFuture<Void> propose(Bytes command) {
     return asLeader(present -> present.term().propose(new ShardCommand.ForRole(command)));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> logLacks(Predicate<Bytes> sought) {
+    return raft()
+        .lacks(data ->
+            data.length() <= SHORT_COMMAND_BYTES
+                && Wire.decode(ShardCommand.class, data) instanceof ShardCommand.ForRole forRole
+                && sought.test(forRole.command()));
   }
 
   @Override

@@ -193,6 +193,12 @@ final class SeedCopy {
         scheduler.await(peers.ask(new SeedRequests.Seek(seed.generation())));
     noteHolders(answers);
     SeedSources.Step next = sources.next(answers);
+    if (next instanceof SeedSources.AwaitPeers
+        && !needsMajority
+        && sources.losesPatience()
+        && wasNeverSecured(answers.keySet())) {
+      next = new SeedSources.GoWithout();
+    }
     step = next;
     // Tries at a source that stays silent must not call off a snapshot that is on its way.
     wantsSnapshot = next instanceof SeedSources.TakeSnapshot || (wantsSnapshot && !onlyHope);
@@ -209,6 +215,16 @@ final class SeedCopy {
         host.loop().execute(host::retryApply);
       }
     }
+  }
+
+  /** Until a first seed is secured, nothing is logged that a later one could not make again. */
+  private boolean wasNeverSecured(Set<NodeId> reached) {
+    CompletableFuture<Boolean> here =
+        CompletableFuture.completedFuture(seed.generation())
+            .thenComposeAsync(
+                generation -> SeedWitness.logsNoSecuring(host, generation), host.loop());
+    return scheduler.await(here)
+        && peers.isMajorityWith(scheduler.await(peers.countWitnesses(reached, seed.generation())));
   }
 
   /** Copies once a peer has the seed, so that production lends it only once. */

@@ -5,6 +5,7 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.net.Transport;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,9 @@ import java.util.concurrent.CompletableFuture;
 /** The other replicas of a branch shard. Any thread. */
 final class SeedPeers {
   private static final Duration TIMEOUT = Duration.ofMillis(500);
+
+  /** A witness reads its whole log. */
+  private static final Duration TESTIMONY_TIMEOUT = Duration.ofMinutes(2);
 
   private final Transport transport;
   private final int shard;
@@ -38,6 +42,16 @@ final class SeedPeers {
   /** Returns whether this replica and so many others are a majority. */
   boolean isMajorityWith(long count) {
     return 2 * (count + 1) > others.size() + 1;
+  }
+
+  /** Counts those of some peers whose logs prove that a seed was not secured. */
+  CompletableFuture<Long> countWitnesses(Collection<NodeId> asked, long generation) {
+    var request = new SeedRequests.Testify(generation);
+    return Futures.successes(
+            asked.stream()
+                .map(peer -> transport.call(peer, shard, request, TESTIMONY_TIMEOUT))
+                .toList())
+        .thenApply(answers -> answers.stream().filter(Boolean::booleanValue).count());
   }
 
   /** Returns the answers that come in time. */

@@ -17,6 +17,9 @@ final class SeedRequests {
    */
   record Offer(long generation, boolean awaited) implements Request<Answer> {}
 
+  /** Asks a {@link SeedWitness}. */
+  record Testify(long generation) implements Request<Boolean> {}
+
   /** What a replica has of a seed, and how many bytes its own copy has come to. */
   record Answer(Holding holding, long bytesCopied) {
     boolean hasRows() {

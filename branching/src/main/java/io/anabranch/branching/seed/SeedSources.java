@@ -4,16 +4,20 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.branching.seed.SeedRequests.Answer;
 import io.anabranch.branching.seed.SeedRequests.Holding;
 import io.anabranch.net.NodeId;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides where a replica gets a seed that the log has adopted without it: from a peer's files,
  * else from production's checkpoint, else in a snapshot. It goes on without the rows only if every
- * replica says that it has none, since a silent one may hold rows that cannot be made again.
+ * replica says that it has none, since a silent one may hold rows that cannot be made again. Only a
+ * {@link SeedWitness} can rule that out.
  */
 final class SeedSources {
   /** What to do next. */
@@ -34,6 +38,9 @@ final class SeedSources {
   /** Adopts the seed without its rows. */
   record GoWithout() implements Step {}
 
+  /** A silent replica has this long to come back, since its copy saves a new one. */
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
   private final Scheduler scheduler;
   private final List<NodeId> peers;
   private final List<NodeId> before;
@@ -41,6 +48,7 @@ final class SeedSources {
   private final Map<NodeId, Progress> progress = new HashMap<>();
   private final Set<NodeId> spoiled = new HashSet<>();
   private final Set<NodeId> failed = new HashSet<>();
+  private @Nullable Long waitsSinceNanos;
 
   SeedSources(Scheduler scheduler, List<NodeId> peers, List<NodeId> before, NodeId lender) {
     this.scheduler = scheduler;
@@ -82,6 +90,15 @@ final class SeedSources {
     }
     List<NodeId> silent = peers.stream().filter(peer -> !answers.containsKey(peer)).toList();
     return silent.isEmpty() ? new GoWithout() : new AwaitPeers(silent);
+  }
+
+  /** Notes a wait for silent peers, and returns true each time that it has lasted long enough. */
+  boolean losesPatience() {
+    long now = scheduler.nanos();
+    long since = Objects.requireNonNullElse(waitsSinceNanos, now);
+    boolean isLost = now - since >= PATIENCE.toNanos();
+    waitsSinceNanos = isLost ? now : since;
+    return isLost;
   }
 
   static boolean isDeleted(Map<NodeId, Answer> answers) {

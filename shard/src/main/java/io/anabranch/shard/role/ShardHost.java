@@ -8,6 +8,7 @@ import io.anabranch.store.TreeId;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the shard server does for its role. Methods are for the loop. */
@@ -38,6 +39,12 @@ public interface ShardHost {
 
   /** Completes on the loop once the trees are complete or staged on a quorum. */
   CompletableFuture<Void> awaitTrees(Set<TreeId> trees, BuildQuorum quorum);
+
+  /**
+   * Completes with true only if this replica votes, and its log has no such command of the role's
+   * that is still to be applied. The test runs on any thread, and only on short commands.
+   */
+  CompletableFuture<Boolean> logLacks(Predicate<Bytes> sought);
 
   /** Returns whether a switch is armed, or being armed, for any database. */
   boolean switching();

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /** A log in which nothing happens to a proposal until the test says what does. For the loop. */
@@ -70,6 +71,11 @@ final class FakeLog implements RaftGroup<Long> {
 
   @Override
   public void applyNow() {}
+
+  @Override
+  public CompletableFuture<Boolean> lacks(Predicate<Bytes> sought) {
+    throw new AssertionError("no part of a commit");
+  }
 
   @Override
   public void resume() {
