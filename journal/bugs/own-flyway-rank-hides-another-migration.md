@@ -11,3 +11,6 @@
 **Test.** `MigrationToolsTest.aRecordedBranchNoLongerHidesTheMigrationThatGotItsRank`.
 
 **Open.** A branch that is rebased before its own merge still lacks the row, which the script shows. Moving the own row to a free rank would only meet the next recording.
+
+Two more designs were weighed, and neither was built. Storing a branch's ranks at the far end of their type would change a value that the client wrote, and show an unrebased branch migrations that it lacks.
+Moving the row at each rebase would be right, but has to happen on the branch's shards: the catalog writes no rows, and the command line is not the only way to rebase.

@@ -40,6 +40,7 @@ public final class Execution implements AutoCloseable {
   private @Nullable ReadPoint readPoint;
   private boolean askedShards;
   private boolean cursor;
+  private @Nullable Integer resumedFrom;
 
   public Execution(Session session, Slots slots, List<Object> parameters) {
     this.session = session;
@@ -94,6 +95,17 @@ public final class Execution implements AutoCloseable {
   /** Says that the client may run other statements before it has fetched all the rows. */
   public void noteCursor() {
     cursor = true;
+  }
+
+  /**
+   * Says that the run goes on after other statements, whose writes since this mark it must not see.
+   */
+  void resumeFrom(int mark) {
+    resumedFrom = mark;
+  }
+
+  @Nullable Integer resumedFrom() {
+    return resumedFrom;
   }
 
   public boolean isCursor() {

@@ -115,6 +115,7 @@ public final class LockedRows implements RowSource {
         return null;
       } else if (row == null) {
         trail.whenDropped(this::skips);
+        execution.resumeFrom(lockedAt);
         further = planAgain.get();
       } else {
         checkedRows--;

@@ -1,6 +1,7 @@
 package io.anabranch.gateway.exec;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.gateway.session.Work;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.row.Sharding;
@@ -86,7 +87,12 @@ public final class ShardStep {
 
   public Result run(Execution execution, Map<Integer, Arguments> arguments) {
     ReadPoint point = plan.operation() instanceof Operation.Insert ? null : execution.readPoint();
-    Result result = execution.session().work().execute(plan, arguments, point);
+    Work work = execution.session().work();
+    Integer mark = execution.resumedFrom();
+    Result result =
+        mark == null || plan.operation().locks()
+            ? work.execute(plan, arguments, point)
+            : work.queryAsOf(mark, table, plan, arguments, point);
     execution.noteResult(result, table);
     return result;
   }

@@ -1,5 +1,6 @@
 package io.anabranch.protocol.client;
 
+import com.google.common.collect.Range;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
@@ -94,8 +95,8 @@ public final class Transaction {
   private long firstVersion = Long.MAX_VALUE;
   private final UnsentUpdates updates = new UnsentUpdates();
 
-  /** The tables that it has written, each with the first step that did. */
-  private final Map<TableId, Integer> written = new HashMap<>();
+  /** The tables that it has written, each with a range that holds the steps that did. */
+  private final Map<TableId, Range<Integer>> written = new HashMap<>();
 
   private int steps;
 
@@ -224,7 +225,7 @@ public final class Transaction {
       Plan plan, Map<Integer, Arguments> shards, @Nullable TableId loads, Sending sending) {
     int number = ++steps;
     if (plan.operation().table() != null && !(plan.operation() instanceof Operation.Select)) {
-      written.putIfAbsent(plan.operation().table(), number);
+      written.merge(plan.operation().table(), Range.singleton(number), Range::span);
     }
     var origin = new Origin(Math.min(firstVersion, plan.schemaVersion()), loads);
     var requests = new TreeMap<Integer, Execute>();
@@ -257,7 +258,8 @@ public final class Transaction {
 
   /** Undoes the statements since a savepoint, and frees their locks. */
   public void rollbackTo(int mark) {
-    written.values().removeIf(step -> step > mark);
+    written.values().removeIf(range -> range.lowerEndpoint() > mark);
+    written.replaceAll((_, range) -> range.intersection(Range.atMost(mark)));
     updates.rollbackTo(mark);
     int number = ++steps;
     var calls = new ArrayList<CompletableFuture<Done>>();
@@ -293,6 +295,11 @@ public final class Transaction {
     } finally {
       end(outcomeKnown);
     }
+  }
+
+  /** Returns a range that holds the steps of a table's writes, or null if it has none. */
+  public @Nullable Range<Integer> writingSteps(TableId table) {
+    return written.get(table);
   }
 
   /** Returns the tables on which it has run writes that are not undone. */
