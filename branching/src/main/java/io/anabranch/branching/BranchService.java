@@ -279,15 +279,13 @@ final class BranchService {
     host.data().lost().requireRowsOf(branch);
     int limit = Math.min(list.limit(), MAX_MISFITS_LISTED);
     SchemaChange merge = list.merge();
-    return offLoop(store -> {
-      Misfit.Listing listing =
-          merge != null
-              ? MergeMisfits.list(branch, merge, store, limit)
-              : TableMisfits.list(
-                  branch.misfits(store, table -> clashes.search(branch, table, store, limit)),
-                  limit);
-      return listing.within(list.bytes());
-    });
+    return offLoop(store ->
+        merge != null
+            ? MergeMisfits.list(branch, merge, store, limit)
+            : TableMisfits.list(
+                branch.misfits(store, table -> clashes.search(branch, table, store, limit)),
+                limit,
+                list.bytes()));
   }
 
   private long diskBytes(Set<TreeId> trees) {

@@ -201,4 +201,13 @@ class BranchTest extends CatalogFixture {
     catalog.ddl("production", "ALTER TABLE t ADD a int");
     assertThat(catalog.columns("production")).containsExactly("id", "v", "a");
   }
+
+  @Test
+  void commentsTakeTheBranchesRoomToo() {
+    String comment = "COMMENT ON TABLE t IS '" + "x".repeat(300_000) + "'";
+    IntStream.range(0, 10).forEach(i -> catalog.createBranch(admin, "b" + i));
+    IntStream.range(0, 9).forEach(i -> catalog.ddl("b" + i, comment));
+    assertSqlError(
+        SqlState.PROGRAM_LIMIT_EXCEEDED, "drop a branch", () -> catalog.ddl("b9", comment));
+  }
 }

@@ -111,4 +111,12 @@ class SchemaLimitsTest extends CatalogFixture {
     assertThat(first.wantedBytes()).isEqualTo(catalog.answer(call).json().length());
     assertThat(admin.schema("production").toString()).contains(comment);
   }
+
+  @Test
+  void longConstantsAndCommentsCountForAllTheirCopies() {
+    String text = "'" + "x".repeat(500_000) + "'";
+    catalog.createBranch(admin, "b");
+    assertRefused("smallest node", "b", "ALTER TABLE t ADD a text DEFAULT " + text);
+    assertRefused("smallest node", "b", "COMMENT ON TABLE t IS " + text);
+  }
 }

@@ -68,7 +68,7 @@ public final class BranchRequests {
   /**
    * Lists misfits.
    *
-   * @param bytes as for {@link Misfit.Listing#within}
+   * @param bytes without a merge, the listing ends with the row that takes it to this size
    * @param merge if given, only the rows that would block this change of production
    */
   public record ListMisfits(DatabaseId branch, int limit, int bytes, @Nullable SchemaChange merge)

@@ -1,7 +1,6 @@
 package io.anabranch.protocol;
 
 import io.anabranch.base.SqlState;
-import io.anabranch.base.Wire;
 import io.anabranch.model.type.Texts;
 import io.anabranch.model.type.Type;
 import java.util.List;
@@ -26,15 +25,5 @@ public record Misfit(String table, List<KeyPart> key, SqlState state, String rea
   /** How many misfits there are, and the first of them. */
   public record Listing(long count, List<Misfit> first) {
     public static final Listing NONE = new Listing(0, List.of());
-    private static final int BYTES_OF_AN_OBJECT = 100;
-
-    /** Keeps the rows up to the one that reaches a size. */
-    public Listing within(int bytes) {
-      int kept = 0;
-      for (long size = 0; kept < first.size() && size < bytes; kept++) {
-        size += BYTES_OF_AN_OBJECT + Wire.encode(Misfit.class, first.get(kept)).length();
-      }
-      return new Listing(count, List.copyOf(first.subList(0, kept)));
-    }
   }
 }

@@ -2,6 +2,7 @@ package io.anabranch.branching.read;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.Wire;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.model.change.Reversal;
 import io.anabranch.model.row.RowCodec;
@@ -20,7 +21,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record TableMisfits(
     Table source, Table table, Placement placement, boolean keepsKey, Trees trees, Others others) {
+  /** What a listed misfit takes besides its texts. */
+  private static final int BYTES_OF_A_MISFIT = 100;
+
   /** Telling rows apart takes memory, so a count over several trees is a lower bound past this. */
   private static final int MAX_DISTINCT = 1_000_000;
 
@@ -172,16 +178,24 @@ public record TableMisfits(
 
   /** Counts the misfits of several tables and describes the first of them. */
   public static Misfit.Listing list(List<TableMisfits> tables, int limit) {
+    return list(tables, limit, Integer.MAX_VALUE);
+  }
+
+  /** Also ends with the misfit that takes the listing to about that many bytes. */
+  public static Misfit.Listing list(List<TableMisfits> tables, int limit, int bytes) {
+    var size = new AtomicLong();
     long count = 0;
     List<Misfit> first = new ArrayList<>();
+    BooleanSupplier hasRoom = () -> first.size() < limit && size.get() < bytes;
     for (TableMisfits table : tables) {
       count += table.count();
       Set<Bytes> listed = new HashSet<>();
       table.visit(found -> {
-        if (first.size() < limit && listed.add(found.sourceKey())) {
+        if (hasRoom.getAsBoolean() && listed.add(found.sourceKey())) {
           first.add(table.describe(found));
+          size.addAndGet(BYTES_OF_A_MISFIT + Wire.encode(Misfit.class, first.getLast()).length());
         }
-        return first.size() < limit;
+        return hasRoom.getAsBoolean();
       });
     }
     return new Misfit.Listing(count, first);

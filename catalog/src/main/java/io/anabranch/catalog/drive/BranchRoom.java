@@ -13,6 +13,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.SwitchPlan;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -64,6 +65,7 @@ public record BranchRoom(long heapBytes) {
     if (state.branches().size() <= 1) {
       return;
     }
+    requireRoomInCatalog(state, encodedBytes(next.edits()) - encodedBytes(now.edits()));
     long growth = growthBy(next.edits()) - growthBy(now.edits());
     if (next.productionVersion() != now.baseVersion()) {
       long hold = holdOf(state.production().current());
@@ -76,6 +78,21 @@ public record BranchRoom(long heapBytes) {
           .ifPresent(reason -> {
             throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, reason);
           });
+    }
+  }
+
+  /** The catalog holds all branches' edits too, however large the branch nodes are. */
+  private static void requireRoomInCatalog(CatalogState state, long growth) {
+    long bytes =
+        state.branches().values().stream()
+            .mapToLong(branch -> encodedBytes(branch.definition().edits()))
+            .sum();
+    if (growth > 0
+        && SchemaLimit.HEAP_PER_CHANGE_BYTE * (bytes + growth)
+            > Runtime.getRuntime().maxMemory() / 4) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the catalog has no room for more edits of branches; drop a branch, or give the catalog more memory");
     }
   }
 
@@ -112,18 +129,29 @@ public record BranchRoom(long heapBytes) {
   }
 
   private static long growthBy(SchemaChange edits) {
-    return edits.tables().stream().mapToLong(BranchRoom::growthBy).sum();
+    var others = new SchemaChange(List.of(), null, edits.types(), edits.comments(), null, null);
+    return edits.tables().stream().mapToLong(BranchRoom::growthBy).sum()
+        + HEAP_PER_ENCODED_BYTE * encodedBytes(others);
   }
 
   private static long growthBy(TableChange edit) {
     long definition = HEAP_PER_ENCODED_BYTE * Wire.encode(TableChange.class, edit).length();
     return switch (edit) {
-      case TableChange.Created(Table after) -> definition + heapOf(after);
+      case TableChange.Created(Table after) -> definition + heapOf(after) + fillsOf(after);
       // The mirror or an older base has this definition.
       case TableChange.Dropped(Table before) -> -heapOf(before);
       case TableChange.Altered altered ->
-          definition + heapOf(altered.after()) - heapOf(altered.before()) + copyOf(altered);
+          definition
+              + heapOf(altered.after())
+              - heapOf(altered.before())
+              + copyOf(altered)
+              + Math.max(0, fillsOf(altered.after()) - fillsOf(altered.before()));
     };
+  }
+
+  /** The edits have a new column's constants twice more, to say how it was filled. */
+  private static long fillsOf(Table table) {
+    return 2 * HEAP_PER_ENCODED_BYTE * SchemaLimit.longConstantBytes(table);
   }
 
   /** Production's rows may need a copy in the branch's layout, its indexes and a guard for each. */
@@ -157,5 +185,9 @@ public record BranchRoom(long heapBytes) {
 
   private static long encodedBytes(Table table) {
     return Wire.encode(Table.class, table).length();
+  }
+
+  private static long encodedBytes(SchemaChange edits) {
+    return Wire.encode(SchemaChange.class, edits).length();
   }
 }

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import com.google.common.base.Utf8;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
@@ -34,7 +35,18 @@ public record SchemaLimit(long heapBytes) {
   private static final long HEAP_PER_COLUMN = 400;
   private static final long HEAP_PER_ENCODED_BYTE = 6;
 
-  private static final long HEAP_PER_HISTORY_BYTE = 4;
+  /**
+   * A long constant or comment is also in the changes, several times, and in their encodings. On a
+   * small heap each copy takes whole pages of 2 MB.
+   */
+  private static final long HEAP_PER_LONG_BYTE = 40;
+
+  /** A column, index or check that is encoded in more has long constants. */
+  private static final long ORDINARY_BYTES = 200;
+
+  private static final int ORDINARY_COMMENT = 1_000;
+
+  static final long HEAP_PER_CHANGE_BYTE = 4;
   private static final int MOST_UNBOUNDED_VALUES = 256;
 
   /** Throws {@link Stopped} if the change makes the schema too large. It may always shrink. */
@@ -46,7 +58,7 @@ public record SchemaLimit(long heapBytes) {
               new SqlException(
                   SqlState.PROGRAM_LIMIT_EXCEEDED,
                   ("the schema would take %d MB of heap on each shard, and the smallest node has %d MB for it;"
-                          + " drop tables or comments, or give the nodes more memory")
+                          + " drop tables, comments or long constants, or give the nodes more memory")
                       .formatted(Math.ceilDiv(needed, 1 << 20), heapBytes >> 20))));
     }
   }
@@ -61,7 +73,7 @@ public record SchemaLimit(long heapBytes) {
             .min(Comparator.comparingLong(branch -> branch.definition().baseVersion()))
             .orElse(null);
     if (oldest != null
-        && HEAP_PER_HISTORY_BYTE
+        && HEAP_PER_CHANGE_BYTE
                 * state.production().encodedBytesSince(oldest.definition().baseVersion())
             > Runtime.getRuntime().maxMemory() / 3) {
       throw new Stopped(
@@ -116,7 +128,16 @@ public record SchemaLimit(long heapBytes) {
     for (Table table : schema.tables()) {
       bytes += HEAP_PER_TREE * (1 + table.indexes().size() + table.checks().size());
       bytes += HEAP_PER_COLUMN * table.columns().size();
+      bytes += HEAP_PER_LONG_BYTE * longConstantBytes(table);
+    }
+    for (String comment : schema.comments().values()) {
+      bytes += HEAP_PER_LONG_BYTE * Math.max(0, Utf8.encodedLength(comment) - ORDINARY_COMMENT);
     }
     return bytes;
+  }
+
+  static long longConstantBytes(Table table) {
+    long parts = 1L + table.columns().size() + table.indexes().size() + table.checks().size();
+    return Math.max(0, Wire.encode(Table.class, table).length() - ORDINARY_BYTES * parts);
   }
 }
