@@ -61,6 +61,7 @@ final class Applier<R> {
   private long leadTerm;
   private long leadFrom = Long.MAX_VALUE;
   private boolean serving;
+  private boolean leaving;
 
   Applier(StateMachine<R> machine, Loop loop, Executor strand, RaftLog log, long applied) {
     this.machine = machine;
@@ -143,7 +144,7 @@ final class Applier<R> {
     if (!busy && !discarded && !ready.isEmpty() && (!stalled || resumed)) {
       dispatch();
     }
-    if (!serving && reached(leadFrom)) {
+    if (!serving && !leaving && reached(leadFrom)) {
       serving = true;
       long term = leadTerm;
       loop.execute(() -> machine.startLeading(term));
@@ -277,7 +278,16 @@ final class Applier<R> {
     }
   }
 
+  /**
+   * A machine that does not lead yet has had no warning, so it must not start during a handover.
+   */
+  void leaving(boolean now) {
+    leaving = now;
+    pump();
+  }
+
   void leadFrom(long term, long firstIndex) {
+    leaving = false;
     leadTerm = term;
     leadFrom = firstIndex;
   }

@@ -79,6 +79,7 @@ final class Handover {
         successor = null;
         policy.failed();
         leadership.releaseHeldBack();
+        replica.applier.leaving(false);
       }
     } else if (reason != null && warnings == 0) {
       warn(reason, () -> {});
@@ -140,6 +141,7 @@ final class Handover {
       if (reason == Reason.SLOWNESS) {
         replica.delays.ledSlowly();
       }
+      replica.applier.leaving(true);
       invited = false;
       ticksLeft = Ticks.HANDOVER;
       backlogTicksLeft = reason == Reason.SLOWNESS ? Ticks.BACKLOG_OF_A_SLOW_LEADER : 0;

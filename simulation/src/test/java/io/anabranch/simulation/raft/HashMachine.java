@@ -41,6 +41,7 @@ final class HashMachine implements StateMachine<Long> {
   private RaftGroup<Long> group;
   private State state;
   private long term;
+  private boolean ledUnwarned;
   private long failedTerm;
   private boolean stalled;
   private boolean wedged;
@@ -155,7 +156,19 @@ final class HashMachine implements StateMachine<Long> {
   public void startLeading(long newTerm) {
     world.check(term == 0, "leading starts and stops in turn", member.id);
     term = newTerm;
+    ledUnwarned = true;
     history.leads(member.id, newTerm, state);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> beforeHandOver(HandoverCause cause) {
+    ledUnwarned = false;
+    return CompletableFuture.completedFuture(true);
+  }
+
+  /** Returns whether it has heard of no handover since it last began to lead. */
+  boolean ledUnwarned() {
+    return ledUnwarned;
   }
 
   @Override

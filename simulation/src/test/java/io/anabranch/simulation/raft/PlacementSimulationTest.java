@@ -1,6 +1,7 @@
 package io.anabranch.simulation.raft;
 
 import io.anabranch.raft.Canvass;
+import io.anabranch.raft.RaftStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -58,6 +59,33 @@ class PlacementSimulationTest {
               group.others(copying).stream().anyMatch(Member::leads), "another leads");
           group.converges();
         });
+  }
+
+  @Test
+  void aLeaderThatHandsOverAsItIsElectedServesNobodyUnwarned() {
+    Group.run(
+        3,
+        group -> {
+          Member old = group.leader();
+          var _ = old.machine.group().handOver();
+          for (int look = 0; look < 10_000; look++) {
+            group.director.sleep(Duration.ofNanos(50_000));
+            for (Member next : group.others(old)) {
+              if (next.machine.group().status().role() == RaftStatus.Role.LEADER) {
+                long term = next.machine.group().status().term();
+                boolean before = next.machine.ledUnwarned();
+                group.director.await(next.machine.group().handOver());
+                if (!before && next.machine.group().status().term() == term + 1) {
+                  group.world.count("handover at once");
+                  group.world.check(!next.machine.ledUnwarned(), "a leader is warned first");
+                }
+                group.takesWrites();
+                return;
+              }
+            }
+          }
+        },
+        "handover at once");
   }
 
   @Test
