@@ -4,7 +4,7 @@ No node exits, and none stops answering (docs/limits.md).
 It takes the limits just below, just above and at ten times, from three clients at once, on the smallest nodes that a
 cluster file allows. Arguments choose limits by a part of their names. REPLICAS=3 adds followers.
 
-Status: fixed
+Status: fixed, checked
 """
 
 import ctypes
