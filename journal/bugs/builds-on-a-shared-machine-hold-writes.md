@@ -37,6 +37,8 @@ Alternating runs, in this order, on 8 cores that nothing else used, with a share
 Two earlier runs with the fix gave 152 and 233 ms. The builds were never the worst moment in those that we traced. That is now the swap, which 144 replicas apply at once, and which is no quicker than it was.
 We did not let followers wait for a turn before they apply it, since one that is handed the lead meanwhile would hold writes for that wait.
 
+The nine small merges on 48 shards held a write for 155 ms, in one run. A table of three times its nodes' `memory` was merged with no write over 46 ms, but it fitted the page cache, which we did not limit.
+
 ## What it costs
 
 Where three nodes share a machine that stays full, an awaited build beside writes gets a third of what it did, and at least 0.25 processors.
