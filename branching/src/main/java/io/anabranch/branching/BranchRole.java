@@ -120,6 +120,11 @@ public final class BranchRole implements ShardRole {
   }
 
   @Override
+  public boolean settled() {
+    return copier.settled();
+  }
+
+  @Override
   public boolean awaitsFirstCopy() {
     return awaitsFirstCopy;
   }

@@ -62,6 +62,22 @@ class LaterMergesTest {
   }
 
   @Test
+  void aBranchHoldsOnceProductionHasDroppedAColumnOfItsOwnKey() {
+    String rekey = "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a, %s)";
+    assertThat(pair.ddl(branch, rekey.formatted("code"))).isEmpty();
+    pair.alterProduction("ALTER TABLE t DROP code");
+    pair.put(PRODUCTION, "1,4,p");
+    pair.awaitMirror();
+    assertThat(pair.feeding(branch)).isEqualTo(Feeding.NEEDS_REBASE);
+    assertThat(pair.rows(branch)).containsExactly("1,1,10,p", "1,2,20,p", "1,3,30,p");
+
+    assertThat(pair.ddl(branch, rekey.formatted("id") + ", DROP code")).isEmpty();
+    pair.await(branch);
+    assertThat(pair.feeding(branch)).isEqualTo(Feeding.LIVE);
+    assertThat(pair.rows(branch)).hasSize(4);
+  }
+
+  @Test
   void ddlThatWouldGrowThemTooLargeIsRefused() {
     pair.alterProduction("ALTER TABLE t ALTER code TYPE bigint");
     pair.await(branch);

@@ -81,7 +81,7 @@ public final class ShardServer implements AutoCloseable {
 
   /** Returns whether this replica has everything that its leader has, and no leftovers. */
   public boolean settled() {
-    return status().caughtUp() && replica.store().settled();
+    return status().caughtUp() && replica.store().settled() && replica.role().settled();
   }
 
   public RaftGroup<?> raft() {

@@ -5,6 +5,7 @@ import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.change.Translator;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -121,13 +122,24 @@ public record History(NavigableMap<Long, SchemaChange> changes, Rules rules) {
     return Optional.of(mappings);
   }
 
+  private static boolean losesOwnKey(TableId table, Span span, RowMapping edited) {
+    return !Translator.keepsKey(edited)
+        && edited
+            .tryThen(RowMapping.keyOf(edited.to()))
+            .filter(key -> span.fromLaterRows(table, key).isEmpty())
+            .isPresent();
+  }
+
   private Optional<RowMapping> undone(
       TableId table, Span span, RowMapping edited, SwitchPlan.Anchor anchor) {
     Optional<List<Undone>> merges = undo(table, span.changes());
-    // Once production has dropped a column of the old key, nothing tells the branch's rows apart.
+    // Once production has dropped a column of the old key, or of the branch's own, nothing tells
+    // the branch's rows apart.
     if (merges.isEmpty()
         || (rules == Rules.CURRENT
-            && (span.key(table, edited.from()).isEmpty() || span.isUndoneByGuessing(table)))) {
+            && (span.key(table, edited.from()).isEmpty()
+                || losesOwnKey(table, span, edited)
+                || span.isUndoneByGuessing(table)))) {
       return Optional.empty();
     }
     Optional<RowMapping> mapping = Optional.of(edited);

@@ -49,7 +49,8 @@ final class PendingView {
           List.of(),
           SqlState.STATEMENT_TOO_COMPLEX,
           "the branch's schema could not be computed from production's rows, since its conversions"
-              + " and those of later merges add up to too large an expression; rebase the branch first");
+              + " and those of later merges add up to too large an expression, or its"
+              + " primary key needs a column that production has dropped; rebase the branch first");
 
   private final Branch branch;
   private final Branch.Pending pending;

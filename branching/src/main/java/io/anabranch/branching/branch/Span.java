@@ -72,7 +72,12 @@ record Span(List<SchemaChange> changes, boolean backward) {
       }
       return key;
     }
-    Optional<RowMapping> key = Optional.of(RowMapping.keyOf(steps.getFirst().before().layout()));
+    return fromLaterRows(table, RowMapping.keyOf(steps.getFirst().before().layout()));
+  }
+
+  /** Restates a key of the earlier version's rows for the later one's, if they still tell it. */
+  Optional<RowMapping> fromLaterRows(TableId table, RowMapping earlierKey) {
+    Optional<RowMapping> key = Optional.of(earlierKey);
     for (SchemaChange change : changes) {
       if (change.find(table).orElse(null) instanceof TableChange.Altered step) {
         Map<ColumnId, Expr> old = oldColumns(change, step);

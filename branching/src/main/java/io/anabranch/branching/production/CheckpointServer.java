@@ -8,7 +8,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogTail;
-import io.anabranch.branching.support.Checkpoints;
+import io.anabranch.branching.support.CheckpointTrash;
 import io.anabranch.branching.support.Handlers;
 import io.anabranch.branching.support.Leases;
 import io.anabranch.branching.support.MetaKey;
@@ -54,6 +54,7 @@ final class CheckpointServer implements AutoCloseable {
 
   private final NodeId self;
   private final Path root;
+  private final CheckpointTrash trash;
   private final Leases<String, Path> leases;
   private final Transport.Registration files;
 
@@ -69,8 +70,8 @@ final class CheckpointServer implements AutoCloseable {
     self = transport.self();
     root = host.folder().resolve("lent");
     Folders.delete(root);
-    leases =
-        new Leases<>(host, MAX_CHECKPOINTS, folder -> Checkpoints.retire(folder, host.scheduler()));
+    trash = new CheckpointTrash(host.scheduler());
+    leases = new Leases<>(host, MAX_CHECKPOINTS, trash::retire);
     files =
         new FileTransfer(transport, host.scheduler(), FileTransfer.Purpose.SEED, host.shard())
             .serve(LogServer.READERS, leases::use, host::inspect);
@@ -133,6 +134,11 @@ final class CheckpointServer implements AutoCloseable {
         FeedRequests.ReleaseCheckpoint.class,
         LogServer.READERS,
         release -> CompletableFuture.completedFuture(leases.release(release.id())));
+  }
+
+  /** Returns whether no checkpoint is lent or being deleted. Any thread. */
+  boolean isEmpty() {
+    return leases.isEmpty() && trash.isEmpty();
   }
 
   private FeedRequests.Checkpoint checkpoint(Store store, String id) {

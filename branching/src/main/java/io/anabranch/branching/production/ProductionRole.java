@@ -183,6 +183,11 @@ public final class ProductionRole implements ShardRole {
   }
 
   @Override
+  public boolean settled() {
+    return checkpoints.isEmpty();
+  }
+
+  @Override
   public void close() {
     stopLeading();
     handlers.close();

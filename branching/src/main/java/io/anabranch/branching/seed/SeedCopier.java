@@ -166,6 +166,11 @@ public final class SeedCopier implements AutoCloseable {
         checkpoint.holder(), checkpoint.manifest(), () -> Priority.AWAITED, listener);
   }
 
+  /** Returns whether it has no seed's files left. Any thread. */
+  public boolean settled() {
+    return files.isEmpty();
+  }
+
   /** Any thread. */
   public long bytesCopied() {
     SeedCopy present = copy;

@@ -2,7 +2,7 @@ package io.anabranch.branching.seed;
 
 import io.anabranch.base.Folders;
 import io.anabranch.base.budget.Priority;
-import io.anabranch.branching.support.Checkpoints;
+import io.anabranch.branching.support.CheckpointTrash;
 import io.anabranch.branching.support.Leases;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
@@ -31,6 +31,7 @@ public final class SeedFiles implements AutoCloseable {
   private static final int MAX_LINGERING = 2;
 
   private final ShardHost host;
+  private final CheckpointTrash trash;
   private final Path root;
   private final FileTransfer transfer;
   private final Leases<String, String> lingering;
@@ -39,6 +40,7 @@ public final class SeedFiles implements AutoCloseable {
 
   public SeedFiles(ShardHost host, Transport transport) {
     this.host = host;
+    trash = new CheckpointTrash(host.scheduler());
     root = host.folder().resolve("seeds");
     Folders.create(root);
     transfer =
@@ -56,12 +58,17 @@ public final class SeedFiles implements AutoCloseable {
   }
 
   /** Names the seed that is being copied or awaits adoption, and lets the last one linger. */
-  public void use(@Nullable String id) {
+  public synchronized void use(@Nullable String id) {
     String old = inUse;
     inUse = id;
     if (old != null && !old.equals(id)) {
       linger(old);
     }
+  }
+
+  /** Returns whether no seed is in use, lingers or is being deleted. */
+  public synchronized boolean isEmpty() {
+    return inUse == null && lingering.isEmpty() && trash.isEmpty();
   }
 
   void linger(String id) {
@@ -97,7 +104,7 @@ public final class SeedFiles implements AutoCloseable {
   /** A snapshot may bring back a seed that had been left, whose folder must then stay. */
   private void retire(String id) {
     if (!id.equals(inUse)) {
-      Checkpoints.retire(folder(id), host.scheduler());
+      trash.retire(folder(id));
       transfer.deletePartial(folder(id));
     }
   }

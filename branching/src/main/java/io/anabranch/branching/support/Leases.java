@@ -55,6 +55,10 @@ public final class Leases<K, V> implements AutoCloseable {
     return Optional.of(lease.value());
   }
 
+  public synchronized boolean isEmpty() {
+    return leases.isEmpty();
+  }
+
   public synchronized Done release(K key) {
     Lease<V> lease = leases.remove(key);
     if (lease != null) {

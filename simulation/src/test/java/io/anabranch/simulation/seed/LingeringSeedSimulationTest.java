@@ -70,10 +70,12 @@ class LingeringSeedSimulationTest {
       Path copy = world.folder().resolve("copy-" + read);
       process.await(slow.fetch(List.of(FAST), manifest, copy, () -> Priority.BEHIND, _ -> {}));
       assertThat(FileManifest.of("seed", copy)).isEqualTo(manifest);
+      assertThat(files.isEmpty()).isFalse();
     }
 
     process.sleep(Duration.ofSeconds(25));
     assertThat(Folders.list(seeds)).isEmpty();
+    assertThat(files.isEmpty()).isTrue();
     assertThatThrownBy(() ->
             process.await(
                 slow.fetch(
