@@ -30,7 +30,7 @@ final class Cursor {
   private final Step step;
   private final ResultRoom.Share room;
   private final CompletableFuture<Long> stamp;
-  private final CompletableFuture<Boolean> severalPages;
+  private final CompletableFuture<Boolean> worthKeeping;
   private Supplier<CompletableFuture<Reply>> ahead;
   private long currentBytes;
   private int pageNumber;
@@ -51,8 +51,11 @@ final class Cursor {
                 shard,
                 new Query(step, query.statement().withPageBytes(room.pageBytes()), query.at()));
     this.stamp = first.thenApply(Queried::stamp);
-    this.severalPages =
-        first.thenApply(queried -> queried.reply() instanceof Page page && page.more());
+    this.worthKeeping =
+        first.thenApply(queried ->
+            queried.reply() instanceof Page page
+                && page.more()
+                && !Boolean.TRUE.equals(queried.keepsNoInstant()));
     this.ahead = Suppliers.ofInstance(first.thenCompose(queried -> received(queried.reply())));
   }
 
@@ -61,9 +64,12 @@ final class Cursor {
     return session.cancellation().await(stamp);
   }
 
-  /** Waits for the first page, and returns whether another follows it. */
-  boolean hasSeveralPages() {
-    return session.cancellation().await(severalPages);
+  /**
+   * Waits for the first page, and returns whether another follows and the shard can keep their
+   * instant.
+   */
+  boolean isWorthKeeping() {
+    return session.cancellation().await(worthKeeping);
   }
 
   /** Waits for the next page. */

@@ -53,7 +53,7 @@ final class ResumingCursor {
   long stamp() {
     if (!started) {
       started = true;
-      if (repeatable && cursor.hasSeveralPages()) {
+      if (repeatable && cursor.isWorthKeeping()) {
         keepInstant();
       }
     }

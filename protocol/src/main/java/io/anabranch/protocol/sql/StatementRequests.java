@@ -202,8 +202,13 @@ public final class StatementRequests {
    * A query's first page.
    *
    * @param stamp a stamp that shows all that the query reads
+   * @param keepsNoInstant true if there is no other replica to keep one, or no disk to log one
    */
-  public record Queried(Reply reply, long stamp) {}
+  public record Queried(Reply reply, long stamp, @Nullable Boolean keepsNoInstant) {
+    public Queried(Reply reply, long stamp) {
+      this(reply, stamp, null);
+    }
+  }
 
   /** Reads a later page of a query, from the replica that gave the first, which is number 0. */
   public record Fetch(TransactionId transaction, int step, int page) implements Request<Reply> {

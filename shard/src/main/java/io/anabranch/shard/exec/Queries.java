@@ -37,7 +37,11 @@ public final class Queries {
 
     return term.confirm()
         .thenCompose(_ -> run(query, false))
-        .thenApply(reply -> new Queried(reply, term.stamps().current()));
+        .thenApply(reply ->
+            new Queried(
+                reply,
+                term.stamps().current(),
+                term.shard().peers().isEmpty() || term.shard().disks().isShort()));
   }
 
   private CompletableFuture<Reply> run(Query query, boolean waitedForPrepared) {
