@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,39 @@ final class Route implements LeaderFinder.Listener {
     return call.result;
   }
 
+  /**
+   * Sends a request once to a replica, by the leader's present way if it leads. There may be no
+   * call in flight to find that way, so a send that is slow, fails or takes a detour checks it.
+   */
+  <R> CompletableFuture<R> send(NodeId replica, Request<R> request, Duration timeout) {
+    Way present = way();
+    if (!detours || !present.leader().equals(replica)) {
+      return finder.send(new Way(replica, null), request, timeout, null);
+    }
+    CompletableFuture<R> answer = finder.send(present, request, timeout, null);
+    scheduler
+        .after(Duration.ofNanos(SLOW_NANOS))
+        .thenRun(() -> {
+          boolean answered = answer.state() == Future.State.SUCCESS;
+          if ((!answered || present.via() != null) && takeCheckTurn(scheduler.nanos())) {
+            check(way());
+          }
+        });
+    return answer;
+  }
+
+  private synchronized Way way() {
+    return way;
+  }
+
+  private synchronized boolean takeCheckTurn(long now) {
+    if (now - nextCheckNanos < 0) {
+      return false;
+    }
+    nextCheckNanos = now + CHECK_INTERVAL_NANOS;
+    return true;
+  }
+
   @Override
   public void leads(NodeId replica, long term) {
     List<Runnable> sends;
@@ -148,8 +182,7 @@ final class Route implements LeaderFinder.Listener {
         NodeId except = refused ? null : present.leader();
         actions.add(() -> finder.survey(except));
       }
-      if (detours && (slow || present.via() != null) && now - nextCheckNanos >= 0) {
-        nextCheckNanos = now + CHECK_INTERVAL_NANOS;
+      if (detours && (slow || present.via() != null) && takeCheckTurn(now)) {
         actions.add(() -> check(present));
       }
       watching = !calls.isEmpty();

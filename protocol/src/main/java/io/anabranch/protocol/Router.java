@@ -134,8 +134,9 @@ public final class Router {
 
   private <R> CompletableFuture<R> callReplica(
       NodeId replica, int shard, Request<R> request, int tries) {
-    return transport
-        .call(replica, shard, request, PATIENCE.dividedBy(REPLICA_TRIES))
+    return routes
+        .get(shard)
+        .send(replica, request, PATIENCE.dividedBy(REPLICA_TRIES))
         .exceptionallyCompose(failure ->
             tries > 1 && Futures.cause(failure) instanceof CallException
                 ? scheduler
@@ -147,9 +148,10 @@ public final class Router {
   /** Sends a request once to each replica of a shard, and gives the answers that come in time. */
   public <R> CompletableFuture<List<R>> tellReplicas(
       int shard, Request<R> request, Duration patience) {
+    Route route = routes.get(shard);
     return Futures.successes(
-        routes.get(shard).replicas().stream()
-            .map(replica -> transport.call(replica, shard, request, patience))
+        route.replicas().stream()
+            .map(replica -> route.send(replica, request, patience))
             .toList());
   }
 

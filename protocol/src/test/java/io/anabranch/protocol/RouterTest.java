@@ -137,6 +137,21 @@ class RouterTest {
   }
 
   @Test
+  void requestsForOneReplicaFindAndTakeTheDetour() {
+    network.lose((from, to) -> from.equals(CLIENT) && to.equals(leader));
+
+    List<Pong> answers = List.of();
+    for (int round = 0; round < 50 && answers.isEmpty(); round++) {
+      answers = scheduler.await(router.tellReplicas(0, new Ping(false), SHORT));
+    }
+
+    assertThat(answers).containsExactly(new Pong(leader, false));
+    assertThat(router.callReplica(leader, 0, new Ping(false)))
+        .succeedsWithin(Duration.ofSeconds(30))
+        .isEqualTo(new Pong(leader, false));
+  }
+
+  @Test
   void aRelayLendsNoRightsAndReachesOnlyItsGroup() {
     Transport outsider = network.join(new NodeId("outsider"), NodeKind.BRANCH_GATEWAY);
 
