@@ -150,9 +150,7 @@ public final class Router {
       int shard, Request<R> request, Duration patience) {
     Route route = routes.get(shard);
     return Futures.successes(
-        route.replicas().stream()
-            .map(replica -> route.send(replica, request, patience))
-            .toList());
+        route.replicas().stream().map(replica -> route.send(replica, request, patience)).toList());
   }
 
   /** Sends a request to every shard. The answers are in shard order. */
