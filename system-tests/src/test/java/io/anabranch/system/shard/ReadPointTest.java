@@ -11,6 +11,7 @@ import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.StampRequests.ReadStamp;
 import io.anabranch.protocol.sql.StatementRequests.Fetch;
 import io.anabranch.protocol.sql.StatementRequests.Query;
+import io.anabranch.raft.RaftStatus;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -78,9 +79,12 @@ class ReadPointTest extends ShardsTest {
                 new NodeId("reader"),
                 request -> {
                   if (request instanceof Query && first.getAndSet(false)) {
+                    // A slow query is sent again, and that copy must not find the instant either.
+                    shards.isolate(new NodeId("reader"));
                     other.snapshot().point().close();
                     t.set(0, 1, "v", "11").count(other);
                     restart(0);
+                    shards.heal();
                   }
                 })
             .database(Shards.DATABASE)
@@ -175,10 +179,15 @@ class ReadPointTest extends ShardsTest {
   /**
    * A replica that was behind would make the versions anew from its log, so none is left behind.
    */
+  @SuppressWarnings("ReferenceEquality")
   private void restart(int shard) {
     // A replica that had not applied the fence would take the snapshot anew after its restart.
     t.scan(shard).rows(session);
-    long newest = shards.status(shards.leader(shard)).appliedIndex();
+    NodeId leader = shards.leader(shard);
+    // A status is made at each tick, so the present one may be from before the fence.
+    RaftStatus earlier = shards.status(leader);
+    shards.until(() -> shards.status(leader) != earlier);
+    long newest = shards.status(leader).lastIndex();
     shards.until(() ->
         shards.replicas(shard).stream()
             .allMatch(replica -> shards.status(replica).appliedIndex() >= newest));
