@@ -9,7 +9,7 @@
 **Fix.** `LockChain` finds the queries around a `FOR UPDATE` that only filter, compute and limit. `LockTrail` follows each row through them, and keeps the scan and what each limit has counted.
 A row that is skipped gives its places back, also one that an outer `WHERE` dropped. When the locked rows are used up, the plan is opened again and goes on from there.
 
-**Cost.** A cursor with `LIMIT ... FOR UPDATE` locks a row at a time also on one shard, and keeps its scan open. A row in the place of a skipped one is locked late, when the statement can no longer start again, so a merge into that table gives `40001`.
+**Cost.** A cursor with `LIMIT ... FOR UPDATE` locks a row at a time also on one shard, and keeps its scan open. A row in the place of a skipped one is locked late, when the statement can no longer start again, so a merge into that table, or a change of its shard's leader, gives `40001`.
 
 **Test.** Three conversations in `conversations.txt`, from "A cursor over a locking subquery", compared with PostgreSQL.
 

@@ -28,3 +28,4 @@ On paper: putting the move off until the resume. The paused rows may share the o
 
 That test had two more excuses, which are gone. It waited before some resets, needlessly. And it forgot a delete that was made while production had dropped the table, as the product did: such a delete noted no row,
 so it was lost at a later change of key. It now notes the row as of the branch's anchor (`aDeleteWhileProductionLacksTheTableIsHeldAcrossANewKey`).
+The random test now waits for the mirror before the branch takes a key, since the model must know which rows the holds move by.

@@ -8,6 +8,8 @@
 
 **Fix.** `SentParameters` reads it both ways. If they give one text, or it is no value of the old type, it is used. Otherwise the client gets the `0A000` on which drivers prepare again. PostgreSQL refuses all of these, with `42883`.
 
+**Cost.** A client that means the text `007` is refused too, until it prepares again.
+
 **Test.** `PreparedAcrossMergesTest.aParameterThatHasTwoReadingsAsTextIsRefused`. In `parametersKeepTheTypesThatWereDescribed`, `007` now expects that error, where it expected no row.
 
 **Left as it is.** A prepared `INSERT` of `007` still stores `7`. It can be planned with the described type, and PostgreSQL stores the same.

@@ -13,7 +13,7 @@ The holds stayed on the old key, which no longer named one row. We had taken tha
 ## Fix
 
 Holds that are not on the branch's own key follow production's key at each swap. A long move is put off only if the old key stays unique, or if the merge is the branch's own, whose rebase comes next.
-Otherwise it is made in one entry whatever its size, as in 0.2.0: [that stall](../../regressions/branches/another-key-under-many-own-writes-stalls-the-shard.py) is open. A write's source says which identity it names, since that can now change under an open transaction.
+Otherwise it was made in one entry whatever its size, as in 0.2.0. [That stall](another-key-under-many-own-writes-stalls-the-shard.md) was fixed later. A write's source says which identity it names, since that can now change under an open transaction.
 
 ## Tests
 

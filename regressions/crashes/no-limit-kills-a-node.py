@@ -4,7 +4,7 @@ No node exits, and none stops answering (docs/limits.md).
 It takes the limits just below, just above and at ten times, from three clients at once, on the smallest nodes that a
 cluster file allows. Arguments choose limits by a part of their names. REPLICAS=3 adds followers.
 
-Status: fixed, checked
+Status: fixed
 """
 
 import ctypes
@@ -330,8 +330,16 @@ def main():
                 right = {"53200"} | (refusals if size > limit or fits else set()) | ({None} if size < limit else set())
             if codes - right:
                 wrong.append(f"{name} at {size} gave {codes - right}")
-    # A query that one shard has refused may still be ending on the other.
-    until(lambda: attempt(cluster, "UPDATE t SET n = n + 1") is None, 10, "the nodes have not given their memory back")
+
+    def has_room():
+        """A query that one shard has refused may still be ending on the other."""
+        code = attempt(cluster, "UPDATE t SET n = n + 1")
+        if code not in (None, "53200"):
+            wrong.append(f"the last write gave {code}")
+        return code != "53200"
+
+    if not wrong:
+        until(has_room, 10, "the nodes have not given their memory back")
     if wrong:
         raise Bug("; ".join(wrong))
 

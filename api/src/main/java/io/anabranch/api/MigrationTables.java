@@ -37,10 +37,11 @@ public final class MigrationTables {
   private MigrationTables() {}
 
   /**
-   * Returns whether it may be Alembic's or golang-migrate's, which keep only the present version.
+   * Returns whether it is Alembic's, which keeps only the heads. golang-migrate keeps only a
+   * version too, but there the higher number of a branch side by side rightly replaces the lower.
    */
-  public static boolean mayKeepOneVersion(String table) {
-    return table.equals("alembic_version") || table.equals("schema_migrations");
+  public static boolean keepsOnlyHeads(String table) {
+    return table.equals("alembic_version");
   }
 
   public static boolean isKnown(String table) {

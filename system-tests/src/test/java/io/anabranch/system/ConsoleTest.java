@@ -324,7 +324,6 @@ class ConsoleTest {
     }
   }
 
-  /** Makes a table and a branch of one name, and keeps inserting into production's table. */
   @Test
   void aRefusalStaysWhileTheLatencyOfWritesChanges() throws Exception {
     try (var _ = tableUnderWrites("kept")) {
@@ -342,6 +341,7 @@ class ConsoleTest {
     }
   }
 
+  /** Makes a table and a branch of one name, and keeps inserting into production's table. */
   private static SteadyWriter tableUnderWrites(String name) throws SQLException {
     cluster.execute(
         PRODUCTION,

@@ -55,7 +55,7 @@ public final class MigrationHistory {
   public static List<DatabaseId> apartFrom(CatalogState state, Merge merge, MergeResult diff) {
     Set<String> objects =
         diff.changes().stream().map(MergeResult.Change::object).collect(Collectors.toSet());
-    if (objects.isEmpty() || ownTables(merge).noneMatch(MigrationTables::mayKeepOneVersion)) {
+    if (objects.isEmpty() || ownTables(merge).noneMatch(MigrationTables::keepsOnlyHeads)) {
       return List.of();
     }
     return state.branches().values().stream()

@@ -20,7 +20,7 @@ import java.util.function.IntSupplier;
 final class LongCopies {
   private static final Aim SCANNED = new Aim("build.scanned", Side.PRODUCTION, Course.SAME_KEYS);
   private static final Aim INGESTED = new Aim("build.ingested", Side.PRODUCTION, Course.SAME_KEYS);
-  private static final Aim SORTED = new Aim("build.ingested", Side.PRODUCTION, Course.DIRECT);
+  private static final Aim ANY_KEY = new Aim("build.ingested", Side.PRODUCTION, Course.DIRECT);
   private static final Aim COPIED = new Aim("seed.copied", Side.BRANCH, Course.SEEDED);
 
   private LongCopies() {}
@@ -32,8 +32,8 @@ final class LongCopies {
     }
     all.add(
         new Scenario(
-            "resume after power loss at " + SORTED + ", whatever the key",
-            stage -> resume(stage, SORTED)));
+            "resume after power loss at " + ANY_KEY + ", whatever the key",
+            stage -> resume(stage, ANY_KEY)));
     for (Aim early :
         List.of(
             new Aim("build.range-done", Side.PRODUCTION, Course.DIRECT),
