@@ -11,6 +11,7 @@ import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.Stopped;
 import io.anabranch.catalog.state.CatalogState;
@@ -208,6 +209,9 @@ public final class ApiService {
     return switch (failure) {
       case ApiException refusal -> refusal.problem();
       case Stopped stopped -> stopped.failure().toProblem();
+      // A replica's data was closed under the question, and its successor will answer it.
+      case SqlException error when error.state() == SqlState.SERIALIZATION_FAILURE ->
+          new Problem(Kind.UNAVAILABLE, error.getMessage());
       case SqlException error -> Failure.of(error).toProblem();
       case CallException unreachable -> new Problem(Kind.UNAVAILABLE, unreachable.getMessage());
       default -> {
