@@ -8,4 +8,4 @@
 
 **Fix.** The API answers 503 for it, on which clients send the request again.
 
-**Test.** That seed, which failed before and passes with this change. Later changes give it other events, so nothing holds this fix for good.
+**Test.** `FailoverTest.aCommandOutlivesAReplicaThatClosesUnderItsQuestion`, which fails without the fix. At first there was only the seed, which later changes give other events.

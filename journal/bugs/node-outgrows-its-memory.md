@@ -10,6 +10,6 @@
 
 **Cost.** Small nodes on large machines take longer to reach their full speed.
 
-**Test.** The script, which failed before. `./check` does not run it, and no quicker test holds the fix.
+**Test.** The script, which failed before. `./check` runs it.
 
 **Wrong guess.** We suspected Netty's direct buffers, which have no limit of their own. They peaked at 30 to 39 MB. [Long keys](long-keys-outgrow-a-nodes-memory.md) are another cause.

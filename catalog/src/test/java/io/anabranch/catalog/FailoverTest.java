@@ -62,6 +62,14 @@ class FailoverTest extends CatalogFixture {
   }
 
   @Test
+  void aCommandOutlivesAReplicaThatClosesUnderItsQuestion() {
+    catalog.createBranch(admin, "asked");
+    catalog.branches.listingsToCutShort.set(1);
+    assertThat(admin.misfits("asked").misfits()).isEmpty();
+    assertThat(catalog.branches.listingsToCutShort.get()).isNegative();
+  }
+
+  @Test
   void noCutFallsInsideASwap() {
     catalog.approved("merging", "ALTER TABLE t ADD a int");
     var armed = new CountDownLatch(1);

@@ -62,6 +62,7 @@ final class FakeShards {
   volatile long freeDiskBytes = Long.MAX_VALUE;
   final AtomicInteger armsToRefuse = new AtomicInteger();
   final AtomicInteger holdsToVoid = new AtomicInteger();
+  final AtomicInteger listingsToCutShort = new AtomicInteger();
   final Set<DatabaseId> opened = ConcurrentHashMap.newKeySet();
   final Set<DatabaseId> summarized = ConcurrentHashMap.newKeySet();
   private final Map<Long, Outcome> decisions = new HashMap<>();
@@ -361,7 +362,14 @@ final class FakeShards {
             report(summarize.branch());
             return new OwnWriteRequests.Summary(Map.of(), List.of());
           });
-      serve(BranchRequests.ListMisfits.class, _ -> Misfit.Listing.NONE);
+      serve(
+          BranchRequests.ListMisfits.class,
+          _ -> {
+            if (listingsToCutShort.getAndDecrement() > 0) {
+              throw new SqlException(SqlState.SERIALIZATION_FAILURE, "closed during the read");
+            }
+            return Misfit.Listing.NONE;
+          });
       serve(BranchRequests.SecureMirror.class, _ -> true);
       serve(BranchRequests.Await.class, await -> report(await.branch()));
       serve(
