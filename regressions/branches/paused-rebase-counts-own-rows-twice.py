@@ -4,7 +4,7 @@ Trigger: a paused branch has deleted 10 rows. Production changes their `code`, a
 rebased and resumed.
 Right: `own_rows` is 10. It is 20. With `control` the branch is not paused.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run

@@ -205,7 +205,7 @@ public final class BranchRole implements ShardRole {
   @Override
   public void admit(DatabaseId id, long bytes) {
     data().lost().requireRowsOf(data().started(id));
-    leadership().quota().admit(id, bytes, data().started(id).overlay(), data().store());
+    leadership().quota().admit(id, bytes, data().started(id), data().store());
   }
 
   @Override

@@ -270,7 +270,7 @@ final class BranchService {
             TableMisfits.list(
                     branch.misfits(store, table -> clashes.known(branch, table, store)), 0)
                 .count(),
-            branch.overlay().count(store),
+            branch.ownRows(store),
             building);
   }
 

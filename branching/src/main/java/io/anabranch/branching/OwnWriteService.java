@@ -43,7 +43,7 @@ final class OwnWriteService {
     return host.scheduler()
         .offload(() ->
             new Summary(
-                branch.overlay().countByTable(snapshot),
+                branch.ownRowsByTable(snapshot),
                 branch
                     .overlay()
                     .backfills()

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.protocol.BranchRequests.Await;
 import io.anabranch.protocol.BranchRequests.Feeding;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.role.Database;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -187,6 +189,29 @@ class OwnWriteHoldsTest {
     assertShows("1,3,30,p", "1,4,10,p");
     pair.pause(branch);
     assertShows("1,3,30,p", "1,4,10,p");
+  }
+
+  @Test
+  void aRowThatIsHeldUnderTwoKeysCountsOnce() {
+    LongSupplier counted = () -> pair.ask(new Await(branch, 0, 0)).ownRows();
+    pair.delete(branch, "1,1,10,p");
+    pair.delete(branch, "1,2,20,p");
+    pair.pause(branch);
+    pair.put(PRODUCTION, "1,1,11,p", "1,2,21,p");
+    pair.alterProduction(BY_CODE);
+    pair.awaitMirror();
+    pair.rebase(branch);
+    assertThat(counted.getAsLong()).isEqualTo(2);
+    pair.put(branch, "1,5,11,own");
+    assertThat(counted.getAsLong()).as("a key that counted only after the pause").isEqualTo(3);
+    pair.resume(branch);
+    pair.await(branch);
+    assertThat(counted.getAsLong()).isEqualTo(2);
+    pair.put(branch, "1,6,10,own");
+    assertThat(counted.getAsLong()).as("a key that counted only in the pause").isEqualTo(3);
+    pair.pause(branch);
+    assertThat(counted.getAsLong()).isEqualTo(3);
+    assertShows("1,3,30,p", "1,5,11,own", "1,6,10,own");
   }
 
   @ParameterizedTest

@@ -146,6 +146,24 @@ public record Branch(
     return new HoldTree(overlay.hidden(table), freeze());
   }
 
+  /** Counts the rows that it has written or deleted. */
+  public long ownRows(StoreReader store) {
+    return ownRowsByTable(store).values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Counts them by the name of each table that has any. */
+  public Map<String, Long> ownRowsByTable(StoreReader store) {
+    Map<String, Long> counts = new HashMap<>();
+    for (Table table : schema().tables()) {
+      long written = store.tree(overlay.rows().placement(table.id()).rows(), null).count();
+      long count = Math.max(written, holds(table.id()).open(store).count());
+      if (count > 0) {
+        counts.put(table.name(), count);
+      }
+    }
+    return counts;
+  }
+
   /** Returns the keys that are moving: for its switch, or else for the end of its hold. */
   Map<TableId, Rekeying> moves() {
     if (pending != null) {

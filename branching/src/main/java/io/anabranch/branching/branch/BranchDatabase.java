@@ -100,7 +100,7 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch cl
   @Override
   public Misfit.Listing switchMisfits(SwitchPlan plan, StoreReader store, int limit) {
     for (Table table : schema().tables()) {
-      if (plan.requiresEmpty(table.id()) && branch.overlay().count(table.id(), store) > 0) {
+      if (plan.requiresEmpty(table.id()) && branch.overlay().entries(table.id(), store) > 0) {
         var written =
             new Misfit(
                 table.name(),

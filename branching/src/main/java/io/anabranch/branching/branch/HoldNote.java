@@ -20,8 +20,28 @@ import org.jspecify.annotations.Nullable;
  * @param split if present, it stands in for all the rest
  */
 record HoldNote(Kind kind, @Nullable Long version, @Nullable Bytes row, @Nullable Split split) {
-  /** The two notes of a key in a {@link HoldTree}. A side without one does not hold the key. */
-  record Split(FreezeId freeze, @Nullable Bytes frozen, @Nullable Bytes fed) {}
+  /**
+   * The two notes of a key in a {@link HoldTree}. A side without one does not hold the key.
+   *
+   * @param oneSided only in the tree's own entry, which neither side holds
+   */
+  record Split(
+      FreezeId freeze, @Nullable Bytes frozen, @Nullable Bytes fed, @Nullable OneSided oneSided) {}
+
+  /** The numbers of keys that count only among the frozen rows, and only among the fed ones. */
+  record OneSided(long frozen, long fed) {
+    static final OneSided NONE = new OneSided(0, 0);
+
+    static OneSided of(@Nullable Split key) {
+      return key == null
+          ? NONE
+          : new OneSided(key.fed() == null ? 1 : 0, key.frozen() == null ? 1 : 0);
+    }
+
+    OneSided replacing(OneSided before, OneSided after) {
+      return new OneSided(frozen - before.frozen + after.frozen, fed - before.fed + after.fed);
+    }
+  }
 
   /** Why a key is held. Of two reasons the later one is kept. */
   enum Kind {
@@ -56,12 +76,20 @@ record HoldNote(Kind kind, @Nullable Long version, @Nullable Bytes row, @Nullabl
   }
 
   static Bytes split(FreezeId freeze, @Nullable Bytes frozen, @Nullable Bytes fed) {
-    return new HoldNote(Kind.WRITTEN, null, null, new Split(freeze, frozen, fed)).encode();
+    return new HoldNote(Kind.WRITTEN, null, null, new Split(freeze, frozen, fed, null)).encode();
+  }
+
+  static Bytes counts(FreezeId freeze, OneSided keys) {
+    return new HoldNote(Kind.WRITTEN, null, null, new Split(freeze, null, null, keys)).encode();
+  }
+
+  static @Nullable Split splitOf(@Nullable Bytes stored) {
+    return stored == null ? null : decode(stored).split();
   }
 
   /** Returns the note that counts for a branch in a freeze, or for one that is fed. */
   static @Nullable Bytes seenIn(@Nullable FreezeId freeze, @Nullable Bytes stored) {
-    Split split = stored == null ? null : decode(stored).split();
+    Split split = splitOf(stored);
     if (split == null) {
       return stored;
     }

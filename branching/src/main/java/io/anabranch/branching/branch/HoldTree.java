@@ -1,6 +1,7 @@
 package io.anabranch.branching.branch;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.branching.branch.HoldNote.OneSided;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.MappedCursor;
 import io.anabranch.model.row.RowCursor;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param freeze the one in which the branch stands still, if it does
  */
 public record HoldTree(TreeId id, @Nullable FreezeId freeze, Side side) {
+  /** A NULL, which no row's key has. Its entry counts the keys that only one side holds. */
+  private static final Bytes COUNTS = Bytes.wrap(new byte[] {0});
+
   /** Which rows a key is written for. Those of both sides are read as the branch stands. */
   public enum Side {
     BOTH,
@@ -38,6 +42,17 @@ public record HoldTree(TreeId id, @Nullable FreezeId freeze, Side side) {
     /** Returns false only if no key counts. */
     public boolean mayHold() {
       return tree.count() > 0;
+    }
+
+    /** Returns how many keys count. */
+    long count() {
+      long entries = tree.count();
+      HoldNote.Split counts = entries == 0 ? null : HoldNote.splitOf(tree.get(COUNTS));
+      if (counts == null) {
+        return entries;
+      }
+      OneSided keys = Objects.requireNonNull(counts.oneSided());
+      return entries - 1 - (counts.freeze().equals(freeze) ? keys.fed() : keys.frozen());
     }
 
     public @Nullable Bytes get(Bytes key) {
@@ -79,6 +94,26 @@ public record HoldTree(TreeId id, @Nullable FreezeId freeze, Side side) {
             : HoldNote.split(Objects.requireNonNull(freeze), frozen, fed);
     if (!Objects.equals(next, stored)) {
       batch.write(id, key, stored, next);
+      recount(
+          batch,
+          HoldNote.splitOf(stored),
+          Objects.equals(frozen, fed) ? null : HoldNote.splitOf(next));
+    }
+  }
+
+  /** All the split notes of a tree are of one freeze, since each move fills a new tree. */
+  private void recount(
+      Batch batch, HoldNote.@Nullable Split before, HoldNote.@Nullable Split after) {
+    HoldNote.Split either = before != null ? before : after;
+    if (either == null) {
+      return;
+    }
+    Bytes stored = batch.get(id, COUNTS);
+    HoldNote.Split counts = HoldNote.splitOf(stored);
+    OneSided keys = counts == null ? OneSided.NONE : Objects.requireNonNull(counts.oneSided());
+    OneSided next = keys.replacing(OneSided.of(before), OneSided.of(after));
+    if (!next.equals(keys)) {
+      batch.write(id, COUNTS, stored, HoldNote.counts(either.freeze(), next));
     }
   }
 

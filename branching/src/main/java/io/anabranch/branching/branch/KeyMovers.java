@@ -56,7 +56,7 @@ final class KeyMovers {
 
   boolean movesAtOnce(Branch before, FormerTable former, BaseTable next, boolean leavesHold) {
     TableId id = former.table().id();
-    long keys = before.overlay().count(id, store);
+    long keys = before.overlay().entries(id, store);
     BaseTable rows = before.base().tables().get(id);
     if (keys == 0 || rows == null || (!leavesHold && former.identity().fromSource() == null)) {
       return keys <= MOST_KEYS_AT_ONCE;

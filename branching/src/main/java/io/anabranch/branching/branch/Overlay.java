@@ -102,26 +102,12 @@ public record Overlay(
     return trees;
   }
 
-  /** Counts the rows that were written or deleted. */
-  public long count(StoreReader store) {
-    return countByTable(store).values().stream().mapToLong(Long::longValue).sum();
-  }
-
-  long count(TableId table, StoreReader store) {
+  /**
+   * Returns the size of a table's larger tree, which may have keys that do not count at present.
+   */
+  long entries(TableId table, StoreReader store) {
     return Math.max(
         store.tree(rows.placement(table).rows(), null).count(),
         store.tree(hidden(table), null).count());
-  }
-
-  /** Counts them by the name of each table that has any. */
-  public Map<String, Long> countByTable(StoreReader store) {
-    Map<String, Long> counts = new HashMap<>();
-    for (Table table : rows.schema().tables()) {
-      long count = count(table.id(), store);
-      if (count > 0) {
-        counts.put(table.name(), count);
-      }
-    }
-    return counts;
   }
 }

@@ -19,9 +19,9 @@ public final class Quota {
   private final Map<DatabaseId, Long> bytesAllowed = new HashMap<>();
 
   /** Fails if the branch has written as much as it may. */
-  public void admit(DatabaseId id, long bytes, Overlay overlay, Store store) {
+  public void admit(DatabaseId id, long bytes, Branch branch, Store store) {
     long allowed = bytesAllowed.getOrDefault(id, 0L);
-    bytesAllowed.put(id, (allowed > 0 ? allowed : measure(overlay, store)) - bytes);
+    bytesAllowed.put(id, (allowed > 0 ? allowed : measure(branch, store)) - bytes);
   }
 
   public void forget(DatabaseId id) {
@@ -29,9 +29,10 @@ public final class Quota {
   }
 
   /** A row takes at least a byte, so the rows that are left are also a safe number of bytes. */
-  private static long measure(Overlay overlay, Store store) {
-    long rowsLeft = MAX_ROWS - overlay.count(store);
-    if (rowsLeft <= 0 || overlay.trees().stream().mapToLong(store::diskBytes).sum() >= MAX_BYTES) {
+  private static long measure(Branch branch, Store store) {
+    long rowsLeft = MAX_ROWS - branch.ownRows(store);
+    if (rowsLeft <= 0
+        || branch.overlay().trees().stream().mapToLong(store::diskBytes).sum() >= MAX_BYTES) {
       throw new SqlException(
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,
           "this branch has written as much as it may",
