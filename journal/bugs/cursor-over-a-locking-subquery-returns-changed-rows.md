@@ -15,4 +15,4 @@ A row that is skipped gives its places back, also one that an outer `WHERE` drop
 
 **Along the way.** Computing the outer queries only as rows are fetched is PostgreSQL's way, and covers every form. But a read that begins late would see the transaction's later writes, and rows under an outer limit would be locked late even if nothing is skipped.
 
-**Left.** [Other forms of query](cursor-over-a-union-with-locks-returns-changed-rows.md).
+**Later.** The fix for [other forms of query](cursor-over-a-union-with-locks-returns-changed-rows.md) replaced both classes.

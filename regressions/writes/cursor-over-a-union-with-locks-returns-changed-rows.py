@@ -6,7 +6,7 @@ psycopg2 has no portals, so the script logs in with it and then speaks the proto
 Right: rows 1 and 2, as on PostgreSQL.
 With `control` the transaction changes only the row that it has fetched.
 
-Status: open
+Status: fixed
 """
 
 import os

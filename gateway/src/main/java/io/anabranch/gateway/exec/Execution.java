@@ -1,5 +1,6 @@
 package io.anabranch.gateway.exec;
 
+import com.google.common.collect.Iterables;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.MemoryBudget;
@@ -9,6 +10,7 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.expr.Steps;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Type;
 import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
 import java.util.AbstractList;
@@ -20,11 +22,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a planned statement: the values of its {@link Slots}, and what it must free. */
 public final class Execution implements AutoCloseable {
   private static final int COPIES_OF_A_ROW = 3;
+  private static final int SHORT_ROW_BYTES = 64 << 10;
 
   private final Session session;
   private final Slots slots;
@@ -35,12 +39,17 @@ public final class Execution implements AutoCloseable {
   private final Frame frame;
   private @Nullable Map<Object, Object> remembered;
   private @Nullable Set<Runnable> cleanups;
-  private long longestRow = 64 << 10;
+  private long longestRow = SHORT_ROW_BYTES;
   private @Nullable ReadSet reads;
   private @Nullable ReadPoint readPoint;
   private boolean askedShards;
-  private boolean cursor;
-  private @Nullable Integer resumedFrom;
+  private @Nullable Rehearsal rehearsal;
+
+  /** What {@link #once} has computed from rows, which another pass must compute again. */
+  public interface OfOnePass extends AutoCloseable {
+    @Override
+    default void close() {}
+  }
 
   public Execution(Session session, Slots slots, List<Object> parameters) {
     this.session = session;
@@ -92,24 +101,29 @@ public final class Execution implements AutoCloseable {
     }
   }
 
-  /** Says that the client may run other statements before it has fetched all the rows. */
-  public void noteCursor() {
-    cursor = true;
+  /** Starts the plan's work afresh, at the same instant. */
+  void beginPass(Rehearsal of, RandomGenerator random) {
+    rehearsal = of;
+    frame.drawFrom(random);
+    memory.releaseAll();
+    longestRow = SHORT_ROW_BYTES;
+    if (remembered != null) {
+      Iterables.filter(remembered.values(), OfOnePass.class).forEach(OfOnePass::close);
+      remembered.values().removeIf(OfOnePass.class::isInstance);
+    }
+  }
+
+  /** Returns null unless the statement locks rows, and others may run before its last is sent. */
+  public @Nullable Rehearsal rehearsal() {
+    return rehearsal;
   }
 
   /**
-   * Says that the run goes on after other statements, whose writes since this mark it must not see.
+   * Returns rows that PostgreSQL reads to their end before it uses one. Only a cursor that locks
+   * can tell, so only that does the same.
    */
-  void resumeFrom(int mark) {
-    resumedFrom = mark;
-  }
-
-  @Nullable Integer resumedFrom() {
-    return resumedFrom;
-  }
-
-  public boolean isCursor() {
-    return cursor;
+  public RowSource readAtOnce(RowSource rows, List<Type> types) {
+    return rehearsal == null ? rows : Sorter.sort(this, rows, types, RowOrder.NONE, Long.MAX_VALUE);
   }
 
   public void checkCancelled() {

@@ -8,15 +8,12 @@ import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
-import io.anabranch.model.type.Type;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.StatementRequests;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -25,14 +22,11 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a FOR UPDATE, which are all locked before the first is sent. As in PostgreSQL, a
- * cursor skips those that its own transaction has changed before they are fetched, and under a
- * LIMIT takes others in their place.
+ * The rows of a FOR UPDATE. As in PostgreSQL, a cursor skips those that its own transaction has
+ * changed before they are read.
  */
 public final class LockedRows implements RowSource {
   private static final int MOST_ROWS_AHEAD = 512;
@@ -40,20 +34,11 @@ public final class LockedRows implements RowSource {
 
   private final Execution execution;
   private final Work work;
-  private final LockTrail trail;
   private final Table table;
-  private final int width;
+  private final List<Integer> keyPositions;
   private final int lockedAt;
-
-  /**
-   * Each row ends in its step of the trail, and in whether it is a result. The others only took up
-   * a place under a LIMIT.
-   */
   private final RowSource rows;
-
-  private final Supplier<RowSource> planAgain;
-  private @Nullable RowSource further;
-  private boolean wantsFurther;
+  private final int mostRowsAhead;
 
   private final Deque<List<Object>> ahead = new ArrayDeque<>();
   private final Set<Bytes> unchanged = new HashSet<>();
@@ -62,48 +47,50 @@ public final class LockedRows implements RowSource {
   private int nextCheckRows;
 
   private LockedRows(
-      Execution execution, Table table, int width, RowSource rows, Supplier<RowSource> planAgain) {
+      Execution execution,
+      Table table,
+      List<Integer> keyPositions,
+      int lockedAt,
+      RowSource rows,
+      int mostRowsAhead) {
     this.execution = execution;
     this.work = execution.session().work();
-    this.trail = LockTrail.of(execution);
     this.table = table;
-    this.width = width;
+    this.keyPositions = keyPositions;
     this.rows = rows;
-    this.planAgain = planAgain;
-    this.lockedAt = work.mark();
+    this.mostRowsAhead = mostRowsAhead;
+    this.lockedAt = lockedAt;
     this.checkedAt = lockedAt;
   }
 
   /**
-   * Reads all the rows, the first of which has been computed, and so takes all their locks.
+   * Returns the rows that are not skipped.
    *
-   * @param planAgain opens the plan once more, for rows in the place of those that were skipped
+   * @param keyPositions where a row has the values of its primary key
+   * @param inTurn whether reading a row locks it, so that none may be read before it is wanted
    */
-  public static RowSource take(
-      Execution execution, RowSource rows, List<Type> types, Supplier<RowSource> planAgain) {
-    LockTrail trail = LockTrail.of(execution);
-    Table table = trail.table();
-    if (table == null) {
-      return Sorter.sort(execution, rows, types, RowOrder.NONE, Long.MAX_VALUE);
-    }
-    List<Type> stored = new ArrayList<>(types);
-    table.keyColumns().forEach(column -> stored.add(column.type()));
-    stored.addAll(List.of(Type.BIGINT, Type.BOOLEAN));
-    var all = new Sorter(execution, stored, RowOrder.NONE, Long.MAX_VALUE);
-    trail.whenDropped(step -> all.add(store(Collections.nCopies(types.size(), null), step, false)));
-    rows.drain(row -> all.add(store(row, trail.takeResult(), true)));
-    return new LockedRows(execution, table, types.size(), all.finish(), planAgain);
-  }
-
-  private static List<Object> store(List<Object> values, LockTrail.Step step, boolean result) {
-    return Stream.of(values, step.key(), List.<Object>of((long) step.level(), result))
-        .flatMap(List::stream)
-        .toList();
+  public static RowSource unchanged(
+      Execution execution,
+      Table table,
+      List<Integer> keyPositions,
+      RowSource rows,
+      boolean inTurn) {
+    Rehearsal rehearsal = execution.rehearsal();
+    return rehearsal == null || !rehearsal.isOver()
+        ? rows
+        : new LockedRows(
+            execution,
+            table,
+            keyPositions,
+            rehearsal.endedAt(),
+            rows,
+            inTurn ? 1 : MOST_ROWS_AHEAD);
   }
 
   @Override
   public @Nullable List<Object> next() {
-    while (further == null) {
+    while (true) {
+      execution.checkCancelled();
       boolean mayBeChanged = work.mark() != lockedAt && work.hasWritten(table.id());
       if (!mayBeChanged) {
         checkedRows = 0;
@@ -111,51 +98,21 @@ public final class LockedRows implements RowSource {
         checkAhead();
       }
       List<Object> row = ahead.isEmpty() ? rows.next() : ahead.poll();
-      if (row == null && !wantsFurther) {
-        return null;
-      } else if (row == null) {
-        trail.whenDropped(this::skips);
-        execution.resumeFrom(lockedAt);
-        further = planAgain.get();
-      } else {
-        checkedRows--;
-        LockTrail.Step step = stepOf(row);
-        if (mayBeChanged && !unchanged.contains(encode(step.key()))) {
-          wantsFurther |= trail.giveBack(step);
-        } else if ((Boolean) row.getLast()) {
-          return row.subList(0, width);
-        }
+      checkedRows--;
+      if (row == null || !mayBeChanged || unchanged.contains(encode(keyOf(row)))) {
+        return row;
       }
     }
-    // These are locked only as they are fetched, since a rollback to a savepoint would free them.
-    List<Object> row = further.next();
-    while (row != null && skips(trail.takeResult())) {
-      row = further.next();
-    }
-    return row;
   }
 
   @Override
   public void close() {
     rows.close();
-    if (further != null) {
-      further.close();
-    }
-  }
-
-  private boolean skips(LockTrail.Step step) {
-    execution.checkCancelled();
-    unchanged.clear();
-    findUnchanged(ShardStep.shardOfKey(execution, table, step.key()), List.of(encode(step.key())));
-    if (unchanged.isEmpty()) {
-      trail.giveBack(step);
-    }
-    return unchanged.isEmpty();
   }
 
   /** A job that writes after each fetch would waste a long look, so that grows from one row. */
   private void checkAhead() {
-    nextCheckRows = work.mark() == checkedAt ? Math.min(4 * nextCheckRows, MOST_ROWS_AHEAD) : 1;
+    nextCheckRows = work.mark() == checkedAt ? Math.clamp(4L * nextCheckRows, 1, mostRowsAhead) : 1;
     long bytes = ahead.stream().mapToLong(RowSizes::of).sum();
     while (ahead.size() < nextCheckRows && bytes < MOST_BYTES_AHEAD) {
       List<Object> row = rows.next();
@@ -168,7 +125,7 @@ public final class LockedRows implements RowSource {
     checkedRows = Math.min(ahead.size(), nextCheckRows);
     Map<Integer, SortedSet<Bytes>> keys = new TreeMap<>();
     for (List<Object> row : Iterables.limit(ahead, checkedRows)) {
-      List<Object> key = stepOf(row).key();
+      List<Object> key = keyOf(row);
       keys.computeIfAbsent(ShardStep.shardOfKey(execution, table, key), _ -> new TreeSet<>())
           .add(encode(key));
     }
@@ -208,8 +165,7 @@ public final class LockedRows implements RowSource {
     return KeyCodec.forKey(table.layout()).encode(key);
   }
 
-  private LockTrail.Step stepOf(List<Object> row) {
-    int level = row.size() - 2;
-    return new LockTrail.Step(row.subList(width, level), ((Long) row.get(level)).intValue());
+  private List<Object> keyOf(List<Object> row) {
+    return keyPositions.stream().map(row::get).toList();
   }
 }

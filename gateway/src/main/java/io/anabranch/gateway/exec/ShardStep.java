@@ -1,6 +1,9 @@
 package io.anabranch.gateway.exec;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
 import io.anabranch.gateway.session.Work;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -20,8 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An operation for shards, with the slots that it reads renumbered as its parameters. */
 public final class ShardStep {
@@ -88,19 +94,49 @@ public final class ShardStep {
   public Result run(Execution execution, Map<Integer, Arguments> arguments) {
     ReadPoint point = plan.operation() instanceof Operation.Insert ? null : execution.readPoint();
     Work work = execution.session().work();
-    Integer mark = execution.resumedFrom();
+    Rehearsal rehearsal = execution.rehearsal();
     Result result =
-        mark == null || plan.operation().locks()
+        rehearsal == null || !rehearsal.isOver() || plan.operation().locks()
             ? work.execute(plan, arguments, point)
-            : work.queryAsOf(mark, table, plan, arguments, point);
+            : work.queryAsOf(rehearsal.endedAt(), table, plan, arguments, point);
     execution.noteResult(result, table);
     return result;
   }
 
+  /** Runs a query, of which each shard gives its rows in this order. */
+  public RowSource query(Execution execution, Map<Integer, Arguments> arguments, RowOrder order) {
+    return answer(execution, arguments, () -> rows(execution, run(execution, arguments), order));
+  }
+
   /** Runs it on one key, whose row an earlier query of the statement has found on a shard. */
-  public Result runOnFound(Execution execution, int shard, Bytes key) {
-    Begun found = Objects.requireNonNull(execution.readPoint()).foundOn(shard);
-    return run(execution, Map.of(shard, arguments(execution).withKeys(List.of(key)).begun(found)));
+  public @Nullable List<Object> runOnFound(Execution execution, int shard, Bytes key) {
+    Arguments ofKey = arguments(execution).withKeys(List.of(key));
+    Supplier<RowSource> ask =
+        () -> {
+          Begun found = Objects.requireNonNull(execution.readPoint()).foundOn(shard);
+          return rows(execution, run(execution, Map.of(shard, ofKey.begun(found))), RowOrder.NONE);
+        };
+    try (RowSource rows = answer(execution, Map.of(shard, ofKey), ask)) {
+      return rows.next();
+    }
+  }
+
+  private RowSource answer(
+      Execution execution, Map<Integer, Arguments> arguments, Supplier<RowSource> ask) {
+    Rehearsal rehearsal = execution.rehearsal();
+    if (rehearsal == null) {
+      return ask.get();
+    }
+    Hasher request = Hashing.sha256().newHasher();
+    new TreeMap<>(arguments)
+        .forEach((shard, its) ->
+            request.putInt(shard).putBytes(Wire.encode(Arguments.class, its).array()));
+    return rehearsal.answer(
+        this,
+        Bytes.wrap(request.hash().asBytes()),
+        plan.resultTypes(),
+        plan.operation().locks(),
+        ask);
   }
 
   /** Returns the shard of the row that has these values in its primary key. */

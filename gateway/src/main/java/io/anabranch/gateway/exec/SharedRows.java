@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a query, for several readers. Rows are computed as the foremost reader asks for them,
- * until they outgrow memory: then all the rest go to a file.
+ * until they outgrow memory: then all the rest go to a file, a locking cursor's still one by one.
  */
-public final class SharedRows implements AutoCloseable {
+public final class SharedRows implements Execution.OfOnePass {
   private final Execution execution;
   private final List<Type> types;
   private final RowSource source;
@@ -37,13 +37,19 @@ public final class SharedRows implements AutoCloseable {
 
       @Override
       public @Nullable List<Object> next() {
-        if (next < held.size() || holdAnother()) {
-          return held.get(next++);
-        }
-        if (spilled == null) {
-          spilled = rest == null ? RowSource.EMPTY : rest.read();
-        }
-        return spilled.next();
+        do {
+          if (next < held.size()) {
+            return held.get(next++);
+          }
+          if (spilled == null && rest != null) {
+            spilled = rest.read();
+          }
+          List<Object> row = spilled == null ? null : spilled.next();
+          if (row != null) {
+            return row;
+          }
+        } while (holdAnother());
+        return null;
       }
     };
   }
@@ -72,12 +78,17 @@ public final class SharedRows implements AutoCloseable {
       exhausted = true;
       return false;
     }
+    if (rest != null) {
+      rest.append(execution, row);
+      return true;
+    }
     held.add(row);
     long size = RowSizes.of(row);
     heldBytes += size;
     if (!memory.tryReserve(size) || heldBytes > Limits.SORT_MEMORY_BYTES) {
-      rest = SpillFile.of(execution, types, source);
-      exhausted = true;
+      Rehearsal rehearsal = execution.rehearsal();
+      exhausted = rehearsal == null || !rehearsal.isOver();
+      rest = SpillFile.of(execution, types, exhausted ? source : RowSource.EMPTY);
     }
     return true;
   }

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Rows in a temporary file, which any number of readers can go through at their own pace. */
 final class SpillFile implements AutoCloseable {
@@ -48,7 +49,7 @@ final class SpillFile implements AutoCloseable {
                   StandardOpenOption.DELETE_ON_CLOSE),
               types);
       try {
-        spill.write(execution, rows);
+        spill.write(execution, rows, 8 * READ_BUFFER_BYTES);
         return spill;
       } catch (IOException | RuntimeException e) {
         spill.close();
@@ -75,10 +76,29 @@ final class SpillFile implements AutoCloseable {
     return bytes;
   }
 
+  /** Adds a row, which the present readers will come to as well. */
+  void append(Execution execution, List<Object> row) {
+    try {
+      write(execution, RowSource.of(List.of(row)), 1024);
+    } catch (IOException e) {
+      throw failed(e);
+    }
+  }
+
   RowSource read() {
     var input = new DataInputStream(new BufferedInputStream(new Reader(), READ_BUFFER_BYTES));
-    RowSource endless = () -> readRow(input);
-    return endless.slice(0, rows);
+    return new RowSource() {
+      private long given;
+
+      @Override
+      public @Nullable List<Object> next() {
+        if (given == rows) {
+          return null;
+        }
+        given++;
+        return readRow(input);
+      }
+    };
   }
 
   @Override
@@ -90,18 +110,18 @@ final class SpillFile implements AutoCloseable {
     }
   }
 
-  private void write(Execution execution, RowSource source) throws IOException {
+  private void write(Execution execution, RowSource source, int bufferBytes) throws IOException {
     var counted =
         new CountingOutputStream(
-            new BufferedOutputStream(Channels.newOutputStream(file), 8 * READ_BUFFER_BYTES));
+            new BufferedOutputStream(Channels.newOutputStream(file), bufferBytes));
     var output = new DataOutputStream(counted);
     for (List<Object> row = source.next(); row != null; row = source.next(), rows++) {
       execution.checkCancelled();
-      requireRoomFor(counted.getCount());
+      requireRoomFor(bytes + counted.getCount());
       writeRow(row, output);
     }
     output.flush();
-    bytes = counted.getCount();
+    bytes += counted.getCount();
   }
 
   private void writeRow(List<Object> row, DataOutputStream output) throws IOException {

@@ -3,8 +3,8 @@ package io.anabranch.gateway.frontend;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Execution;
-import io.anabranch.gateway.exec.LockedRows;
 import io.anabranch.gateway.exec.Outcome;
+import io.anabranch.gateway.exec.Rehearsal;
 import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowOrder;
 import io.anabranch.gateway.exec.RowSource;
@@ -128,9 +128,8 @@ final class PlanRunner {
     }
     enter(plan, alone && !reshaped);
     Execution execution = new Execution(session, plan.slots(), portal.parameters.values(plan));
-    if (portal.isCursor() && !alone) {
-      execution.noteCursor();
-    }
+    boolean locks = plan.effect() == Planned.Effect.LOCKS;
+    boolean lockingCursor = locks && portal.isCursor() && !alone;
     List<ResultColumn> expected = columns;
     UnaryOperator<RowSource> asExpected =
         given ->
@@ -139,7 +138,10 @@ final class PlanRunner {
                     given, plan, Objects.requireNonNull(expected), execution)
                 : given;
     try {
-      Outcome outcome = plan.command().run(execution);
+      Outcome outcome =
+          lockingCursor
+              ? Rehearsal.play(execution, plan.command()::run, asExpected)
+              : plan.command().run(execution);
       RowSource rows = asExpected.apply(outcome.rows());
       if (!plan.writes()) {
         rows =
@@ -155,14 +157,7 @@ final class PlanRunner {
       }
       // Whatever can fail must fail before the commit, and the commit before any row is sent. A
       // query locks all its rows before it sends one, since it may have to start again for any.
-      if (plan.effect() == Planned.Effect.LOCKS) {
-        rows =
-            LockedRows.take(
-                execution,
-                rows,
-                ResultColumn.types(Objects.requireNonNull(columns)),
-                () -> asExpected.apply(plan.command().run(execution).rows()));
-      } else if (alone && reshaped && plan.writes()) {
+      if ((locks && !lockingCursor) || (alone && reshaped && plan.writes())) {
         rows =
             Sorter.sort(
                 execution,

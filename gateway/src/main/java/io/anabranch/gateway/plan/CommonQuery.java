@@ -21,9 +21,7 @@ final class CommonQuery {
 
   /** Plans a read of the rows by one level of the statement. */
   QueryPlan mentionedIn(Names level) {
-    if (++mentions > 1 && plan.chain() != null) {
-      plan.chain().noteShared();
-    }
+    mentions++;
     level.planning.reads(plan);
     return new QueryPlan(
         plan.columns(),
@@ -35,8 +33,7 @@ final class CommonQuery {
                         this,
                         SharedRows.class,
                         () -> new SharedRows(execution, plan.types(), plan.rows().open(execution)))
-                    .open(),
-        plan.chain());
+                    .open());
   }
 
   /** Drops rows that were computed for an earlier row of an outer query. */

@@ -204,12 +204,7 @@ final class GatewayTerms {
                   type.isInteger() ? asOid(argument) : argument, type, call.name());
             })
             .toList();
-    List<Formula> arguments = Formula.all(bound);
-
-    Expr.Parameter result =
-        slots.computed(
-            function.result(),
-            execution -> function.apply(execution, Formula.evaluate(arguments, execution)));
+    Expr.Parameter result = slots.computed(function.result(), new SystemCall(function, bound));
     slots.holding(SystemFunctions.isVoid(call.name()) ? CatalogType.Scalar.VOID : null, result);
     return SystemFunctions.hasEffect(call.name()) || bound.stream().anyMatch(slots::hasEffect)
         ? slots.withEffect(result)

@@ -265,10 +265,8 @@ final class Grouping implements Scope {
     names.planning.steps.add("Aggregate on shards, combine on gateway");
     return fold(
         execution ->
-            ShardStep.rows(
-                execution,
-                step.run(execution, access.route(execution, step.arguments(execution))),
-                RowOrder.NONE),
+            step.query(
+                execution, access.route(execution, step.arguments(execution)), RowOrder.NONE),
         Groups::addPartial);
   }
 

@@ -11,6 +11,8 @@ import io.anabranch.gateway.introspect.SystemTable;
 import io.anabranch.gateway.introspect.SystemTables;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Typing;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
@@ -44,7 +46,7 @@ final class Joins {
   /** Whether the last item stands for the select list's functions, which come after WHERE. */
   private boolean multiplied;
 
-  private @Nullable LockChain chainOfLast;
+  private Expr.@Nullable Parameter newRow;
 
   Joins(Names names) {
     this.names = names;
@@ -90,9 +92,9 @@ final class Joins {
     }
   }
 
-  /** Returns the FOR UPDATE that its rows come from, if they are those of one item that has one. */
-  @Nullable LockChain chain() {
-    return items.size() == 2 ? chainOfLast : null;
+  /** Returns the number of the row at hand, if it reads a table that the transaction creates. */
+  Expr.@Nullable Parameter newRow() {
+    return newRow;
   }
 
   List<Expr.Parameter> registers() {
@@ -197,13 +199,13 @@ final class Joins {
         .common(name)
         .map(common -> common.mentionedIn(names))
         .or(() -> SystemTables.find(name).map(table -> new QueryPlan(table.columns(), table)))
-        .or(() ->
-            names
-                .planning
-                .newTables
-                .apply(name)
-                .map(table -> NewTablePlanner.scan(names.planning, table)))
+        .or(() -> names.planning.newTables.apply(name).map(this::newTable))
         .orElseThrow(() -> refused("table \"" + names.planning.table(name).name() + "\""));
+  }
+
+  private QueryPlan newTable(Table table) {
+    newRow = names.planning.slots.register(Type.BIGINT);
+    return NewTablePlanner.scan(names.planning, table, newRow);
   }
 
   private QueryPlan subquery(Query.FromQuery source, Names inner) {
@@ -244,7 +246,6 @@ final class Joins {
 
   private void add(
       QueryPlan plan, String alias, boolean lateral, boolean optional, List<String> using) {
-    chainOfLast = plan.chain();
     items.add(
         new Item(
             plan.rows(),

@@ -39,9 +39,6 @@ final class Names implements Scope {
   /** The condition of this level, while its one subquery in FROM is being planned. */
   @Nullable OuterCondition offered;
 
-  /** What begins at this level, if it has FOR UPDATE. */
-  @Nullable LockChain chain;
-
   private final @Nullable Names outer;
   private final List<Range> ranges = new ArrayList<>();
   private final Map<String, CommonQuery> common = new HashMap<>();

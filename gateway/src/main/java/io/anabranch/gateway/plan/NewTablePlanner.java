@@ -1,12 +1,15 @@
 package io.anabranch.gateway.plan;
 
+import com.google.common.collect.Lists;
 import io.anabranch.base.SqlException;
 import io.anabranch.gateway.exec.Defaults;
 import io.anabranch.gateway.exec.Execution;
 import io.anabranch.gateway.exec.Formula;
 import io.anabranch.gateway.exec.Outcome;
+import io.anabranch.gateway.exec.Rehearsal;
 import io.anabranch.gateway.exec.Relation;
 import io.anabranch.gateway.exec.ResultColumn;
+import io.anabranch.gateway.exec.RowOrder;
 import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.session.NewTables;
 import io.anabranch.model.expr.Expr;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,12 +69,51 @@ final class NewTablePlanner {
         .map(table -> new NewTablePlanner(planning, table, target.alias()));
   }
 
-  static QueryPlan scan(Planning planning, Table table) {
+  /** Plans a read that leaves each row's number in a register. */
+  static QueryPlan scan(Planning planning, Table table, Expr.Parameter number) {
     planning.tableReads++;
     return new QueryPlan(
         columns(table),
-        execution ->
-            RowSource.of(held(execution).rows(table).stream().map(NewTables.Row::values).toList()));
+        execution -> {
+          Rehearsal rehearsal = execution.rehearsal();
+          int step = rehearsal == null ? held(execution).mark() : rehearsal.newTablesAt();
+          return RowSource.of(
+              Lists.transform(
+                  held(execution).rowsAsOf(step, table),
+                  row -> {
+                    execution.load(List.of(number), List.of((long) row.number()));
+                    return row.values();
+                  }));
+        });
+  }
+
+  /**
+   * Plans a FOR UPDATE of the rows that the input loads. It skips those that have since changed.
+   */
+  static Relation locked(
+      Planning planning,
+      Relation input,
+      Expr number,
+      List<Expr> values,
+      RowOrder order,
+      Paging paging) {
+    planning.locks = true;
+    List<Expr> numbered = Stream.concat(values.stream(), Stream.of(number)).toList();
+    Relation sorted =
+        Relations.finish(
+            Relations.project(input, null, numbered),
+            false,
+            numbered.stream().map(Expr::type).toList(),
+            order,
+            new Paging(null, null));
+    return execution ->
+        paging
+            .page(execution)
+            .of(
+                sorted
+                    .open(execution)
+                    .filter(row -> held(execution).isPresent(((Long) row.getLast()).intValue())))
+            .map(row -> row.subList(0, values.size()));
   }
 
   WritePlan insert(Write.Insert insert) {

@@ -74,9 +74,6 @@ public final class Planner {
   }
 
   private static Planned reading(Planning planning, String command, long count, QueryPlan plan) {
-    if (plan.chain() != null) {
-      plan.chain().noteReachesClient();
-    }
     return new Planned(
         planning.schema.version(),
         planning.parameters.types(),

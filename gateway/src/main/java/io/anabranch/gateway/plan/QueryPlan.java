@@ -7,22 +7,9 @@ import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.model.type.Type;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/**
- * A planned query, or anything else that can stand in FROM.
- *
- * @param chain given if each of its rows is made from one row of a FOR UPDATE
- */
-record QueryPlan(List<ResultColumn> columns, Relation rows, @Nullable LockChain chain) {
-  QueryPlan(List<ResultColumn> columns, Relation rows) {
-    this(columns, rows, null);
-  }
-
-  QueryPlan in(@Nullable LockChain locking) {
-    return new QueryPlan(columns, rows, locking);
-  }
-
+/** A planned query, or anything else that can stand in FROM. */
+record QueryPlan(List<ResultColumn> columns, Relation rows) {
   List<Type> types() {
     return ResultColumn.types(columns);
   }
@@ -49,6 +36,6 @@ record QueryPlan(List<ResultColumn> columns, Relation rows, @Nullable LockChain 
     for (int i = 0; i < names.size(); i++) {
       renamed.set(i, columns.get(i).withName(names.get(i)));
     }
-    return new QueryPlan(renamed, rows, chain);
+    return new QueryPlan(renamed, rows);
   }
 }

@@ -3,7 +3,6 @@ package io.anabranch.gateway.plan;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.gateway.exec.LockTrail;
 import io.anabranch.gateway.exec.Relation;
 import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowOrder;
@@ -11,7 +10,6 @@ import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.introspect.SystemTables;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
-import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
@@ -60,8 +58,7 @@ final class QueryPlanner {
         execution -> {
           commons.forEach(common -> common.restart(execution));
           return plan.rows().open(execution);
-        },
-        plan.chain());
+        });
   }
 
   private static CommonQuery define(Query.Common common, Names names) {
@@ -137,12 +134,8 @@ final class QueryPlanner {
                   && query.offset() == null
               ? outer.narrow(filter, outputs, names.planning)
               : filter;
-      return result
-          .apply(
-              query.locking() != null
-                  ? lockedWithKeys(table, narrowed, outputs.values, order, paging)
-                  : RowValues.plan(names, table, narrowed, outputs.values, order, paging, null))
-          .in(names.chain);
+      return result.apply(
+          RowValues.plan(names, table, narrowed, outputs.values, order, paging, query.locking()));
     }
     // Shards find distinct rows as groups, where two equal calls would be one key.
     if (table != null
@@ -155,11 +148,14 @@ final class QueryPlanner {
     }
 
     if (!grouped && joins != null) {
+      Expr newRow = joins.newRow();
+      if (newRow != null && query.locking() != null) {
+        return result.apply(
+            NewTablePlanner.locked(
+                names.planning, input.get(), newRow, outputs.values, order, paging));
+      }
       Relation rows = Relations.project(input.get(), null, outputs.values);
-      LockChain chain = joins.chain();
-      return chain != null && !query.distinct() && order.keys().isEmpty() && windows().isEmpty()
-          ? result.apply(chain.extend(rows, paging)).in(chain)
-          : result.apply(Relations.finish(rows, query.distinct(), outputs.types(), order, paging));
+      return result.apply(Relations.finish(rows, query.distinct(), outputs.types(), order, paging));
     }
     (grouped
             ? query.groupBy().stream().map(term -> groupKey(term, outputs, binder)).toList()
@@ -206,29 +202,6 @@ final class QueryPlanner {
     if (query.having() != null) {
       having = ofGroups.condition(query.having(), "HAVING");
     }
-  }
-
-  /** Also fetches each row's primary key, for {@link LockTrail}. */
-  private Relation lockedWithKeys(
-      Table table, @Nullable Expr narrowed, List<Expr> values, RowOrder order, Paging paging) {
-    List<Expr> key = table.keyColumns().stream().<Expr>map(Column::reference).toList();
-    List<Expr> fetched =
-        Stream.concat(values.stream(), key.stream().filter(part -> !values.contains(part)))
-            .toList();
-    List<Integer> positions = key.stream().map(fetched::indexOf).toList();
-    var chain = new LockChain();
-    names.chain = chain;
-    Relation rows = RowValues.plan(names, table, narrowed, fetched, order, paging, query.locking());
-    return execution -> {
-      LockTrail trail = chain.isFollowed(execution) ? LockTrail.of(execution) : null;
-      return rows.open(execution)
-          .map(row -> {
-            if (trail != null) {
-              trail.locked(table, positions.stream().map(row::get).toList());
-            }
-            return row.subList(0, values.size());
-          });
-    };
   }
 
   private boolean isGrouped() {

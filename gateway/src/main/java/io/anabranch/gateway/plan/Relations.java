@@ -53,8 +53,10 @@ final class Relations {
                   return row;
                 });
       }
-      return page.of(
-          order.keys().isEmpty() ? rows : Sorter.sort(execution, rows, types, order, page.end()));
+      if (!order.keys().isEmpty()) {
+        return page.of(Sorter.sort(execution, rows, types, order, page.end()));
+      }
+      return page.of(distinct ? execution.readAtOnce(rows, types) : rows);
     };
   }
 }

@@ -4,7 +4,6 @@ import io.anabranch.base.SqlException;
 import io.anabranch.gateway.exec.Formula;
 import io.anabranch.gateway.exec.Relation;
 import io.anabranch.gateway.exec.RowOrder;
-import io.anabranch.gateway.exec.Sorter;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.syntax.Query;
@@ -56,13 +55,16 @@ final class RowNumbers {
       Expr.Parameter number) {
     List<Formula> formulas = Formula.all(values);
     RowOrder partition = new RowOrder(keys.subList(0, partitionKeys));
+    Relation sorted =
+        Relations.finish(
+            execution -> input.open(execution).map(_ -> Formula.evaluate(formulas, execution)),
+            false,
+            values.stream().map(Expr::type).toList(),
+            new RowOrder(keys),
+            new Paging(null, null));
     return execution ->
-        Sorter.sort(
-                execution,
-                input.open(execution).map(_ -> Formula.evaluate(formulas, execution)),
-                values.stream().map(Expr::type).toList(),
-                new RowOrder(keys),
-                Paging.ALL)
+        sorted
+            .open(execution)
             .map(
                 new UnaryOperator<>() {
                   private @Nullable List<Object> previous;

@@ -2,6 +2,7 @@ package io.anabranch.gateway.plan;
 
 import io.anabranch.gateway.exec.Access;
 import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.LockedRows;
 import io.anabranch.gateway.exec.ReadSet;
 import io.anabranch.gateway.exec.Relation;
 import io.anabranch.gateway.exec.RowOrder;
@@ -16,7 +17,6 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
-import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.sql.syntax.Query;
@@ -71,30 +71,39 @@ final class TableSelect {
       planning.lockingReads.add(access);
     }
     FirstRows rows =
-        locksTooMany
-            ? select.lockedInTurn(values, order, locking)
-            : select.inOrder(values, order, locking);
+        wanted == null
+            ? select.inOrder(values, order, locking)
+            : select.locked(values, order, locking, locksTooMany);
     if (locksTooMany) {
       planning.steps.add("Lock rows in turn");
     }
-    Relation whole =
-        execution -> {
-          Paging.Page page = paging.page(execution);
-          return page.of(rows.open(execution, page.end()));
-        };
-    LockChain chain = names.chain;
-    if (chain == null) {
-      return whole;
-    }
     // A cursor may need rows past its LIMIT, in the place of those that it skips.
     FirstRows ofCursor =
-        locksTooMany || paging.limit() == null
+        wanted == null || locksTooMany || paging.limit() == null
             ? rows
-            : select.atOneInstant(select.lockedInTurn(values, order, locking));
-    return execution ->
-        chain.isFollowed(execution)
-            ? chain.openLocking(execution, paging, () -> ofCursor.open(execution, Paging.ALL))
-            : whole.open(execution);
+            : select.atOneInstant(select.locked(values, order, locking, true));
+    return execution -> {
+      Paging.Page page = paging.page(execution);
+      return page.of(
+          wanted != null && execution.rehearsal() != null
+              ? ofCursor.open(execution, Paging.ALL)
+              : rows.open(execution, page.end()));
+    };
+  }
+
+  /** Also fetches each row's primary key, for {@link LockedRows}. */
+  private FirstRows locked(
+      List<Expr> values, RowOrder order, Operation.Locking locking, boolean inTurn) {
+    List<Expr> key = table.keyColumns().stream().<Expr>map(Column::reference).toList();
+    List<Expr> fetched =
+        Stream.concat(values.stream(), key.stream().filter(part -> !values.contains(part)))
+            .toList();
+    List<Integer> positions = key.stream().map(fetched::indexOf).toList();
+    FirstRows rows =
+        inTurn ? lockedInTurn(fetched, order, locking) : inOrder(fetched, order, locking);
+    return (execution, count) ->
+        LockedRows.unchanged(execution, table, positions, rows.open(execution, count), inTurn)
+            .map(row -> row.subList(0, values.size()));
   }
 
   private FirstRows atOneInstant(FirstRows rows) {
@@ -148,11 +157,9 @@ final class TableSelect {
         for (List<Object> candidate = found.next(); candidate != null; candidate = found.next()) {
           List<Object> key = candidate.subList(values.size(), withKey.size());
           int shard = ShardStep.shardOfKey(execution, table, key);
-          try (Result locked = lock.runOnFound(execution, shard, codec.encode(key))) {
-            List<Object> row = locked.streams().getFirst().next();
-            if (row != null) {
-              return row;
-            }
+          List<Object> row = lock.runOnFound(execution, shard, codec.encode(key));
+          if (row != null) {
+            return row;
           }
         }
         return null;
@@ -165,9 +172,7 @@ final class TableSelect {
         count == Paging.ALL
             ? step.arguments(execution)
             : step.arguments(execution).withLimit(count);
-    Result result = step.run(execution, access.route(execution, arguments));
-
-    return ShardStep.rows(execution, result, order);
+    return step.query(execution, access.route(execution, arguments), order);
   }
 
   private ShardStep step(List<Expr> values, List<Index.Part> order, Operation.Locking locking) {

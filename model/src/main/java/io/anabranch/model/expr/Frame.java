@@ -20,6 +20,7 @@ public final class Frame {
   private Zone zone = Zone.UTC;
   Environment environment;
   @Nullable RandomGenerator seeded;
+  private @Nullable RandomGenerator given;
   boolean wasNull;
   private @Nullable Steps steps;
 
@@ -43,6 +44,11 @@ public final class Frame {
   public Frame counting(Steps counter) {
     steps = counter;
     return this;
+  }
+
+  /** Makes random() take its values from this generator. */
+  public void drawFrom(RandomGenerator generator) {
+    given = generator;
   }
 
   /** Returns whether the present row has been counted, and was costly. */
@@ -166,7 +172,7 @@ public final class Frame {
   }
 
   RandomGenerator random() {
-    return seeded != null ? seeded : ThreadLocalRandom.current();
+    return seeded != null ? seeded : given != null ? given : ThreadLocalRandom.current();
   }
 
   /** Returns numbers that do not follow from earlier ones, as keys and tokens need. */

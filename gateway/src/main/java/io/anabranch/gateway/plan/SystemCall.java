@@ -1,0 +1,48 @@
+package io.anabranch.gateway.plan;
+
+import io.anabranch.base.Wire;
+import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.Formula;
+import io.anabranch.gateway.exec.Rehearsal;
+import io.anabranch.gateway.exec.RowSource;
+import io.anabranch.gateway.exec.Slots;
+import io.anabranch.gateway.introspect.SystemFunction;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.type.Type;
+import io.anabranch.protocol.sql.Tuple;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One mention of a system function. A {@link Rehearsal} does not repeat its effects. */
+final class SystemCall implements Slots.Computation {
+  private final SystemFunction function;
+  private final List<Formula> arguments;
+  private final List<Type> types;
+
+  SystemCall(SystemFunction function, List<Expr> arguments) {
+    this.function = function;
+    this.arguments = Formula.all(arguments);
+    this.types = arguments.stream().map(Expr::type).toList();
+  }
+
+  @Override
+  public @Nullable Object compute(Execution execution) {
+    List<Object> values = Formula.evaluate(arguments, execution);
+    Rehearsal rehearsal = execution.rehearsal();
+    if (rehearsal == null) {
+      return function.apply(execution, values);
+    }
+    RowSource answer =
+        rehearsal.answer(
+            this,
+            Wire.encode(Tuple.class, Tuple.of(types, values)),
+            List.of(function.result()),
+            true,
+            () ->
+                RowSource.of(
+                    List.of(Collections.singletonList(function.apply(execution, values)))));
+    return Objects.requireNonNull(answer.next()).getFirst();
+  }
+}
