@@ -17,7 +17,15 @@ public final class IndexZones {
   /** Makes an immutable expression independent of the JDK's rules. */
   public static Expr record(Expr expr) {
     return Exprs.rewrite(
-        expr, node -> node instanceof Expr.Call call ? call.withZones(zonesFor(call)) : node);
+        expr, node -> node instanceof Expr.Call call ? recorded(call) : node);
+  }
+
+  private static Expr recorded(Expr.Call call) {
+    RecordedZones zones = zonesFor(call);
+    if (zones != null) {
+      ConstantBudget.charge(zones.packed());
+    }
+    return call.withZones(zones);
   }
 
   /** Takes out the rules that this JDK still has, which changes no result. */

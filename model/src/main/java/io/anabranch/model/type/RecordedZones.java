@@ -1,4 +1,10 @@
 package io.anabranch.model.type;
+import java.util.zip.InflaterInputStream;
+import java.util.zip.DeflaterOutputStream;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.io.ByteArrayOutputStream;
+import java.io.ByteArrayInputStream;
 
 import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
@@ -30,8 +36,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The rules that some regions had at one time, for what must give the same results after a JDK
  * update has changed them.
+ *
+ * @param packed the regions, encoded and deflated, since each expression has a copy of its own
  */
-public record RecordedZones(List<Region> regions) {
+public record RecordedZones(Bytes packed) {
+  private record Contents(List<Region> regions) {}
+
   /** Encoded rules, and the names that stand for them, in lower case. */
   public record Region(List<String> names, Bytes rules) {}
 
@@ -54,17 +64,36 @@ public record RecordedZones(List<Region> regions) {
 
   private record Loaded(Map<String, Supplier<ZoneRules>> byName, Supplier<Boolean> current) {}
 
+  /** Equal copies, in other indexes and shards, share what is unpacked. */
+  private static final LoadingCache<Bytes, Loaded> BY_CONTENT =
+      CacheBuilder.newBuilder()
+          .weakValues()
+          .build(CacheLoader.from(packed -> load(new RecordedZones(packed).regions())));
+
   /** Weak keys are compared by identity, which spares each row a hash of all the rules. */
-  private static final LoadingCache<List<Region>, Loaded> LOADED =
-      CacheBuilder.newBuilder().weakKeys().build(CacheLoader.from(RecordedZones::load));
+  private static final LoadingCache<Bytes, Loaded> LOADED =
+      CacheBuilder.newBuilder()
+          .weakKeys()
+          // The other cache gets a copy, or it would keep this one's key alive.
+          .build(CacheLoader.from(packed -> BY_CONTENT.getUnchecked(Bytes.wrap(packed.array()))));
 
   private static final Supplier<RecordedZones> ALL =
       Suppliers.memoize(
-          () -> present(Stream.concat(Regions.names(), ZoneAbbreviation.regionalNames())));
+          () -> of(present(Stream.concat(Regions.names(), ZoneAbbreviation.regionalNames()))));
+
+  public static RecordedZones of(List<Region> regions) {
+    var packed = new ByteArrayOutputStream();
+    try (var out = new DeflaterOutputStream(packed)) {
+      out.write(Wire.encode(Contents.class, new Contents(regions)).array());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new RecordedZones(Bytes.wrap(packed.toByteArray()));
+  }
 
   /** Records the JDK's rules for a zone, unless it follows no region. */
   public static Optional<RecordedZones> of(String name) {
-    return Optional.of(present(Stream.of(name))).filter(zones -> !zones.regions.isEmpty());
+    return Optional.of(present(Stream.of(name))).filter(regions -> !regions.isEmpty()).map(RecordedZones::of);
   }
 
   /** Records the JDK's rules for all regions. */
@@ -72,9 +101,17 @@ public record RecordedZones(List<Region> regions) {
     return ALL.get();
   }
 
+  public List<Region> regions() {
+    try (var in = new InflaterInputStream(new ByteArrayInputStream(packed.array()))) {
+      return Wire.decode(Contents.class, Bytes.wrap(in.readAllBytes())).regions();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Returns a zone as it was, given what its name means today. */
   public Zone asRecorded(String name, Zone today) {
-    Supplier<ZoneRules> rules = LOADED.getUnchecked(regions).byName().get(key(name));
+    Supplier<ZoneRules> rules = LOADED.getUnchecked(packed).byName().get(key(name));
     return rules != null && today instanceof Zone.OfRegion zone
         ? zone.following(rules.get())
         : today;
@@ -82,14 +119,14 @@ public record RecordedZones(List<Region> regions) {
 
   /** Returns whether this JDK has the same rules. */
   public boolean areCurrent() {
-    return LOADED.getUnchecked(regions).current().get();
+    return LOADED.getUnchecked(packed).current().get();
   }
 
   private static String key(String name) {
     return name.substring(name.startsWith(":") ? 1 : 0).toLowerCase(Locale.ROOT);
   }
 
-  private static RecordedZones present(Stream<String> names) {
+  private static List<Region> present(Stream<String> names) {
     Map<Bytes, List<String>> byRules = new LinkedHashMap<>();
     names
         .map(RecordedZones::key)
@@ -99,22 +136,19 @@ public record RecordedZones(List<Region> regions) {
             TimeZones.regionRules(name)
                 .ifPresent(rules ->
                     byRules.computeIfAbsent(encode(rules), _ -> new ArrayList<>()).add(name)));
-    return new RecordedZones(
-        byRules.entrySet().stream()
+    return byRules.entrySet().stream()
             .map(entry -> new Region(List.copyOf(entry.getValue()), entry.getKey()))
-            .toList());
+            .toList();
   }
 
-  private static Loaded load(List<Region> key) {
-    // The cache would keep an entry for ever whose value held its key.
-    List<Region> regions = new ArrayList<>(key);
+  private static Loaded load(List<Region> regions) {
     Map<String, Supplier<ZoneRules>> byName = new HashMap<>();
     for (Region region : regions) {
       Supplier<ZoneRules> rules = Suppliers.memoize(() -> decode(region.rules()));
       region.names().forEach(name -> byName.put(name, rules));
     }
     return new Loaded(
-        byName, Suppliers.memoize(() -> present(byName.keySet().stream()).regions.equals(regions)));
+        byName, Suppliers.memoize(() -> present(byName.keySet().stream()).equals(regions)));
   }
 
   private static Bytes encode(ZoneRules rules) {

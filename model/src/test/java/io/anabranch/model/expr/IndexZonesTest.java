@@ -1,4 +1,7 @@
 package io.anabranch.model.expr;
+import io.anabranch.model.schema.ColumnId;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,7 +27,7 @@ class IndexZonesTest {
   @Test
   void recordedRulesAreTheJdksOwn() {
     Bytes stored = Wire.encode(RecordedZones.class, RecordedZones.ofAll());
-    assertThat(stored.length()).isLessThan(250_000);
+    assertThat(stored.length()).isLessThan(40_000);
     RecordedZones all = Wire.decode(RecordedZones.class, stored);
     assertThat(all.areCurrent()).isTrue();
     long first = Instant.parse("1840-01-01T00:00:00Z").getEpochSecond();
@@ -53,12 +56,20 @@ class IndexZonesTest {
   void anIndexWithOtherRulesKeepsItsValuesAndMatchesNoQuery() {
     var dubai = RecordedZones.of("Asia/Dubai").orElseThrow().regions().getFirst().rules();
     var earlier =
-        new RecordedZones(List.of(new RecordedZones.Region(List.of("asia/tokyo"), dubai)));
+        RecordedZones.of(List.of(new RecordedZones.Region(List.of("asia/tokyo"), dubai)));
     Expr.Call query = inZone("Asia/Tokyo");
     Expr stored = Exprs.rewrite(query.withZones(earlier), node -> node);
     assertThat(value(stored)).isEqualTo(value(inZone("Asia/Dubai"))).isNotEqualTo(value(query));
     assertThat(IndexZones.withoutCurrent(stored)).isNotEqualTo(query);
     assertThat(IndexZones.withoutAny(stored)).isEqualTo(query);
+  }
+
+  @Test
+  void recordedRulesCountAmongTheConstantsOfAChange() {
+    Expr byColumn = Typing.function("timezone", List.of(new Expr.ColumnRef(Type.TEXT, new ColumnId(1)), NOON));
+    new ConstantBudget().run(() -> IntStream.range(0, 100).forEach(_ -> IndexZones.record(byColumn)));
+    assertThatThrownBy(() -> new ConstantBudget().run(() -> IntStream.range(0, 1000).forEach(_ -> IndexZones.record(byColumn))))
+        .hasMessageContaining("take more than 8 MB");
   }
 
   private static Expr.Call inZone(String name) {
