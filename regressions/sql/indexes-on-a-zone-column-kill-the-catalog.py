@@ -21,7 +21,9 @@ def main():
     try:
         cluster.sql("production", table + f"CREATE INDEX ON t ((at AT TIME ZONE {zone}));" * 1000)
     except psycopg2.Error as error:
-        expect((error.pgcode, bool(cluster.pids("catalog-1"))), ("54000", True), "the error, and whether the catalog runs")
+        expect(
+            (error.pgcode, bool(cluster.pids("catalog-1"))), ("54000", True), "the error, and whether the catalog runs"
+        )
 
 
 run(main)

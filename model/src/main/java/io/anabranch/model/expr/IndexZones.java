@@ -16,8 +16,7 @@ public final class IndexZones {
 
   /** Makes an immutable expression independent of the JDK's rules. */
   public static Expr record(Expr expr) {
-    return Exprs.rewrite(
-        expr, node -> node instanceof Expr.Call call ? recorded(call) : node);
+    return Exprs.rewrite(expr, node -> node instanceof Expr.Call call ? recorded(call) : node);
   }
 
   private static Expr recorded(Expr.Call call) {

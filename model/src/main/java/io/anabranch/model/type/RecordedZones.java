@@ -1,10 +1,4 @@
 package io.anabranch.model.type;
-import java.util.zip.InflaterInputStream;
-import java.util.zip.DeflaterOutputStream;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.io.ByteArrayOutputStream;
-import java.io.ByteArrayInputStream;
 
 import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
@@ -12,6 +6,10 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -31,6 +29,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,7 +93,9 @@ public record RecordedZones(Bytes packed) {
 
   /** Records the JDK's rules for a zone, unless it follows no region. */
   public static Optional<RecordedZones> of(String name) {
-    return Optional.of(present(Stream.of(name))).filter(regions -> !regions.isEmpty()).map(RecordedZones::of);
+    return Optional.of(present(Stream.of(name)))
+        .filter(regions -> !regions.isEmpty())
+        .map(RecordedZones::of);
   }
 
   /** Records the JDK's rules for all regions. */
@@ -137,8 +139,8 @@ public record RecordedZones(Bytes packed) {
                 .ifPresent(rules ->
                     byRules.computeIfAbsent(encode(rules), _ -> new ArrayList<>()).add(name)));
     return byRules.entrySet().stream()
-            .map(entry -> new Region(List.copyOf(entry.getValue()), entry.getKey()))
-            .toList();
+        .map(entry -> new Region(List.copyOf(entry.getValue()), entry.getKey()))
+        .toList();
   }
 
   private static Loaded load(List<Region> regions) {

@@ -1,12 +1,11 @@
 package io.anabranch.model.expr;
-import io.anabranch.model.schema.ColumnId;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.RecordedZones;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.TimeZones;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -55,8 +55,7 @@ class IndexZonesTest {
   @Test
   void anIndexWithOtherRulesKeepsItsValuesAndMatchesNoQuery() {
     var dubai = RecordedZones.of("Asia/Dubai").orElseThrow().regions().getFirst().rules();
-    var earlier =
-        RecordedZones.of(List.of(new RecordedZones.Region(List.of("asia/tokyo"), dubai)));
+    var earlier = RecordedZones.of(List.of(new RecordedZones.Region(List.of("asia/tokyo"), dubai)));
     Expr.Call query = inZone("Asia/Tokyo");
     Expr stored = Exprs.rewrite(query.withZones(earlier), node -> node);
     assertThat(value(stored)).isEqualTo(value(inZone("Asia/Dubai"))).isNotEqualTo(value(query));
@@ -66,9 +65,13 @@ class IndexZonesTest {
 
   @Test
   void recordedRulesCountAmongTheConstantsOfAChange() {
-    Expr byColumn = Typing.function("timezone", List.of(new Expr.ColumnRef(Type.TEXT, new ColumnId(1)), NOON));
-    new ConstantBudget().run(() -> IntStream.range(0, 100).forEach(_ -> IndexZones.record(byColumn)));
-    assertThatThrownBy(() -> new ConstantBudget().run(() -> IntStream.range(0, 1000).forEach(_ -> IndexZones.record(byColumn))))
+    Expr byColumn =
+        Typing.function("timezone", List.of(new Expr.ColumnRef(Type.TEXT, new ColumnId(1)), NOON));
+    new ConstantBudget()
+        .run(() -> IntStream.range(0, 100).forEach(_ -> IndexZones.record(byColumn)));
+    assertThatThrownBy(() ->
+            new ConstantBudget()
+                .run(() -> IntStream.range(0, 1000).forEach(_ -> IndexZones.record(byColumn))))
         .hasMessageContaining("take more than 8 MB");
   }
 

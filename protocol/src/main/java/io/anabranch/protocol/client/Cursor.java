@@ -50,16 +50,18 @@ final class Cursor {
             .call(
                 shard,
                 new Query(step, query.statement().withPageBytes(room.pageBytes()), query.at()));
-    this.stamp = first.thenApply(Queried::stamp);
+    this.stamp =
+        first.thenApply(queried -> {
+          cluster.sawStamp(queried.highestStamp());
+          return queried.stamp();
+        });
     this.worthKeeping =
         first.thenApply(queried ->
-            queried.reply() instanceof Page page
-                && page.more()
-                && !Boolean.TRUE.equals(queried.keepsNoInstant()));
+            queried.reply() instanceof Page page && page.more() && !queried.keepsNoInstant());
     this.ahead = Suppliers.ofInstance(first.thenCompose(queried -> received(queried.reply())));
   }
 
-  /** Waits for the first page, and returns a stamp that shows all that the query reads. */
+  /** Waits for the first page, and returns the stamp as of which the query reads. */
   long stamp() {
     return session.cancellation().await(stamp);
   }

@@ -49,7 +49,7 @@ final class ResumingCursor {
     this.cursor = new Cursor(session, shard, query, cursors);
   }
 
-  /** Waits for the first page, and returns a stamp that shows all that the query reads. */
+  /** Waits for the first page, and returns the stamp as of which the query reads. */
   long stamp() {
     if (!started) {
       started = true;

@@ -333,7 +333,7 @@ public final class ShardSession {
               point.choose(cursor.stamp());
             }
           });
-      cursors.forEach(cursor -> cluster.sawStamp(cursor.stamp()));
+      cursors.forEach(ResumingCursor::stamp);
       return Result.streaming(plan, cursors);
     } catch (RuntimeException e) {
       cursors.forEach(ResumingCursor::close);

@@ -201,12 +201,13 @@ public final class StatementRequests {
   /**
    * A query's first page.
    *
-   * @param stamp a stamp that shows all that the query reads
+   * @param stamp the stamp as of which it reads
+   * @param highestStamp that of the latest commit that it may show, which later writes must follow
    * @param keepsNoInstant true if there is no other replica to keep one, or no disk to log one
    */
-  public record Queried(Reply reply, long stamp, @Nullable Boolean keepsNoInstant) {
+  public record Queried(Reply reply, long stamp, long highestStamp, boolean keepsNoInstant) {
     public Queried(Reply reply, long stamp) {
-      this(reply, stamp, null);
+      this(reply, stamp, stamp, false);
     }
   }
 

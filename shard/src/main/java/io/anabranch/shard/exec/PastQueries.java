@@ -131,10 +131,11 @@ public final class PastQueries {
       return concluded.thenCompose(_ -> run(query, at));
     }
     View view = reads.past().view(statement, source, at);
+    long highest = reads.past().highestStamp(statement, source, at);
     try (Snapshot store = view.snapshot().get()) {
       return queries
           .firstPage(query, compiled, transaction, view, store)
-          .thenApply(reply -> new Queried(reply, at.stamp()));
+          .thenApply(reply -> new Queried(reply, at.stamp(), highest, false));
     }
   }
 }

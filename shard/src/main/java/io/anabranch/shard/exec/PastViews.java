@@ -57,6 +57,14 @@ final class PastViews {
     return new View(database, version::open, changes, version.logIndex());
   }
 
+  /** Returns the highest stamp in a view, which for a read of one shard can be above its own. */
+  long highestStamp(Statement statement, Source source, ReadAt at) {
+    return met(statement, source, at).stream()
+        .filter(undecided -> undecided.isVisible(at))
+        .mapToLong(Undecided::stamp)
+        .reduce(at.stamp(), Math::max);
+  }
+
   private List<Undecided> met(Statement statement, Source source, ReadAt at) {
     if (database(statement.database(), at.stamp()).schema().version()
         != statement.schemaVersion()) {

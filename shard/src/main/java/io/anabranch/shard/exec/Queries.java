@@ -41,6 +41,7 @@ public final class Queries {
             new Queried(
                 reply,
                 term.stamps().current(),
+                term.stamps().current(),
                 term.shard().peers().isEmpty() || term.shard().disks().isShort()));
   }
 

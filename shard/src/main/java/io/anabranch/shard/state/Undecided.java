@@ -57,6 +57,11 @@ public final class Undecided {
     return stampIfCommitted;
   }
 
+  /** Returns the stamp that it has committed with. */
+  public long stamp() {
+    return stampIfCommitted.resultNow().orElseThrow();
+  }
+
   /**
    * Returns whether a read must show it. It must have concluded. One that rides a switch shows with
    * the new schema, whatever the stamps.

@@ -19,6 +19,7 @@ import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.CommitRequests.Commit;
+import io.anabranch.protocol.sql.StampRequests.Fence;
 import io.anabranch.protocol.sql.StatementRequests.Autocommit;
 import io.anabranch.protocol.sql.StatementRequests.Execute;
 import io.anabranch.protocol.sql.StatementRequests.Interrupt;
@@ -702,6 +703,29 @@ class CommitProtocolTest extends ShardsTest {
     t.set(0, 1, "v", "v + 1").count(transaction);
     t.set(1, 1, "v", "v + 1").count(transaction);
     return transaction;
+  }
+
+  @Test
+  void aWriteFollowsAPreparedCommitThatItsConnectionHasRead() {
+    long version = shards.schema().version();
+    var latest = new AtomicReference<Autocommit>();
+    ShardSession copier = watching(Autocommit.class, latest::set);
+    t.set(0, 2, "v", "v").count(copier);
+    long raised = 100;
+    shards
+        .router(new NodeId("reader"), NodeKind.PRODUCTION_GATEWAY)
+        .ask(1, new Fence(Shards.DATABASE, raised, version));
+
+    var commit = voteAndFallSilent();
+    try (ReadPoint point = copier.readPoint(version, Set.of(0), false)) {
+      assertThat(TestTable.text(copier.execute(t.get(0, 1).plan(), t.get(0, 1).shards(), point)))
+          .containsExactly("1|11");
+    }
+    t.set(0, 2, "v", "11").count(copier);
+
+    assertThat(latest.get().seen().stamp()).isGreaterThan(raised);
+    shards.heal();
+    commit.join();
   }
 
   private void assertBothAreFreeAndHold(int value, String when) {
