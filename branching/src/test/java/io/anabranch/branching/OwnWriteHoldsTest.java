@@ -344,6 +344,17 @@ class OwnWriteHoldsTest {
   }
 
   @Test
+  void aCommitThatIsLoggedBehindProductionsNewKeyHidesTheRowThatItFound() {
+    pair.ddl(branch, BY_CODE);
+    RowChange delete = pair.deleteLater(branch, "1,1,10,p");
+    pair.put(PRODUCTION, "1,1,10,changed");
+    pair.alterProduction("ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a, id, v)");
+    pair.await(branch);
+    pair.commit(branch, List.of(delete));
+    assertShows("1,2,20,p", "1,3,30,p");
+  }
+
+  @Test
   void anInsertUnderAWiderKeyHidesNothing() {
     pair.ddl(branch, WIDER);
     pair.put(branch, "1,1,11,own");

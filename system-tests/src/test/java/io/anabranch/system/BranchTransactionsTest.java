@@ -7,6 +7,8 @@ import io.anabranch.testkit.cluster.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 /** A transaction that stays open on a branch while its base rows, and its schema, move under it. */
@@ -98,6 +100,61 @@ class BranchTransactionsTest {
             .containsExactly("1|mine", "2|p0");
       }
     }
+  }
+
+  @Test
+  void itFailsIfProductionTakesAnotherKeyForTheRowsThatItFound() throws Exception {
+    String key = "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a, %s)";
+    try (TestCluster cluster = TestCluster.start(1, 1)) {
+      cluster.execute(
+          PRODUCTION,
+          "CREATE TABLE t (a int, id int, ref int NOT NULL, code int NOT NULL, v int, PRIMARY KEY (a, id))",
+          "INSERT INTO t SELECT 1, n, n, n, 0 FROM generate_series(1, 5) n");
+      for (String name : List.of(BRANCH, "plain", "other")) {
+        cluster.ok("branch", "create", name);
+      }
+      cluster.execute(BRANCH, key.formatted("code"));
+      cluster.execute("other", key.formatted("ref"));
+      try (Connection deletes = begin(cluster, BRANCH, "DELETE FROM t WHERE id = 1");
+          Connection updates = begin(cluster, BRANCH, "UPDATE t SET v = 1 WHERE id = 2");
+          Connection locks = begin(cluster, BRANCH, "SELECT v FROM t WHERE id = 3 FOR UPDATE");
+          Connection inserts = begin(cluster, BRANCH, "INSERT INTO t VALUES (1, 6, 6, 6, 0)");
+          Connection plain = begin(cluster, "plain", "DELETE FROM t WHERE id > 1")) {
+        cluster.execute(PRODUCTION, "UPDATE t SET ref = -ref, code = -code");
+        cluster.merge("other");
+        cluster.ok("branch", "wait", BRANCH);
+        cluster.ok("branch", "wait", "plain");
+        assertOvertaken(deletes::commit);
+        assertOvertaken(() -> updates.createStatement().execute("SELECT * FROM t"));
+        assertOvertaken(() -> locks.createStatement().execute("UPDATE t SET v = 1 WHERE id = 3"));
+        inserts.commit();
+        plain.commit();
+      }
+      try (Connection later = begin(cluster, BRANCH, "DELETE FROM t WHERE id = 4")) {
+        mergeOther(cluster);
+        cluster.ok("branch", "wait", BRANCH);
+        later.commit();
+      }
+      assertThat(cluster.query(BRANCH, "SELECT id, v FROM t ORDER BY id"))
+          .containsExactly("1|0", "2|0", "3|0", "5|0", "6|0");
+      assertThat(cluster.query("plain", "SELECT id FROM t")).containsExactly("1");
+    }
+  }
+
+  private static Connection begin(TestCluster cluster, String database, String sql)
+      throws SQLException {
+    Connection connection = cluster.connect(database);
+    connection.setAutoCommit(false);
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+    return connection;
+  }
+
+  private static void assertOvertaken(ThrowingCallable step) {
+    assertThatThrownBy(step)
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("40001"));
   }
 
   private static void mergeOther(TestCluster cluster) throws SQLException {

@@ -39,6 +39,11 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch cl
   }
 
   @Override
+  public Long sourceNaming(TableId table) {
+    return branch.overlay().identity(table, branch.base().tables().get(table)).naming();
+  }
+
+  @Override
   public TableReader shadow(TableId table, StoreReader store) {
     return new PendingView(branch, store).table(table);
   }

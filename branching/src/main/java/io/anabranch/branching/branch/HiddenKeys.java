@@ -19,6 +19,8 @@ import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.store.Batch;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
+import io.anabranch.store.TreeReader;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,6 +43,9 @@ final class HiddenKeys {
   private final RowIdentity identity;
   private final @Nullable BaseTable base;
   private final long baseVersion;
+  private final long anchorVersion;
+  private final KeyMappings mappings;
+  private final Map<Long, Function<Bytes, Optional<Bytes>>> formerKeys = new HashMap<>(0);
   private final Trees trees;
   private final @Nullable Function<Bytes, Optional<Bytes>> ofRow;
   private final boolean followsFromOwnKey;
@@ -53,6 +58,8 @@ final class HiddenKeys {
     ownRows = branch.overlay().rows().placement(table).rows();
     base = branch.base().tables().get(table);
     baseVersion = branch.base().productionVersion();
+    anchorVersion = branch.anchor().productionVersion();
+    mappings = new KeyMappings(history);
     identity = branch.overlay().identity(table, base);
     trees = branch.baseTrees(store);
     RowMapping fromRow = identity.fromRow();
@@ -99,7 +106,8 @@ final class HiddenKeys {
     if (identity.isOwnKey()) {
       return Optional.of(change.key());
     }
-    Optional<Bytes> named = wasOwn ? Optional.empty() : identity.namedBy(source);
+    Optional<Bytes> named =
+        wasOwn ? Optional.empty() : identity.namedBy(source).or(() -> renamed(change));
     if (named.isPresent()) {
       return named;
     }
@@ -108,6 +116,31 @@ final class HiddenKeys {
     }
     // Deleting an own row must not uncover a row that arrived later under its key.
     return (wasOwn ? change.after() == null : foundRow) ? rowAt(change.key()) : Optional.empty();
+  }
+
+  /**
+   * The keys may move after a commit's last check. Its row is then the one under its key, if that
+   * had the identity in its source.
+   */
+  private Optional<Bytes> renamed(RowChange change) {
+    RowIdentity.Name name = RowIdentity.Name.in(change.source()).orElse(null);
+    if (name == null || base == null) {
+      return Optional.empty();
+    }
+    Function<Bytes, Optional<Bytes>> formerly =
+        formerKeys.computeIfAbsent(
+            Objects.requireNonNullElse(name.version(), anchorVersion),
+            version ->
+                mappings
+                    .keyOf(base.source(), baseVersion, version)
+                    .map(RowIdentity::keysBy)
+                    .orElse(_ -> Optional.empty()));
+    TreeReader rows = trees.open(base.sourceRows());
+    return base.sourceKeys(change.key(), trees).stream()
+        .filter(key ->
+            Optional.ofNullable(rows.get(key)).flatMap(formerly).equals(Optional.of(name.key())))
+        .findFirst()
+        .flatMap(identity.ofSource(base, trees));
   }
 
   /** Holds the row that an own row keeps from showing, before a change of key parts the two. */

@@ -12,6 +12,7 @@ import io.anabranch.model.type.Type;
 import io.anabranch.store.TreeReader;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -32,6 +33,22 @@ public record RowIdentity(
     boolean isOwnKey,
     @Nullable RowMapping fromRow,
     @Nullable RowMapping fromSource) {
+  private static final long ANCHOR = -1;
+  private static final long NO_NAMES = -2;
+
+  /** What a source says: a row's identity, and the version of that. */
+  record Name(@Nullable Long version, Bytes key) {
+    static Optional<Name> in(@Nullable Bytes source) {
+      if (source == null || !RowChange.namesRow(source)) {
+        return Optional.empty();
+      }
+      byte[] name = RowChange.keyIn(source).array();
+      long tag = ByteBuffer.wrap(name).getLong();
+      Bytes key = Bytes.wrap(Arrays.copyOfRange(name, Long.BYTES, name.length));
+      return Optional.of(new Name(tag == ANCHOR ? null : tag, key));
+    }
+  }
+
   /** Both sides have the key that production had at the anchor. */
   static final RowIdentity SHARED_KEY = new RowIdentity(null, true, null, null);
 
@@ -62,15 +79,16 @@ public record RowIdentity(
 
   /** Returns the identity in a source, unless the keys have moved since the statement ran. */
   Optional<Bytes> namedBy(@Nullable Bytes source) {
-    return Optional.ofNullable(source)
-        .filter(RowChange::namesRow)
-        .map(named -> RowChange.keyIn(named).array())
-        .filter(name -> ByteBuffer.wrap(name).getLong() == tag())
-        .map(name -> Bytes.wrap(Arrays.copyOfRange(name, Long.BYTES, name.length)));
+    return Name.in(source).filter(name -> Objects.equals(name.version(), version)).map(Name::key);
+  }
+
+  /** Returns a number that two identities share if they give a row the same source. */
+  long naming() {
+    return isOwnKey ? NO_NAMES : tag();
   }
 
   private long tag() {
-    return version == null ? -1 : version;
+    return version == null ? ANCHOR : version;
   }
 
   static boolean hasEqualForms(Type type) {

@@ -204,7 +204,7 @@ public final class Committer {
 
   private @Nullable CompletableFuture<Void> obstacle(ShardTransaction transaction, boolean votes) {
     transaction.requireAlive();
-    term.database(transaction.database());
+    transaction.found().requireSameNames(term.database(transaction.database()));
     CompletableFuture<Void> unsettled = transactions.earlyReleases().turnOf(transaction);
     if (unsettled == null) {
       unsettled = transactions.unsettled(transaction);

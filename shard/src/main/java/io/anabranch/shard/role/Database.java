@@ -33,6 +33,15 @@ public interface Database {
    */
   int rowCost(TableId table);
 
+  /**
+   * Returns a number that changes whenever a table's rows get other {@linkplain
+   * TableReader#sourceOf sources}, which takes no swap of this database. It is null if they have
+   * none.
+   */
+  default @Nullable Long sourceNaming(TableId table) {
+    return null;
+  }
+
   /** Returns a table as its pending switch will have it. Its trees must be complete. */
   TableReader shadow(TableId table, StoreReader store);
 

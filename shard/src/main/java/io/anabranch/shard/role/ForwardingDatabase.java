@@ -38,6 +38,11 @@ public interface ForwardingDatabase extends Database {
   }
 
   @Override
+  default @Nullable Long sourceNaming(TableId table) {
+    return below().sourceNaming(table);
+  }
+
+  @Override
   default int rowCost(TableId table) {
     return below().rowCost(table);
   }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     in common with the state that the token named
  * @param doom why it can no longer commit, if it is kept only to say so
  * @param scratch where its other writes and locks are, if it has staged any
+ * @param namings on a branch, how the rows that it has found in each table were named
  */
 public record SavedTransaction(
     DatabaseId database,
@@ -28,7 +29,8 @@ public record SavedTransaction(
     List<Write> writes,
     List<SchemaChange> missedSwaps,
     Reply.@Nullable Failed doom,
-    @Nullable Long scratch) {
+    @Nullable Long scratch,
+    @Nullable Map<TableId, Long> namings) {
   /** One version of a row, or its deletion. The row that it replaces is read again. */
   public record Write(
       int step, TableId table, Bytes key, @Nullable Bytes row, @Nullable Bytes source) {}

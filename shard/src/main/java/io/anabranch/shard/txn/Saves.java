@@ -117,7 +117,8 @@ public final class Saves {
             transaction.writes().savedThrough(step),
             transaction.missedSwaps().stream().map(Translation::change).toList(),
             doom == null ? null : Reply.Failed.of(doom),
-            scratch);
+            scratch,
+            transaction.found().saved());
     transaction.saveState().saved(copyOf(transaction, saved));
     lastChange = term.propose(new ShardCommand.Save(transaction.id(), saved));
   }

@@ -55,6 +55,7 @@ public final class ShardTransaction {
   private final WriteSet writes = new WriteSet(memory);
   private final HeldLocks locks = new HeldLocks(memory);
   private final Moves moves = new Moves();
+  private final FoundRows found = new FoundRows();
   private final Staging staging = new Staging(memory);
   private final Answers answers = new Answers();
   private final SaveState saveState = new SaveState();
@@ -122,6 +123,10 @@ public final class ShardTransaction {
 
   public Moves moves() {
     return moves;
+  }
+
+  public FoundRows found() {
+    return found;
   }
 
   public Staging staging() {
@@ -214,6 +219,7 @@ public final class ShardTransaction {
     doom = saved.doom() == null ? null : saved.doom().error();
     lineage.inherit(saved.stepsByToken());
     tables.addAll(saved.tables());
+    found.restore(saved.namings());
     saved.missedSwaps().forEach(change -> missedSwaps.add(new Translation(change)));
   }
 
@@ -258,6 +264,7 @@ public final class ShardTransaction {
 
   void forgetTables() {
     tables.clear();
+    found.clear();
     missedSwaps.clear();
   }
 

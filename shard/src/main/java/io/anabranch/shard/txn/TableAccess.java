@@ -11,6 +11,7 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.query.TableRules.UniqueValue;
 import io.anabranch.shard.query.Violations;
+import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.shard.staging.RowVersion;
 import io.anabranch.shard.staging.StagedRows;
@@ -41,6 +42,7 @@ public final class TableAccess {
   private final CommittedRows committed;
   private final int trees;
   private @Nullable StagedRows staged;
+  private @Nullable Long naming;
 
   public TableAccess(
       Transactions transactions,
@@ -57,12 +59,21 @@ public final class TableAccess {
     this.committed = new CommittedRows(reader());
     this.trees = term.database(transaction.database()).rowCost(table);
     this.staged = stagedRows();
+    this.naming = presentNaming();
   }
 
   /** Starts a new task: since the last one, a branch may have moved the table to other trees. */
   public void refresh() {
     committed.readFrom(reader(), term.shard().store().appliedIndex());
     staged = stagedRows();
+    naming = presentNaming();
+  }
+
+  /** Fails if the rows that the transaction has found had other names. */
+  private @Nullable Long presentNaming() {
+    Database database = term.database(transaction.database());
+    transaction.found().requireSameNames(database);
+    return database.sourceNaming(table);
   }
 
   private @Nullable StagedRows stagedRows() {
@@ -158,6 +169,7 @@ public final class TableAccess {
    * says that the row was written.
    */
   public void lockFoundRow(Bytes key) {
+    transaction.found().note(table, naming);
     TableReader rows = committed.table();
     if (rows.keysCanMove() && !writtenAfter(-1, key) && committed.get(key) != null) {
       Bytes source = rows.sourceOf(key, true);
@@ -214,6 +226,7 @@ public final class TableAccess {
     if (after == null) {
       return false;
     }
+    transaction.found().note(table, naming);
     put(key, before, after, committed.table().sourceOf(key, true));
     transaction.wentAhead();
     if (unlogged != null) {

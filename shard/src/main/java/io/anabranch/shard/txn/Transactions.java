@@ -236,8 +236,25 @@ public final class Transactions {
       undoAfter(transaction, step.keepThrough());
       transaction.startStep(step.number(), step.keepThrough() > 0);
     }
+    checkFoundRows(transaction);
     transaction.requireAlive();
     return transaction;
+  }
+
+  /** The feed takes no locks, so a transaction learns only now that its rows have other names. */
+  private void checkFoundRows(ShardTransaction transaction) {
+    if (!transaction.found().any()) {
+      return;
+    }
+    Database database = term.shard().role().database(transaction.database());
+    if (database == null || !transaction.found().areRenamedIn(database)) {
+      return;
+    }
+    if (transaction.holdsLocks()) {
+      doom(transaction, FoundRows.renamed());
+    } else {
+      transaction.found().clear();
+    }
   }
 
   public void undoAfter(ShardTransaction transaction, int step) {
