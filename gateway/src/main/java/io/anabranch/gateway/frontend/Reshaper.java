@@ -53,6 +53,7 @@ final class Reshaper {
         described.stream()
             .map(column -> {
               int position = find(now, column, described);
+              requireOwnName(now, column, described);
               return new Source(
                   column, position, ExactConversion.of(now.get(position).type(), column.type()));
             })
@@ -112,6 +113,23 @@ final class Reshaper {
         .findFirst()
         .orElseThrow(
             () -> OutdatedStatement.error("Column \"" + wanted.name() + "\" was dropped."));
+  }
+
+  /** A client would read one column by that name, and write another. */
+  private static void requireOwnName(
+      List<ResultColumn> now, ResultColumn wanted, List<ResultColumn> described) {
+    boolean renamed =
+        now.stream()
+            .anyMatch(column -> isSame(column, wanted) && !column.name().equals(wanted.name()));
+    if (renamed
+        && now.stream()
+            .anyMatch(column ->
+                takesPlaceOf(column, wanted)
+                    && described.stream()
+                        .noneMatch(other ->
+                            isSame(column, other) && other.name().equals(column.name())))) {
+      throw OutdatedStatement.error("Another column is now named \"" + wanted.name() + "\".");
+    }
   }
 
   private static boolean isSame(ResultColumn column, ResultColumn other) {

@@ -11,6 +11,7 @@ import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Texts;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Zone;
+import io.anabranch.sql.bind.Parameters.Use;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -75,13 +76,14 @@ final class SentParameters {
     if (decoded == null || !decoded.types().equals(types)) {
       Object[] values = new Object[types.size()];
       for (int i = 0; i < values.length; i++) {
+        Use use = plan.parameterUses().get(i);
         if (!plan.arrayParameters().contains(i)) {
-          values[i] = decode(encoded.get(i), formats.isBinary(i), i, types.get(i));
+          values[i] = decode(encoded.get(i), formats.isBinary(i), i, types.get(i), use);
         } else if (encoded.get(i) != null) {
           SentArray array = Objects.requireNonNull(arrays(plan).get(i));
           List<@Nullable Object> elements = new ArrayList<>();
           for (byte[] element : array.elements()) {
-            elements.add(decode(element, array.binary(), i, types.get(i)));
+            elements.add(decode(element, array.binary(), i, types.get(i), use));
           }
           values[i] = elements;
         }
@@ -94,7 +96,8 @@ final class SentParameters {
   /** Checks the parameters of a statement that has no plan against their declared types. */
   void requireWellFormed() {
     for (int i = 0; i < encoded.size(); i++) {
-      var _ = decode(encoded.get(i), formats.isBinary(i), i, sentTypes.get(i).element());
+      var _ =
+          decode(encoded.get(i), formats.isBinary(i), i, sentTypes.get(i).element(), Use.PASSED_ON);
     }
   }
 
@@ -167,7 +170,7 @@ final class SentParameters {
   }
 
   private @Nullable Object decode(
-      byte @Nullable [] raw, boolean binary, int parameter, Type wanted) {
+      byte @Nullable [] raw, boolean binary, int parameter, Type wanted, Use use) {
     if (raw == null) {
       return null;
     }
@@ -178,8 +181,12 @@ final class SentParameters {
     if (sent.equals(wanted)) {
       return asSent(raw, binary, parameter);
     }
+    boolean converts = !sent.isText() && isMeantAsSent(raw, binary, parameter);
+    if ((converts || sent.isEnum()) && wanted.isText() && !worksAsText(sent, use)) {
+      throw outdated(parameter, "as a text it would give another answer");
+    }
     // The binary form of a text or an enum is its text.
-    if (sent.isText() || !isMeantAsSent(raw, binary, parameter)) {
+    if (!converts) {
       return parse(wanted, raw);
     }
     Object converted;
@@ -194,6 +201,19 @@ final class SentParameters {
       throw outdated(parameter, "it is another text if it is read as that");
     }
     return converted;
+  }
+
+  /** Texts have another order, and equal values such as 1.5 and 1.50 have unequal texts. */
+  private static boolean worksAsText(Type type, Use use) {
+    return switch (use) {
+      case PASSED_ON -> true;
+      case TESTED_FOR_EQUALITY ->
+          switch (type.kind()) {
+            case BOOLEAN, SMALLINT, INTEGER, BIGINT, UUID, BYTEA, DATE, TIMESTAMP, ENUM -> true;
+            default -> false;
+          };
+      case ORDERED_OR_COMPUTED -> false;
+    };
   }
 
   private SqlException outdated(int parameter, String problem) {

@@ -5,6 +5,7 @@ import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.Slots;
 import io.anabranch.model.type.Type;
+import io.anabranch.sql.bind.Parameters;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record Planned(
     long schemaVersion,
     List<Type> parameterTypes,
+    List<Parameters.Use> parameterUses,
     Set<Integer> arrayParameters,
     Slots slots,
     @Nullable List<ResultColumn> columns,

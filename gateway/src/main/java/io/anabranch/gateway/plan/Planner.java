@@ -77,6 +77,7 @@ public final class Planner {
     return new Planned(
         planning.schema.version(),
         planning.parameters.types(),
+        planning.parameters.uses(),
         planning.arrays.used(),
         planning.slots,
         plan.columns(),
@@ -94,6 +95,7 @@ public final class Planner {
     return new Planned(
         planning.schema.version(),
         planning.parameters.types(),
+        planning.parameters.uses(),
         planning.arrays.used(),
         planning.slots,
         plan.returning().isEmpty() ? null : plan.returning(),

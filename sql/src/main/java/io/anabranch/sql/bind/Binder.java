@@ -21,6 +21,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Turns terms into typed expressions, by PostgreSQL's rules. */
 public final class Binder {
@@ -272,9 +273,11 @@ public final class Binder {
     boolean membership = term.symbol().equals(term.all() ? "<>" : "=");
     int before = termsBound.get();
     Expr given = bindOpen(term.value());
-    // Such an array is text, whose trailing blanks count.
+    // Such an array is text, whose trailing blanks count. A pattern meets a char as it is.
     Expr value =
         given.type().kind() == Type.Kind.CHAR
+                && Stream.of(Expr.Comparison.values())
+                    .anyMatch(each -> each.symbol().equals(term.symbol()))
                 && elements.stream().anyMatch(Term.Parameter.class::isInstance)
                 && elements.stream().allMatch(this::isUntyped)
             ? Typing.cast(given, Type.TEXT)

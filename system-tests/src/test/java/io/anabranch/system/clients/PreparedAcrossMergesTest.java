@@ -85,7 +85,7 @@ class PreparedAcrossMergesTest {
           "gross",
           "ALTER TABLE invoices ADD gross int",
           "ALTER TABLE invoices RENAME fee TO old_fee",
-          "ALTER TABLE invoices ADD fee int");
+          "ALTER TABLE invoices ADD new_fee int");
       for (int i = 0; i < statements.size(); i++) {
         assertThat(run(client, "s" + i)).as(statements.get(i)).isEqualTo(before.get(i));
       }
@@ -109,6 +109,59 @@ class PreparedAcrossMergesTest {
       for (String sure : List.of("paid true", "paid 0x01", "any {true,maybe}")) {
         assertThat(run(client, sure)).as(sure).isEqualTo("1");
       }
+    }
+  }
+
+  @Test
+  void aParameterThatComparesInAnotherWayAsTextIsRefused() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TYPE grade AS ENUM ('low', 'high')",
+        "CREATE TABLE items (id int PRIMARY KEY, price numeric(8,2), qty int, g grade)",
+        "INSERT INTO items VALUES (1, 1.5, 10, 'high')");
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      prepare(client, "price", "SELECT count(*) FROM items WHERE price = $1");
+      prepare(client, "prices", "SELECT count(*) FROM items WHERE price = ANY($1)");
+      prepare(client, "below", "DELETE FROM items WHERE qty < $1 RETURNING id");
+      prepare(client, "most", "SELECT greatest(qty, $1) FROM items");
+      prepare(client, "grade", "SELECT count(*) FROM items WHERE g < $1");
+      prepare(client, "qty", "SELECT count(*) FROM items WHERE qty IN ($1, $2)");
+      prepare(client, "same", "SELECT count(*) FROM items WHERE g = $1");
+      prepare(
+          client,
+          "set",
+          "UPDATE items SET price = coalesce($1, price) WHERE qty = $2 RETURNING id");
+      merge(
+          "words",
+          "ALTER TABLE items ALTER price TYPE text, ALTER qty TYPE text, ALTER g TYPE text");
+      for (String other : List.of("price 1.5", "prices {1.5}", "below 9", "most 9", "grade low")) {
+        assertThat(run(client, other)).as(other).isEqualTo("E 0A000");
+      }
+      for (String same : List.of("qty 9|10", "same high", "set 2.5|10")) {
+        assertThat(run(client, same)).as(same).isEqualTo("1");
+      }
+    }
+  }
+
+  @Test
+  void aColumnIsNotShownUnderAnotherColumnsName() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance int)",
+        "INSERT INTO accounts VALUES (1, 100)");
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      prepare(client, "read", "SELECT * FROM accounts");
+      prepare(client, "inner", "SELECT * FROM (SELECT * FROM accounts) a");
+      prepare(client, "write", "UPDATE accounts SET balance = 110 RETURNING *");
+      prepare(client, "named", "SELECT balance FROM accounts");
+      merge(
+          "balances",
+          "ALTER TABLE accounts RENAME balance TO old_balance",
+          "ALTER TABLE accounts ADD balance bigint USING old_balance + 1");
+      for (String star : List.of("read", "inner", "write")) {
+        assertThat(run(client, star)).as(star).isEqualTo("E 0A000");
+      }
+      assertThat(run(client, "named")).isEqualTo("101");
     }
   }
 
