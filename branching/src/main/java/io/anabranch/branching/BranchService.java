@@ -14,6 +14,7 @@ import io.anabranch.branching.mirror.LostRows;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.mirror.MirrorState;
+import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.read.TableMisfits;
 import io.anabranch.branching.seed.SeedCopier;
 import io.anabranch.branching.support.Handlers;
@@ -237,6 +238,8 @@ final class BranchService {
     Freshness freshness = leadership.get().feeder().freshness();
     Branch branch = entry.branch();
     long production = freshness.productionPosition(host.data().feed().applied());
+    ProductionTables mirror = host.data().mirror().tables();
+    long mirrorVersion = mirror == null ? 0 : mirror.version();
     if (branch == null) {
       return _ ->
           new BranchRequests.BranchReport(
@@ -246,6 +249,7 @@ final class BranchService {
                   : BranchRequests.Feeding.CATCHING_UP,
               0,
               0,
+              mirrorVersion,
               0,
               0,
               production,
@@ -263,6 +267,7 @@ final class BranchService {
             entry.order() != null ? BranchRequests.Feeding.AWAITING_CUT : branch.feeding(),
             branch.cutId(),
             branch.schema().version(),
+            mirrorVersion,
             branch.startPosition(),
             applied.position(),
             production,

@@ -405,6 +405,7 @@ final class FakeShards {
           0,
           0,
           0,
+          0,
           BranchRequests.Building.NONE);
     }
 

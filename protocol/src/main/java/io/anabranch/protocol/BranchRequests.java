@@ -113,12 +113,18 @@ public final class BranchRequests {
       long productionPosition,
       @Nullable String problem) {}
 
-  /** One branch on one shard. The cut id is that of the last marker that it acted on. */
+  /**
+   * One branch on one shard.
+   *
+   * @param cutId that of the last marker that it acted on
+   * @param mirrorVersion the version of production's schema that the shard has come to
+   */
   public record BranchReport(
       DatabaseId branch,
       Feeding feeding,
       long cutId,
       long schemaVersion,
+      long mirrorVersion,
       long startPosition,
       long appliedPosition,
       long productionPosition,

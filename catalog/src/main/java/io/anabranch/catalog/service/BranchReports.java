@@ -315,9 +315,13 @@ final class BranchReports {
       case SEEDING -> BranchState.SEEDING;
       case PAUSED -> BranchState.PAUSED;
       case LIVE, DROPPING ->
-          reports.stream().anyMatch(report -> report.feeding() == Feeding.NEEDS_REBASE)
-                  && !isBeingRebased(before, branch)
-                  && !isBeingRebased(term.state(), branch)
+          reports.stream()
+                  .filter(report -> report.feeding() == Feeding.NEEDS_REBASE)
+                  .mapToLong(BranchReport::mirrorVersion)
+                  .distinct()
+                  .anyMatch(seen ->
+                      !isBeingRebased(before, branch, seen)
+                          && !isBeingRebased(term.state(), branch, seen))
               ? BranchState.NEEDS_REBASE
               : BranchState.LIVE;
     };
@@ -327,12 +331,12 @@ final class BranchReports {
    * A branch may hold for a moment at a swap after which it is rebased, or which was reverted.
    * Nobody need act on that.
    */
-  private static boolean isBeingRebased(CatalogState state, Branch branch) {
+  private static boolean isBeingRebased(CatalogState state, Branch branch, long mirrorVersion) {
     Branch present = state.branches().get(branch.id());
     if (present != null
         && (present.definition().baseVersion() != branch.definition().baseVersion()
             || new Bystander(state, present).awaitsRebase()
-            || new Bystander(state, present).isFreedByRevert())) {
+            || new Bystander(state, present).awaitsRevert(mirrorVersion))) {
       return true;
     }
     return state

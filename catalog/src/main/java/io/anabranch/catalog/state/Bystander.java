@@ -53,9 +53,14 @@ public final class Bystander {
             .anyMatch(swap -> isRebasedBy(StoredChanges.visible(swap.plan().change())));
   }
 
-  /** Returns whether every rewrite that could hold the branch has been reverted since. */
-  public boolean isFreedByRevert() {
-    return state.production().changesSince(branch.definition().baseVersion()).stream()
+  /**
+   * Returns whether a revert may yet end the hold on a shard whose mirror has come to a version. A
+   * shard that has seen every revert knows better than the catalog what holds the branch.
+   */
+  public boolean awaitsRevert(long mirrorVersion) {
+    long seen = Math.max(mirrorVersion, branch.definition().baseVersion());
+    return seen < state.production().current().version()
+        && state.production().changesSince(seen).stream()
             .anyMatch(change -> change.reversal() != null)
         && rewritten().isEmpty();
   }
