@@ -1,4 +1,4 @@
-# An own rank in Flyway's history hides another branch's migration
+# An own rank in Flyway's history hid another branch's migration
 
 **Found by:** Independent model-run testing of 03e44ccd.
 
@@ -6,11 +6,11 @@
 
 **Cause.** Flyway chooses its keys itself, and an own row hides production's of the same key. Production's history is right, since ranks are numbered afresh.
 
-**Fix, in part.** When the second branch is recorded, its row is made equal to the one that it hides. The branch then shows production's history.
+**Fix.** After its rebase, `branch rebase` inserts each hidden migration on the branch, at the next free rank, as an SQL client. No own row changes, and the order is that in which the branch got them.
+When the branch is recorded, its rows are made equal to those that they hide. It then shows production's history.
 
-**Test.** `MigrationToolsTest.aRecordedBranchNoLongerHidesTheMigrationThatGotItsRank`.
+**Tests.** `MigrationToolsTest.flywayGoesOnAfterARebaseOntoAMigrationOfTheSameRank`, with the real tool, and `aRecordedBranchNoLongerHidesTheMigrationThatGotItsRank`.
 
-**Open.** A branch that is rebased before its own merge still lacks the row, which the script shows. Moving the own row to a free rank would only meet the next recording.
+**Along the way.** Moving the own row would change what the client wrote. Ranks that never meet, whether the branch's lie at the far end of their type or production's leave gaps, would show every unrebased branch migrations that it lacks, and fail Flyway there.
 
-Two more designs were weighed, and neither was built. Storing a branch's ranks at the far end of their type would change a value that the client wrote, and show an unrebased branch migrations that it lacks.
-Moving the row at each rebase would be right, but has to happen on the branch's shards: the catalog writes no rows, and the command line is not the only way to rebase.
+**Left.** [Other ways to rebase](flyway-rank-stays-hidden-after-a-rebase-by-the-api.md). If the other migration is rolled back later, the branch keeps its copy, and its recording is refused.

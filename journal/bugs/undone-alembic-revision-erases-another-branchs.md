@@ -14,4 +14,4 @@
 
 The first fix covered golang-migrate's table too, and so refused two ordinary branches side by side, whose higher number rightly replaces the lower. `MergeRequestTest` caught that.
 
-**Left.** With golang-migrate, a version that is stacked on one which production has since rolled back is not noticed, by reading. A branch that joins the two heads with `alembic merge` is refused too, and gets the statements to run. One that tries and undoes the revision only between the other's turn and its recording is not noticed.
+**Left.** A branch that joins the two heads with `alembic merge` is refused too, and gets the statements to run. One that tries and undoes the revision only between the other's turn and its recording is not noticed.

@@ -3,7 +3,7 @@
 Trigger: two branches each give a migration Flyway's next rank. One is merged and recorded, and the other is rebased.
 Right: the rebased branch lists both. In the control it has run no migration of its own, and lists the one.
 
-Status: open
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, run

@@ -5,6 +5,8 @@ import java.util.Set;
 
 /** The tables in which the usual migration tools keep their history. */
 public final class MigrationTables {
+  public static final String FLYWAY = "flyway_schema_history";
+
   private static final Set<String> NAMES =
       Set.of(
           "__diesel_schema_migrations",
@@ -19,7 +21,7 @@ public final class MigrationTables {
           "databasechangelog",
           "django_migrations",
           "doctrine_migration_versions",
-          "flyway_schema_history",
+          FLYWAY,
           "goose_db_version",
           "gorp_migrations",
           "knex_migrations",

@@ -12,18 +12,25 @@ import org.jspecify.annotations.Nullable;
  * @param reverted a merge whose revert may have taken away a migration that the branch lists
  * @param unsharedRows those of the others' rows whose merges the branch had no edit in common with
  * @param lostTables the tables whose own rows a reset discarded, though their edits were merged
+ * @param rolledBack the versions of golang-migrate that other branches have rolled back since it
+ *     was created
  */
 public record Recordings(
     List<Mark> marks,
     Set<Long> othersRows,
     @Nullable Reverted reverted,
     Set<Long> unsharedRows,
-    Set<String> lostTables) {
+    Set<String> lostTables,
+    Set<Long> rolledBack) {
   /** A branch keeps this many. A rollback takes the newest migrations first. */
   public static final int MOST_MARKS = 256;
 
-  /** The hashes of a row's name, and of what it was made to hold. */
-  public record Mark(long row, long content) {}
+  /**
+   * The hashes of a row's name, and of what it was made to hold.
+   *
+   * @param rolledBack the row's version, if golang-migrate went from it to a lower one or to none
+   */
+  public record Mark(long row, long content, @Nullable Long rolledBack) {}
 
   /** A merge, and the branch that it was of. */
   public record Reverted(long id, String branch) {}

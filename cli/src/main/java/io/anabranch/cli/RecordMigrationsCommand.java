@@ -7,7 +7,6 @@ import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Problem;
 import io.anabranch.api.Recordings;
-import io.anabranch.bench.workload.Database;
 import io.anabranch.cli.migrations.HistoryCopy;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -125,6 +124,14 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
               .formatted(branch),
           plan);
     }
+    for (long version : past.rolledBack()) {
+      if (plan.skipped().contains(version)) {
+        throw unsure(
+            "production has rolled back version %d since %s was created, and a higher one would make it count as run"
+                .formatted(version, branch),
+            plan);
+      }
+    }
   }
 
   private static ApiException unsure(String reason, HistoryCopy.Plan plan) {
@@ -140,10 +147,6 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
         .findFirst()
         .orElseThrow(
             () -> new ApiException(Problem.Kind.NOT_FOUND, "branch " + branch + " was dropped"));
-  }
-
-  private Connection connect(String url) throws SQLException {
-    return Database.of(Database.trusting(url, tool.authority()), List.of()).connect();
   }
 
   private static String words(Recorded recorded) {

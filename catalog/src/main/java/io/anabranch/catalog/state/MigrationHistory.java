@@ -44,7 +44,23 @@ public final class MigrationHistory {
             .findFirst()
             .orElse(null),
         rowsIn(others.stream().filter(merge -> merge.migrations().isApart(branch.id()))),
-        lostTables(own));
+        lostTables(own),
+        rolledBackSince(state, branch));
+  }
+
+  /** A branch that is made between a rollback's merge and its recording has the old version too. */
+  private static Set<Long> rolledBackSince(CatalogState state, Branch branch) {
+    Instant created = branch.created().time();
+    return state.merges().values().stream()
+        .filter(merge -> !merge.branch().equals(branch.id()))
+        .filter(merge -> {
+          Instant recordedAt = merge.migrations().recordedAt();
+          return recordedAt != null && !recordedAt.isBefore(created);
+        })
+        .flatMap(merge -> marksIn(List.of(merge)).stream())
+        .map(Mark::rolledBack)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toSet());
   }
 
   /**

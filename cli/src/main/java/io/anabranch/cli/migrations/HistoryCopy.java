@@ -1,5 +1,7 @@
 package io.anabranch.cli.migrations;
 
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MigrationTables;
@@ -33,13 +35,15 @@ public final class HistoryCopy {
    *
    * @param ownRows the rows that it changes, which no other branch is expected to have recorded
    * @param superseded the former versions that it deletes, of tools that keep only the present one
+   * @param skipped the versions of golang-migrate between production's and the new one
    */
   public record Plan(
       List<String> tables,
       List<String> statements,
       List<Mark> marks,
       List<Long> ownRows,
-      List<Long> superseded) {}
+      List<Long> superseded,
+      RangeSet<Long> skipped) {}
 
   private final Connection production;
   private final Connection branch;
@@ -74,12 +78,14 @@ public final class HistoryCopy {
     lock();
     Map<String, List<HistoryTable.Row>> recorded = readProductionAndCatchUp();
     List<Step> steps = new ArrayList<>();
+    RangeSet<Long> skipped = TreeRangeSet.create();
     for (var entry : tables.entrySet()) {
       HistoryTable table = entry.getValue();
       List<HistoryTable.Row> rows = Objects.requireNonNull(recorded.get(entry.getKey()));
       List<HistoryTable.Row> seen = table.read(branch);
       steps.addAll(
           table.steps(rows, isFed(entry.getKey(), diff) ? seen : table.asIfFed(rows, seen)));
+      skipped.add(table.skipped(rows, seen));
     }
     if (knexLock != null && needsKnexLock(recorded, steps, knexLock)) {
       steps.add(
@@ -91,7 +97,8 @@ public final class HistoryCopy {
         steps.stream().map(Step::sql).toList(),
         steps.stream().map(Step::mark).filter(Objects::nonNull).toList(),
         rowsOf(steps, false),
-        rowsOf(steps, true));
+        rowsOf(steps, true),
+        skipped);
   }
 
   private static List<Long> rowsOf(List<Step> steps, boolean superseded) {
@@ -146,6 +153,18 @@ public final class HistoryCopy {
           table.doubles(Objects.requireNonNull(recorded.get(entry.getKey())), table.read(branch)));
     }
     production.commit();
+  }
+
+  /** Lists on a rebased branch the migrations of Flyway's that its own rows hide. */
+  public void listHiddenRanks() throws SQLException {
+    execute(branch, List.of("SET lock_timeout = '1min'"));
+    for (HistoryTable table : tables.values()) {
+      if (table.isRanked()) {
+        execute(
+            branch,
+            new HiddenRanks(table, table.read(production), table.read(branch)).afterRebase());
+      }
+    }
   }
 
   private void lock() throws SQLException {

@@ -3,7 +3,7 @@ package io.anabranch.cli.migrations;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
 import com.google.common.hash.Hashing;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Json;
@@ -48,13 +48,14 @@ record HistoryTable(
   private static final int MOST_ROWS = 100_000;
 
   /** Flyway numbers its rows itself, so two branches give their migrations the same rank. */
-  private static final String RANK = "\"installed_rank\"";
+  static final String RANK = "\"installed_rank\"";
 
   private static final String BATCH = "\"batch\"";
-  private static final String SCRIPT = "\"script\"";
+  static final String SCRIPT = "\"script\"";
+  static final String VERSION = "\"version\"";
 
   private static final String ALEMBIC = "\"alembic_version\"";
-  private static final List<String> GOLANG_MIGRATE_LAYOUT = List.of("\"version\"", "\"dirty\"");
+  private static final List<String> GOLANG_MIGRATE_LAYOUT = List.of(VERSION, "\"dirty\"");
 
   /** The columns of "migrations" in TypeORM, Laravel and db-migrate. */
   private static final Set<Set<String>> GENERIC_LAYOUTS =
@@ -218,11 +219,12 @@ record HistoryTable(
         byKey.put(row.of(key), row);
         listed.add(row);
       } else {
+        Long rolledBack = rolledBack(row, branch);
         steps.add(
             new Step(
                 delete(row),
-                mark(row, List.of()),
-                name.equals(ALEMBIC) || columns.equals(GOLANG_MIGRATE_LAYOUT)));
+                mark(row, List.of(), rolledBack),
+                name.equals(ALEMBIC) || (keepsOneVersion() && rolledBack == null)));
       }
     }
     long rank = ranked && !production.isEmpty() ? production.getLast().number(RANK) : 0;
@@ -274,7 +276,33 @@ record HistoryTable(
   }
 
   private Mark mark(Row row, List<String> content) {
-    return new Mark(hash(List.of(name, MigrationNames.of(this, row))), hash(content));
+    return mark(row, content, null);
+  }
+
+  private Mark mark(Row row, List<String> content, @Nullable Long rolledBack) {
+    return new Mark(hash(List.of(name, MigrationNames.of(this, row))), hash(content), rolledBack);
+  }
+
+  /** golang-migrate takes every migration up to its one version as run. */
+  private boolean keepsOneVersion() {
+    return columns.equals(GOLANG_MIGRATE_LAYOUT);
+  }
+
+  /** Returns the versions that the branch's would make count as run, beyond production's. */
+  Range<Long> skipped(List<Row> production, List<Row> seen) {
+    long from = keepsOneVersion() ? version(production) : 0;
+    long to = keepsOneVersion() ? version(seen) : 0;
+    return from < to ? Range.open(from, to) : Range.closedOpen(0L, 0L);
+  }
+
+  private @Nullable Long rolledBack(Row deleted, List<Row> branch) {
+    return keepsOneVersion() && version(branch) < version(List.of(deleted))
+        ? version(List.of(deleted))
+        : null;
+  }
+
+  private long version(List<Row> rows) {
+    return rows.stream().mapToLong(row -> row.number(VERSION)).max().orElse(Long.MIN_VALUE);
   }
 
   private static long hash(List<?> values) {
@@ -287,7 +315,7 @@ record HistoryTable(
    */
   List<String> doubles(List<Row> production, List<Row> seen) {
     if (isRanked()) {
-      return uncoveredRanks(production, seen);
+      return new HiddenRanks(this, production, seen).afterRecording();
     }
     if (!serial.containsAll(key)) {
       return List.of();
@@ -305,26 +333,6 @@ record HistoryTable(
         .toList();
   }
 
-  /**
-   * An own row that production lists under another rank hides a different migration. Deleting it
-   * would hide that still, so it is made equal to production's.
-   */
-  private List<String> uncoveredRanks(List<Row> production, List<Row> seen) {
-    Map<Long, Row> byRank = Maps.uniqueIndex(production, row -> row.number(RANK));
-    Set<List<String>> listed =
-        production.stream().map(row -> MigrationNames.of(this, row)).collect(toSet());
-    List<String> statements = new ArrayList<>();
-    for (Row own : seen) {
-      Row hidden = byRank.get(own.number(RANK));
-      if (hidden != null
-          && !hidden.get(SCRIPT).equals(own.get(SCRIPT))
-          && listed.contains(MigrationNames.of(this, own))) {
-        statements.add(update(own, hidden));
-      }
-    }
-    return statements;
-  }
-
   private Set<List<String>> keys(List<Row> rows) {
     return rows.stream().map(row -> row.of(key)).collect(toSet());
   }
@@ -334,10 +342,8 @@ record HistoryTable(
    * shows that one beside its own.
    */
   private List<Row> current(List<Row> production, List<Row> seen) {
-    if (columns.equals(GOLANG_MIGRATE_LAYOUT) && !seen.isEmpty()) {
-      return seen.stream()
-          .max(Comparator.comparingLong(row -> row.number(columns.getFirst())))
-          .stream()
+    if (keepsOneVersion() && !seen.isEmpty()) {
+      return seen.stream().max(Comparator.comparingLong(row -> row.number(VERSION))).stream()
           .toList();
     }
     if (name.equals(ALEMBIC)
@@ -372,13 +378,13 @@ record HistoryTable(
   }
 
   /** A branch's serial values come from the far end of their type, and are left behind. */
-  private String insert(Row row) {
+  String insert(Row row) {
     List<String> given = columns.stream().filter(column -> !serial.contains(column)).toList();
     return "INSERT INTO %s (%s) VALUES (%s)"
         .formatted(prefix + name, String.join(", ", given), String.join(", ", row.of(given)));
   }
 
-  private String update(Row present, Row wanted) {
+  String update(Row present, Row wanted) {
     List<String> changed =
         columns.stream().filter(column -> !present.get(column).equals(wanted.get(column))).toList();
     return "UPDATE %s SET %s WHERE %s"

@@ -422,6 +422,86 @@ class MigrationToolsTest {
     assertThat(cluster.query(PRODUCTION, "SELECT * FROM alembic_version")).containsExactly("note");
   }
 
+  @Test
+  void aVersionIsNotRecordedOverOneThatProductionHasRolledBack() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        INVOICES,
+        "CREATE TABLE schema_migrations (version bigint PRIMARY KEY, dirty boolean)",
+        "INSERT INTO schema_migrations VALUES (10, false)");
+    step(branch("lower"), "ADD lower int", 15);
+    step(branch("tax"), "ADD tax int", 20);
+    release("tax");
+    step(branch("stacked"), "ADD stacked int", 30);
+    step(branch("down"), "DROP tax", 12);
+    merge("down");
+    step(branch("between"), "ADD due int", 40);
+    cluster.ok("record-migrations", "down");
+
+    release("lower");
+    for (String name : List.of("stacked", "between")) {
+      merge(name);
+      assertRefused(name, "rolled back version 20");
+    }
+    step(branch("later"), "ADD later int", 25);
+    release("later");
+    cluster.ok("record-migrations", "stacked");
+    assertThat(cluster.query(PRODUCTION, "SELECT version FROM schema_migrations"))
+        .containsExactly("30");
+  }
+
+  @Test
+  void aVersionThatABranchHasUndoneStaysIfAnotherHasRecordedIt() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        INVOICES,
+        "CREATE TABLE schema_migrations (version bigint PRIMARY KEY, dirty boolean)");
+    step(branch("tried"), "ADD tax int", 3);
+    step("tried", "DROP tax, ADD memo int", 2);
+    step(branch("tax"), "ADD tax int", 3);
+    release("tax");
+    merge("tried");
+    assertRefused("tried", "another branch has recorded");
+  }
+
+  private static void step(String branch, String edit, int version) throws Exception {
+    cluster.execute(
+        branch,
+        "ALTER TABLE invoices " + edit,
+        "TRUNCATE schema_migrations; INSERT INTO schema_migrations VALUES (%d, false)"
+            .formatted(version));
+  }
+
+  @Test
+  void flywayGoesOnAfterARebaseOntoAMigrationOfTheSameRank() throws Exception {
+    Path project = folder.resolve("same-rank");
+    Migrator.FLYWAY.install(project, false);
+    Migrator.FLYWAY.migrate(cluster.url(branch("base")), project);
+    release("base");
+    branch("tax");
+    Path memo = project.resolve("migrations/V4__memo.sql");
+    Files.writeString(memo, "ALTER TABLE people ADD memo text");
+    Migrator.FLYWAY.migrate(cluster.url(branch("memo")), project);
+    Files.delete(memo);
+    Files.writeString(project.resolve("migrations/V3__tax.sql"), "ALTER TABLE people ADD tax int");
+    Migrator.FLYWAY.migrate(cluster.url("tax"), project);
+    release("tax");
+
+    Files.writeString(memo, "ALTER TABLE people ADD memo text");
+    Files.writeString(project.resolve("migrations/V5__due.sql"), "ALTER TABLE people ADD due int");
+    cluster.ok("branch", "rebase", "memo");
+    cluster.ok("branch", "rebase", "memo");
+    assertThat(Migrator.FLYWAY.migrate(cluster.url("memo"), project)).isOne();
+    String versions = "SELECT version FROM flyway_schema_history ORDER BY installed_rank";
+    assertThat(cluster.query("memo", versions)).containsExactly("1", "2", "4", "3", "5");
+    release("memo");
+    assertThat(cluster.ok("record-migrations", "memo").get("statements")).isEmpty();
+    for (String database : List.of(PRODUCTION, "memo")) {
+      assertThat(cluster.query(database, versions)).containsExactly("1", "2", "3", "4", "5");
+      assertThat(Migrator.FLYWAY.migrate(cluster.url(database), project)).isZero();
+    }
+  }
+
   private static void revise(String branch, String edit, String revision) throws Exception {
     cluster.execute(
         branch,

@@ -1,0 +1,9 @@
+# Flyway's rank stays hidden after a rebase by the API
+
+What is left of [an own rank that hides another migration](own-flyway-rank-hides-another-migration.md).
+
+**How it shows.** The console, the API or a merge rebases the branch, or its user lacks the role `application`, or the other migration is recorded only after the rebase. The branch then lacks that row until the next `branch rebase`, which may have nothing else to do.
+
+**Cause.** The command line adds the row, and has to read production to see it.
+
+**Tried.** That fix was built as an SQL client, and reaches no further. The catalog could serve every rebase, but shards take statements only from gateways, on purpose. A shard alone cannot add the row, since the next free rank may belong to another. The script is expected to fail.
