@@ -19,6 +19,7 @@ final class RecordCodec implements Codec {
   private final Class<?> type;
   private final @Nullable Map<Object, Encoding> encodings;
   private final @Nullable SharedValues shared;
+  private final @Nullable LastDecoded lastDecoded;
   private final RecordAccess access;
   // Resolved on first use, because a record may contain itself.
   private final Supplier<Field[]> fields = Suppliers.memoize(this::resolveFields);
@@ -29,6 +30,7 @@ final class RecordCodec implements Codec {
     encodings =
         type.isAnnotationPresent(EncodedOnce.class) ? new MapMaker().weakKeys().makeMap() : null;
     shared = type.isAnnotationPresent(Shared.class) ? new SharedValues() : null;
+    lastDecoded = type.isAnnotationPresent(DecodedOnce.class) ? new LastDecoded() : null;
     access = RecordAccessors.of(type);
   }
 
@@ -71,6 +73,10 @@ final class RecordCodec implements Codec {
 
   @Override
   public Object read(WireInput in) {
+    return lastDecoded == null ? decode(in) : lastDecoded.read(in, this::decode);
+  }
+
+  private Object decode(WireInput in) {
     Field[] all = fields.get();
     int start = in.position();
     int count = in.count();

@@ -97,6 +97,23 @@ final class WireInput {
     return Hashing.sha256().hashBytes(array, start, position - start);
   }
 
+  /** Returns a copy of the bytes that were read since a position. */
+  Bytes bytesSince(int start) {
+    return Bytes.wrap(Arrays.copyOfRange(array, start, position));
+  }
+
+  /** Moves past some bytes if they come next, and returns whether they did. */
+  boolean skipIfNext(Bytes expected) {
+    byte[] bytes = expected.array();
+    boolean next =
+        bytes.length <= end - position
+            && Arrays.equals(array, position, position + bytes.length, bytes, 0, bytes.length);
+    if (next) {
+      position += bytes.length;
+    }
+    return next;
+  }
+
   void requireEnd() {
     if (position != end) {
       throw new WireException((end - position) + " bytes are left over");

@@ -160,6 +160,30 @@ class WireTest {
         .isEqualTo("b");
   }
 
+  @DecodedOnce
+  private record Large(String text, @Nullable String more) {}
+
+  private record Answer(int number, Large large, String after) {}
+
+  @Test
+  void theSameBytesOfALargeRecordAreDecodedOnceWhereverTheyStand() {
+    Bytes alone = Wire.encode(Large.class, new Large("a", null));
+    Large first = Wire.decode(Large.class, alone);
+    var answer = new Answer(7, new Large("a", null), "end");
+    Answer again = Wire.decode(Answer.class, Wire.encode(Answer.class, answer));
+    assertThat(again).isEqualTo(answer);
+    assertThat(again.large()).isSameAs(first);
+
+    assertThatThrownBy(() -> Wire.decode(Large.class, alone.array(), 0, alone.length() - 1))
+        .isInstanceOf(WireException.class);
+    for (Large other : List.of(new Large("a", "b"), new Large("ab", null), new Large("b", null))) {
+      Large last = Wire.decode(Large.class, alone);
+      assertThat(Wire.decode(Large.class, Wire.encode(Large.class, other)))
+          .isEqualTo(other)
+          .isNotEqualTo(last);
+    }
+  }
+
   @EncodedOnce
   private record Kept(Map<Integer, Tree> trees) {}
 

@@ -1,5 +1,6 @@
 package io.anabranch.model.schema;
 
+import io.anabranch.base.DecodedOnce;
 import io.anabranch.base.EncodedOnce;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param namespaces what SQL calls schemas, apart from public. One that holds a table is always
  *     among them
  */
+@DecodedOnce
 @EncodedOnce
 public record Schema(
     long version,
