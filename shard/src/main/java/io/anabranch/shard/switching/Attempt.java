@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While CHECKING, a write that does not fit ends the attempt, which has not voted yet. Once
  * ARMED, such a write asks for ABORT and waits for the decision, and so does the attempt itself if
- * it stays armed too long. While SWAPPING, commits wait for one log entry.
+ * it stays armed too long, or if its vote was slow beside production's writes. While SWAPPING,
+ * commits wait for one log entry.
  *
  * <p>A reset lets nothing commit from its first stage on, so that every transaction is discarded on
  * all its shards or on none.
@@ -39,6 +40,12 @@ final class Attempt {
    * waits for the swap's entry, which gets the rest of the promised 300 ms.
    */
   private static final Duration BLOCK_LIMIT = Duration.ofMillis(170);
+
+  /**
+   * The swap's entry cannot be aborted, and holds writes until it is applied. The vote's entry goes
+   * the same way just before, so it stands in for it.
+   */
+  private static final Duration VOTE_LIMIT = Duration.ofMillis(300);
 
   private static final Duration ARMED_LIMIT = Duration.ofSeconds(2);
 
@@ -70,6 +77,7 @@ final class Attempt {
   private final CompletableFuture<Void> over = new CompletableFuture<>();
   private Stage stage = Stage.CHECKING;
   private boolean objecting;
+  private boolean metWrites;
 
   Attempt(
       Term term,
@@ -186,6 +194,7 @@ final class Attempt {
   /** Returns what a commit must wait for, or null if it may be logged in this task. */
   @Nullable CompletableFuture<Void> obstacle(
       ShardTransaction transaction, List<RowChange> changes) {
+    metWrites = true;
     if (resets && !transaction.autocommit()) {
       // It may be prepared on a shard that is waiting for it to end, so it cannot wait here.
       throw Transactions.overtakenByReset();
@@ -270,6 +279,7 @@ final class Attempt {
 
   private CompletableFuture<Void> vote(long rows) {
     armed();
+    long since = term.nanos();
     return term.propose(new ShardCommand.Arm(database, switchId, number, rows))
         .thenRun(() -> {
           if (term.state().switchOf(database, switchId).armedFor(number)) {
@@ -277,7 +287,19 @@ final class Attempt {
           } else if (stage == Stage.ARMED) {
             end();
           }
-        });
+        })
+        .thenCompose(_ -> abortIfSlow(term.nanos() - since));
+  }
+
+  /** The vote is answered only after the decision, so no COMMIT can overtake the objection. */
+  private CompletableFuture<Void> abortIfSlow(long voteNanos) {
+    if (voteNanos <= VOTE_LIMIT.toNanos()
+        || !metWrites
+        || !database.equals(DatabaseId.PRODUCTION)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    object();
+    return over.thenCompose(_ -> term.settled());
   }
 
   private void armed() {
