@@ -41,6 +41,7 @@ public final class Execution implements AutoCloseable {
   private @Nullable Set<Runnable> cleanups;
   private long longestRow = SHORT_ROW_BYTES;
   private @Nullable ReadSet reads;
+  private @Nullable ReadSet onlyRead;
   private @Nullable ReadPoint readPoint;
   private boolean askedShards;
   private @Nullable Rehearsal rehearsal;
@@ -99,6 +100,11 @@ public final class Execution implements AutoCloseable {
     if (reads == null) {
       reads = several;
     }
+  }
+
+  /** Names the statement's one read, which chooses its own instant unless a row comes first. */
+  public void expectOnly(ReadSet read) {
+    onlyRead = read;
   }
 
   /** Starts the plan's work afresh, at the same instant. */
@@ -231,6 +237,9 @@ public final class Execution implements AutoCloseable {
   public void requireSchema(long version) {
     if (session.isolation().transactionPoint() != null) {
       return;
+    }
+    if (!askedShards && onlyRead != null) {
+      expect(onlyRead);
     }
     if (reads != null) {
       session.isolation().requireSchema(Objects.requireNonNull(readPoint()), version);

@@ -153,6 +153,8 @@ public final class Planner {
               "EXPLAIN of anything but SELECT, INSERT, UPDATE and DELETE");
     }
     planning.locks = false;
+    planning.plainReads.clear();
+    planning.lockingReads.clear();
     List<List<Object>> lines =
         (planning.steps.isEmpty() ? Stream.of("Result") : planning.steps.stream())
             .map(List::<Object>of)

@@ -76,15 +76,23 @@ final class Planning {
     this.parameters = new Parameters(declaredParameters);
   }
 
-  /** Returns the command, made to read as of one instant if it goes to the shards repeatedly. */
+  /**
+   * Returns the command, made to read as of one instant if it goes to the shards repeatedly or
+   * late.
+   */
   Planned.Command atOneInstant(Planned.Command command) {
     List<Access> all = Stream.concat(plainReads.stream(), lockingReads.stream()).toList();
-    if (all.size() < (readsAgainOrLate ? 1 : 2)) {
+    if (all.isEmpty()) {
       return command;
     }
     var reads = new ReadSet(schema.version(), all, !lockingReads.isEmpty());
+    boolean several = all.size() > 1 || readsAgainOrLate;
     return execution -> {
-      execution.expect(reads);
+      if (several) {
+        execution.expect(reads);
+      } else {
+        execution.expectOnly(reads);
+      }
       return command.run(execution);
     };
   }

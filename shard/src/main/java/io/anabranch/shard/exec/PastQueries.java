@@ -80,7 +80,9 @@ public final class PastQueries {
       return term.stamps().fence(at.stamp()).thenCompose(_ -> run(query, at));
     }
     Statement statement = query.statement();
+    // A view shows the other prepared transactions. Another shard may have shown a rider's rows.
     return onSchema(statement.database(), statement.schemaVersion())
+        .thenCompose(_ -> transactions.ridersIn(statement.database()))
         .thenCompose(_ -> {
           // The fence and the confirmation travel together, so the read takes one Raft round.
           var chosen = new ReadAt(term.stamps().current(), at.oneShard());

@@ -404,6 +404,13 @@ public final class Transactions {
         transaction -> transaction.database().equals(database), ShardTransaction::ended);
   }
 
+  /** Like {@link #preparedIn}, for those whose rows show with a swap. */
+  public CompletableFuture<Void> ridersIn(DatabaseId database) {
+    return awaitPrepared(
+        transaction -> transaction.database().equals(database) && transaction.rides() != null,
+        ShardTransaction::ended);
+  }
+
   private CompletableFuture<Void> awaitPrepared(
       Predicate<ShardTransaction> which,
       Function<ShardTransaction, CompletableFuture<Void>> event) {

@@ -10,7 +10,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.StringWriter;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -108,6 +110,28 @@ class OneInstantTest {
                         reader,
                         "SELECT count(*), max(round) - min(round) FROM bulk WHERE round >= 0"))
                 .containsExactly("24000|0"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT CASE WHEN g > 1 THEN (SELECT count(*) FROM late) ELSE 2 END FROM generate_series(1, 2) g",
+        "WITH c AS (SELECT count(*) n FROM late WHERE id < 3) SELECT * FROM (VALUES (2), ((SELECT n FROM c))) v",
+        "SELECT coalesce(nullif(g + 1, 3), (SELECT v FROM late WHERE id = 1)) FROM generate_series(1, 2) g"
+      })
+  void aCursorHasItsInstantBeforeItsFirstRead(String sql) throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE IF NOT EXISTS late (id int PRIMARY KEY, v int)",
+        "INSERT INTO late VALUES (1, 2), (2, 2)");
+    try (Connection reader = cluster.connect(PRODUCTION);
+        Statement statement = reader.createStatement()) {
+      reader.setAutoCommit(false);
+      statement.setFetchSize(1);
+      ResultSet cursor = statement.executeQuery(sql);
+      cluster.execute(PRODUCTION, "DELETE FROM late");
+      assertThat(Sql.rows(cursor)).containsExactly("2", "2");
+    }
   }
 
   @Test

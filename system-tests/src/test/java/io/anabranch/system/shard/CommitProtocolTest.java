@@ -13,10 +13,12 @@ import io.anabranch.net.Request;
 import io.anabranch.protocol.CutRequests;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests.ReadPosition;
+import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.client.ClusterClient;
 import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.ShardSession;
+import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.CommitRequests.Commit;
 import io.anabranch.protocol.sql.StampRequests.Fence;
@@ -154,6 +156,27 @@ class CommitProtocolTest extends ShardsTest {
     }
     shards.swap(1);
     assertThat(shards.table("t").get(0, 1).rows(session)).containsExactly("1|11");
+  }
+
+  @Test
+  void aReadOfOneShardWaitsForRowsThatAnotherHasShownWithItsSwap() {
+    long version = shards.schema().version();
+    long switchId = shards.beginBeside("CREATE TABLE other (k bigint PRIMARY KEY)");
+    shards.awaitReady();
+    Transaction rider = shards.session().begin();
+    t.set(0, 1, "v", "11").count(rider);
+    t.set(1, 1, "v", "11").count(rider);
+    rider.ride(switchId, Map.of());
+    shards.arm(1);
+    shards.decide(1, SwitchRequests.Outcome.COMMIT);
+    shards.finish(0, 1, SwitchRequests.Outcome.COMMIT);
+
+    try (ReadPoint point = session.readPoint(version, Set.of(1), false)) {
+      assertThatThrownBy(() ->
+              TestTable.text(session.execute(t.get(1, 1).plan(), t.get(1, 1).shards(), point)))
+          .isInstanceOf(StaleSchemaException.class);
+    }
+    assertThat(shards.table("t").get(1, 1).rows(session)).containsExactly("1|11");
   }
 
   @Test
