@@ -74,7 +74,7 @@ public final class Node implements java.io.Closeable {
     transport.serve(
         shard,
         ShardRequests.IsLossAccepted.class,
-        Set.of(NodeKind.CATALOG),
+        Set.of(NodeKind.CATALOG, NodeKind.PRODUCTION_GATEWAY),
         (_, _) -> CompletableFuture.completedFuture(Done.DONE));
   }
 

@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
+import io.anabranch.catalog.state.MisfitViews;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.model.change.KeptMerge;
 import io.anabranch.model.change.SchemaChange;
@@ -12,6 +13,7 @@ import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.CallException;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.SwitchPlan;
@@ -161,8 +163,19 @@ final class LossRecovery {
         }
       }
     }
-    return term.isActive()
-        && giveUp(shard, id, progress.misfits().count() + " of its rows do not fit");
+    return term.isActive() && giveUp(shard, id, describe(shard, progress.misfits()));
+  }
+
+  private static String describe(int shard, Misfit.Listing misfits) {
+    String example =
+        misfits.first().stream()
+            .findFirst()
+            .map(row ->
+                ", such as %s %s: %s"
+                    .formatted(row.table(), MisfitViews.text(row.key()), row.reason()))
+            .orElse("");
+    return "%d of its rows do not fit%s. Mend them in the database %s_shard_%d; it tries again after a minute"
+        .formatted(misfits.count(), example, CatalogState.PRODUCTION_NAME, shard);
   }
 
   private boolean giveUp(int shard, long id, String reason) {

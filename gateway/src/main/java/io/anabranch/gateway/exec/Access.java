@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -100,7 +101,9 @@ public final class Access {
   public Map<Integer, Arguments> route(Execution execution, Arguments base) {
     Map<Integer, Arguments> routed =
         byFullKey ? routeKeys(execution, base) : routeRanges(execution, base);
-    return routed.isEmpty() ? Map.of(0, base.withKeys(List.of())) : routed;
+    SortedSet<Integer> shown = execution.session().database().shards();
+    routed.keySet().retainAll(shown);
+    return routed.isEmpty() ? Map.of(shown.first(), base.withKeys(List.of())) : routed;
   }
 
   /** Returns the shards that it can reach, or null if they depend on what the statement reads. */
@@ -114,6 +117,7 @@ public final class Access {
       }
       shards.addAll(shardsOf(span, execution));
     }
+    shards.retainAll(execution.session().database().shards());
     return shards;
   }
 

@@ -16,7 +16,6 @@ public final class Session {
   private final int id;
   private final String user;
   private final String databaseName;
-  private final DatabaseId databaseId;
   private final DatabaseClient database;
   private final MessageWriter client;
   private final Cancellation cancellation;
@@ -35,8 +34,7 @@ public final class Session {
     this.id = id;
     this.user = user;
     this.databaseName = databaseName;
-    this.databaseId = services.databases().resolve(databaseName);
-    this.database = services.cluster().database(databaseId);
+    this.database = services.databases().open(databaseName);
     this.client = client;
     var shards = database.session();
     this.cancellation = new Cancellation(shards, services.scheduler());
@@ -62,7 +60,7 @@ public final class Session {
   }
 
   public DatabaseId databaseId() {
-    return databaseId;
+    return database.id();
   }
 
   public DatabaseClient database() {

@@ -1,7 +1,6 @@
 package io.anabranch.protocol.client;
 
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.ContiguousSet;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
@@ -10,6 +9,7 @@ import io.anabranch.net.Request;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
+import io.anabranch.protocol.ShardRequests.IsLossAccepted;
 import io.anabranch.protocol.ShardRequests.Notice;
 import io.anabranch.protocol.ShardRequests.ReadNotice;
 import io.anabranch.protocol.sql.StatementRequests.AwaitDrain;
@@ -21,7 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,6 +35,8 @@ public final class ClusterClient {
 
   /** If none of those has answered after so long, all the others are asked too. */
   private static final Duration BEFORE_ASKING_ALL = Duration.ofSeconds(1);
+
+  private static final Duration CONSENT_PATIENCE = Duration.ofSeconds(2);
 
   private static final int DATABASES_CACHED = 1024;
 
@@ -87,12 +89,19 @@ public final class ClusterClient {
     return router.shardCount();
   }
 
-  Set<Integer> shards() {
-    return ContiguousSet.closedOpen(0, shardCount());
+  public DatabaseClient database(DatabaseId id) {
+    return databases.computeIfAbsent(id, _ -> new DatabaseClient(this, id, null));
   }
 
-  public DatabaseClient database(DatabaseId id) {
-    return databases.computeIfAbsent(id, _ -> new DatabaseClient(this, id));
+  /**
+   * Returns one shard of production as a database, if the operator has accepted that it has lost
+   * writes. Its schema may be behind the others', so that no other database reaches its rows.
+   */
+  public Optional<DatabaseClient> restoredShard(int shard) {
+    return shard < shardCount()
+            && !await(router.tellReplicas(shard, new IsLossAccepted(), CONSENT_PATIENCE)).isEmpty()
+        ? Optional.of(new DatabaseClient(this, DatabaseId.PRODUCTION, shard))
+        : Optional.empty();
   }
 
   /** Returns the notice that the catalog last finished posting, or a later one. */

@@ -1,5 +1,7 @@
 package io.anabranch.protocol.client;
 
+import com.google.common.collect.ContiguousSet;
+import io.anabranch.base.SqlException;
 import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
@@ -11,6 +13,8 @@ import io.anabranch.protocol.ShardRequests.ReadSchema;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.Reply.Page;
 import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
 /** Production or one branch, with the newest schema that any of its shards has shown. */
@@ -19,11 +23,35 @@ public final class DatabaseClient {
 
   private final ClusterClient cluster;
   private final DatabaseId id;
+  private final @Nullable Integer onlyShard;
+  private final SortedSet<Integer> shards;
   private volatile @Nullable Schema schema;
 
-  DatabaseClient(ClusterClient cluster, DatabaseId id) {
+  DatabaseClient(ClusterClient cluster, DatabaseId id, @Nullable Integer onlyShard) {
     this.cluster = cluster;
     this.id = id;
+    this.onlyShard = onlyShard;
+    this.shards =
+        onlyShard == null
+            ? ContiguousSet.closedOpen(0, cluster.shardCount())
+            : ContiguousSet.closed(onlyShard, onlyShard);
+  }
+
+  /** Returns whether it shows one shard's rows alone, by that shard's schema. */
+  public boolean isPartial() {
+    return onlyShard != null;
+  }
+
+  /** Returns the shards whose rows it shows. */
+  public SortedSet<Integer> shards() {
+    return shards;
+  }
+
+  /** Refuses a statement for a shard that it does not show, which may have another schema. */
+  void requireShown(Set<Integer> wanted) {
+    if (onlyShard != null && !shards.containsAll(wanted)) {
+      throw SqlException.unsupported("a write to another shard in the database of shard " + onlyShard);
+    }
   }
 
   public DatabaseId id() {
@@ -38,7 +66,11 @@ public final class DatabaseClient {
 
   /** Returns a schema that includes every switch that had finished at the call. */
   public Schema refreshSchema() {
-    return learn(cluster.askAny(new ReadSchema(id)));
+    var request = new ReadSchema(id);
+    return learn(
+        onlyShard == null
+            ? cluster.askAny(request)
+            : cluster.await(cluster.router().call(onlyShard, request)));
   }
 
   /** Throws {@link StaleSchemaException} if a switch from this version has finished. */

@@ -70,6 +70,7 @@ public final class ShardSession {
 
   /** Like {@link #execute(Plan, Map)}, but it finds its rows as of the point, if there is one. */
   public Result execute(Plan plan, Map<Integer, Arguments> shards, @Nullable ReadPoint point) {
+    database.requireShown(shards.keySet());
     if (plan.operation().locks() && shards.size() == 1) {
       cancellation.check();
       Map<Integer, Arguments> begun =
@@ -117,12 +118,12 @@ public final class ShardSession {
    */
   public ReadPoint readPoint(
       long schemaVersion, Set<Integer> needed, boolean mayReadAny, Set<IndexId> indexes) {
-    if ((mayReadAny ? cluster.shardCount() : needed.size()) != 1
+    if ((mayReadAny ? database.shards().size() : needed.size()) != 1
         || !(indexes.isEmpty() || database.id().equals(DatabaseId.PRODUCTION))) {
       return pointToLockAt(schemaVersion, needed, mayReadAny, indexes);
     }
     earlierWriters.await();
-    return ReadPoint.ofOneShard(this, mayReadAny ? 0 : needed.iterator().next());
+    return ReadPoint.ofOneShard(this, mayReadAny ? database.shards().first() : needed.iterator().next());
   }
 
   /** Returns such a point, as of which a statement may also find the rows that it locks. */
@@ -132,7 +133,7 @@ public final class ShardSession {
     return ReadPoint.ofShards(
             this,
             needed,
-            mayReadAny ? cluster.shards() : needed,
+            mayReadAny ? database.shards() : needed,
             _ -> new ReadStamp(database.id(), schemaVersion, null))
         .requireFinished(indexes::contains);
   }
@@ -150,8 +151,8 @@ public final class ShardSession {
       ReadPoint point =
           ReadPoint.ofShards(
                   this,
-                  cluster.shards(),
-                  cluster.shards(),
+                  database.shards(),
+                  database.shards(),
                   _ -> new ReadStamp(database.id(), schema.version(), null))
               .requireFinished(_ -> true);
       try {

@@ -145,6 +145,7 @@ public final class Transaction {
       throw new IllegalStateException("the transaction has ended");
     }
     session.cancellation().check();
+    session.database().requireShown(shards.keySet());
     if (point != null && plan.operation().findsAndLocks()) {
       return () -> atPoint(plan, shards, point);
     }
