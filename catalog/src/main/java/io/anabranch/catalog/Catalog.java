@@ -240,6 +240,7 @@ public final class Catalog implements AutoCloseable {
     during(term, "catalog-staleness", staleness::watchProduction);
     during(term, "catalog-loss-recovery", staleness::recoverProduction);
     during(term, "catalog-branch-check", staleness::checkBranches);
+    during(term, "catalog-orders-check", staleness::checkBranchOrders);
     during(
         term,
         "catalog-dispatcher",

@@ -107,6 +107,27 @@ class BranchTest extends CatalogFixture {
   }
 
   @Test
+  void tablesThatARevertCanBringBackTakeTheBranchesRoom() {
+    // A branch's hold takes 110 KB of such a table, so 30 holds of ten do not fit in 16 MB.
+    String indexes =
+        IntStream.range(0, 95)
+            .mapToObj(i -> ", UNIQUE (id, c" + i + ")")
+            .collect(Collectors.joining());
+    catalog.ddl(
+        "production",
+        IntStream.range(0, 10)
+            .mapToObj(i -> "CREATE TABLE w" + i + " (id int PRIMARY KEY" + columns(95) + indexes + ")")
+            .toArray(String[]::new));
+    catalog.approved("drop", "DROP TABLE w0, w1, w2, w3, w4, w5, w6, w7, w8, w9");
+    catalog.merge("drop", false);
+
+    assertProblem(
+        Kind.REFUSED,
+        "more memory",
+        () -> IntStream.range(0, 30).forEach(i -> catalog.createBranch(admin, "b" + i)));
+  }
+
+  @Test
   void branchesShareTheDefinitionsOfTablesUntilTheyAlterThem() {
     IntFunction<String> create =
         i -> "CREATE TABLE w" + i + " (id int PRIMARY KEY" + columns(1_590) + ")";

@@ -1,5 +1,6 @@
 package io.anabranch.catalog;
 
+import com.google.common.collect.Maps;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -39,6 +40,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +122,21 @@ final class FakeShards {
     shards.get(shard).schemas.keySet().removeAll(shards.get(shard).branches.keySet());
   }
 
+  /** Returns what takes the shards' users back to the present ones. */
+  synchronized Runnable backUpUsers() {
+    ShardRequests.Notice present = shards.getFirst().notice;
+    return () -> {
+      synchronized (this) {
+        shards.forEach(shard -> shard.notice = present);
+      }
+    };
+  }
+
+  /** Feeds every branch on one shard, as if it had never been told to pause them. */
+  synchronized void losePauses(int shard) {
+    shards.get(shard).branches.replaceAll((_, was) -> new BranchOnShard(was.cutId(), false));
+  }
+
   synchronized boolean hasMirror() {
     return shards.stream().anyMatch(shard -> shard.mirror);
   }
@@ -149,6 +166,7 @@ final class FakeShards {
     private final Map<Long, Schema> markers = new ConcurrentHashMap<>();
     private final Map<DatabaseId, BranchOnShard> branches = new HashMap<>();
     private final Map<DatabaseId, Long> steps = new HashMap<>();
+    private final Map<DatabaseId, String> names = new HashMap<>();
 
     private ShardRequests.Notice notice = ShardRequests.Notice.NONE;
     private boolean mirror;
@@ -167,7 +185,11 @@ final class FakeShards {
               new ShardRequests.CatalogMarks(
                   schema(DatabaseId.PRODUCTION).version(),
                   notice.version(),
-                  switches.keySet().stream().reduce(0L, Math::max)));
+                  notice.content().hashCode(),
+                  Stream.concat(switches.keySet().stream(), steps.values().stream())
+                      .reduce(0L, Math::max),
+                  Map.copyOf(Maps.filterKeys(names, branches::containsKey))));
+      serve(ShardRequests.ReadNotice.class, _ -> notice);
       serveSwitches();
       serveCuts();
       serveBranches();
@@ -210,6 +232,7 @@ final class FakeShards {
             Change change = change(arm.switchId());
             if (change.phase == Phase.READY
                 && arm.attempt() > change.endedAttempt
+                && arm.schemaVersion() <= schema(arm.database()).version()
                 && !hasMisfit
                 && armsToRefuse.getAndDecrement() <= 0) {
               require(
@@ -332,6 +355,7 @@ final class FakeShards {
                   create.step(),
                   () -> {
                     schemas.remove(create.branch());
+                    names.put(create.branch(), create.name());
                     branches.put(
                         create.branch(), new BranchOnShard(create.cutId(), create.paused()));
                   }));

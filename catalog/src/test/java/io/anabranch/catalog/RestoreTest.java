@@ -76,6 +76,49 @@ class RestoreTest extends CatalogFixture {
   }
 
   @Test
+  void aBranchThatOnlyItsShardsKnowIsListedSoThatItCanBeDropped() {
+    Runnable restore = catalog.backUp();
+    catalog.createBranch(admin, "later");
+    restore.run();
+
+    catalog.await(() -> !admin.branches().branches().isEmpty());
+    assertThat(admin.branchStatus("later").problem()).contains("branch drop later");
+    admin.await(admin.dropBranch("later"), _ -> {});
+    assertThat(catalog.branches.branches()).isEmpty();
+    assertThat(catalog.branches.hasMirror()).isFalse();
+  }
+
+  @Test
+  void theBranchClusterTakesTheUsersOfACatalogThatWasPutBackWithProduction() {
+    admin.addUser("ana", List.of(Role.DEVELOPER));
+    Runnable restoreProduction = catalog.production.backUpUsers();
+    Runnable restore = catalog.backUp();
+    admin.addUser("bob", List.of(Role.DEVELOPER));
+    catalog.network.lose((_, to) -> to.name().startsWith(NodeKind.PRODUCTION_SHARD.toString()));
+    restore.run();
+    restoreProduction.run();
+    catalog.network.lose((_, _) -> false);
+
+    admin.removeUser("ana");
+    catalog.await(() -> catalog.branches.users().find("ana").isEmpty());
+    assertThat(catalog.branches.users().find("bob")).isEmpty();
+  }
+
+  @Test
+  void shardsThatHaveLostTheRemovalOfAUserAreToldAgainWithinSeconds() {
+    admin.addUser("ana", List.of(Role.APPLICATION));
+    Runnable restore = catalog.production.backUpUsers();
+    admin.removeUser("ana");
+    catalog.scheduler.sleep(Duration.ofMillis(500));
+    restore.run();
+
+    long start = catalog.scheduler.nanos();
+    catalog.await(() -> catalog.production.users().find("ana").isEmpty());
+    assertThat(Duration.ofNanos(catalog.scheduler.nanos() - start))
+        .isLessThan(Duration.ofSeconds(20));
+  }
+
+  @Test
   void productionThatIsOlderThanTheCatalogIsReportedUntilItIsBack() {
     Schema latest = catalog.production.replaceSchema(1, Schema.EMPTY);
     catalog.await(() -> catalog.problem().isPresent());

@@ -5,6 +5,7 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
+import java.util.Map;
 
 /** Small requests about a shard as a whole. Every one may be repeated. */
 public final class ShardRequests {
@@ -45,15 +46,23 @@ public final class ShardRequests {
   /** Replaces the notice, unless the shard holds one of the same version or a later one. */
   public record PostNotice(Notice notice) implements Request<Done> {}
 
-  /** Reads how far the catalog's orders to production have gone. */
+  /** Reads how far the catalog's orders to a shard have gone. */
   public record ReadCatalogMarks() implements Request<CatalogMarks> {}
 
   /**
    * What no catalog that gave those orders can be behind.
    *
-   * @param highestNumber the highest id of a switch or a cut
+   * @param schemaVersion production's, or 0 on a branch shard
+   * @param noticeHash tells two notices of one version apart
+   * @param highestNumber the highest id of a switch, a cut, a step or a branch
+   * @param branches the names of those that the shard was told to make, and not to drop
    */
-  public record CatalogMarks(long schemaVersion, long noticeVersion, long highestNumber) {}
+  public record CatalogMarks(
+      long schemaVersion,
+      long noticeVersion,
+      int noticeHash,
+      long highestNumber,
+      Map<DatabaseId, String> branches) {}
 
   /** Reads the change, as production's shards made it, that led on from a version. */
   public record ReadChange(long fromVersion) implements Request<SchemaChange> {}

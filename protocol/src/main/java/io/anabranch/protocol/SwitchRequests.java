@@ -110,8 +110,13 @@ public final class SwitchRequests {
   public record Pause(DatabaseId database, long switchId, boolean paused)
       implements Request<Progress> {}
 
-  /** Asks for a vote. Any phase but ARMED is a refusal of this attempt. */
-  public record Arm(DatabaseId database, long switchId, long attempt)
+  /**
+   * Asks for a vote. Any phase but ARMED is a refusal of this attempt.
+   *
+   * @param schemaVersion the one that the swap leads on from. A shard that has lost an earlier swap
+   *     refuses, or it would get a schema that no other has.
+   */
+  public record Arm(DatabaseId database, long switchId, long attempt, long schemaVersion)
       implements Request<Progress> {}
 
   /** Writes the decision record if it is still empty, and returns what it holds. */

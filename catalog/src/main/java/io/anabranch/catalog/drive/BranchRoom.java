@@ -7,10 +7,12 @@ import io.anabranch.base.Wire;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.SwitchPlan;
 import java.util.HashMap;
 import java.util.List;
@@ -68,7 +70,7 @@ public record BranchRoom(long heapBytes) {
     requireRoomInCatalog(state, encodedBytes(next.edits()) - encodedBytes(now.edits()));
     long growth = growthBy(next.edits()) - growthBy(now.edits());
     if (next.productionVersion() != now.baseVersion()) {
-      long hold = holdOf(state.production().current());
+      long hold = holdOf(state.production().current()) + keptForReverts(state);
       growth +=
           heapOf(state.production().at(next.productionVersion()), hold)
               - heapOf(state.production().at(now.baseVersion()), hold);
@@ -102,7 +104,7 @@ public record BranchRoom(long heapBytes) {
 
   private static Optional<String> refusal(
       CatalogState state, Schema mirror, long growth, long room) {
-    long hold = holdOf(mirror);
+    long hold = holdOf(mirror) + keptForReverts(state);
     Set<Table> shared = Sets.newIdentityHashSet();
     shared.addAll(mirror.tables());
     Map<Long, Long> bases = new HashMap<>();
@@ -126,6 +128,25 @@ public record BranchRoom(long heapBytes) {
             ("the branches' tables would take %d MB of heap on each shard, and the smallest branch node has %d MB for them;"
                     + " drop a branch, or give the branch nodes more memory")
                 .formatted(Math.ceilDiv(needed, 1 << 20), room >> 20));
+  }
+
+  /** The mirror keeps what a merge has dropped, and a revert brings it back without asking. */
+  private static long keptForReverts(CatalogState state) {
+    Map<TableId, Long> shown = new HashMap<>();
+    long kept = 0;
+    for (RevertWindow window : state.windows().values()) {
+      if (window.isSwapped()) {
+        if (shown.isEmpty()) {
+          state.production().current().tables().forEach(t -> shown.put(t.id(), holdOf(t)));
+        }
+        for (TableChange change : window.kept().change().tables()) {
+          if (change instanceof TableChange.Altered altered) {
+            kept += Math.max(0, holdOf(altered.before()) - shown.getOrDefault(altered.id(), 0L));
+          }
+        }
+      }
+    }
+    return kept;
   }
 
   private static long growthBy(SchemaChange edits) {

@@ -1,17 +1,10 @@
 package io.anabranch.catalog.drive;
 
 import com.google.common.collect.Comparators;
-import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
-import io.anabranch.catalog.state.Draft;
-import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
-import io.anabranch.protocol.BranchRequests.BranchReport;
-import io.anabranch.protocol.BranchRequests.Feeding;
-import io.anabranch.protocol.BranchRequests.Inspect;
-import io.anabranch.protocol.BranchRequests.ShardReport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests.CatalogMarks;
 import io.anabranch.protocol.ShardRequests.ReadCatalogMarks;
@@ -19,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,8 +39,10 @@ public final class StalenessCheck {
   private final Leader leader;
   private final Term term;
   private final LossRecovery recovery;
+  private final BranchClusterCheck branchCluster;
   private final CompletableFuture<Done> firstLook = new CompletableFuture<>();
   private final CompletableFuture<Done> firstLookAtBranches = new CompletableFuture<>();
+  private final CompletableFuture<Done> firstLookAtOrders = new CompletableFuture<>();
   private volatile boolean heardAny;
   private volatile boolean heardAll;
   private volatile @Nullable String olderCatalog;
@@ -56,6 +52,7 @@ public final class StalenessCheck {
     this.leader = leader;
     this.term = leader.term();
     this.recovery = new LossRecovery(leader);
+    this.branchCluster = new BranchClusterCheck(leader);
   }
 
   /** Watches production until the term ends. */
@@ -89,20 +86,37 @@ public final class StalenessCheck {
     return olderProduction != null;
   }
 
-  /**
-   * Marks the branches whose schema has changed in ways that the catalog does not remember. A
-   * restore of the catalog starts a new term, so each term does that once.
-   */
+  /** Learns what the catalog has forgotten of its branches. A restore starts a new term. */
   public void checkBranches() {
+    untilDone(branchCluster::lookAtBranches, firstLookAtBranches);
+  }
+
+  /**
+   * Learns of the orders to the branch cluster that the catalog has forgotten. Going on from those
+   * would hide that it is older than production, so every shard of that must have denied it.
+   */
+  public void checkBranchOrders() {
+    untilDone(
+        patience ->
+            branchCluster.lookAtOrders(
+                patience,
+                () -> {
+                  leader.scheduler().await(firstLook);
+                  return heardAll && olderCatalog == null;
+                }) || olderCatalog != null,
+        firstLookAtOrders);
+  }
+
+  private void untilDone(Predicate<Duration> look, CompletableFuture<Done> first) {
     try {
       Duration patience = PATIENCE;
-      while (!term.state().branches().isEmpty() && !lookAtBranches(patience)) {
+      while (!look.test(patience)) {
         patience = Comparators.min(patience.multipliedBy(2), LONGEST_PATIENCE);
-        firstLookAtBranches.complete(Done.DONE);
+        first.complete(Done.DONE);
         term.awaitUntil(_ -> false, RETRY_PAUSE);
       }
     } finally {
-      firstLookAtBranches.complete(Done.DONE);
+      first.complete(Done.DONE);
     }
     awaitEndOfTerm();
   }
@@ -127,6 +141,7 @@ public final class StalenessCheck {
    */
   public Optional<String> awaitProblem() {
     leader.scheduler().await(firstLookAtBranches);
+    leader.scheduler().await(firstLookAtOrders);
     requireHeard();
     return Optional.ofNullable(olderCatalog);
   }
@@ -213,52 +228,8 @@ public final class StalenessCheck {
         : Optional.empty();
   }
 
-  /** Returns whether every branch shard answered. */
-  private boolean lookAtBranches(Duration patience) {
-    CatalogState before = term.state();
-    List<ShardReport> shards = leader.branches().askWhoever(new Inspect(), patience);
-    term.confirm();
-    term.update(draft ->
-        shards.stream()
-            .flatMap(shard -> shard.branches().stream())
-            .forEach(report -> {
-              markIfForgotten(draft, report);
-              recallResume(before, draft, report);
-            }));
-    return shards.size() == leader.branches().count();
-  }
-
-  private static void markIfForgotten(Draft draft, BranchReport report) {
-    Branch branch = draft.state().branches().get(report.branch());
-    if (branch != null
-        && !branch.isForgotten()
-        && report.schemaVersion()
-            > highestVersion(draft.state(), branch.id(), branch.definition().version())) {
-      draft.put(branch.asForgotten());
-      Failure forgotten = Failure.refused(Refusals.forgottenBranch(branch.name()));
-      draft
-          .state()
-          .latestMerge(branch.id())
-          .filter(merge -> merge.isOpen() && !merge.isUnderWay())
-          .ifPresent(merge -> draft.put(merge.stopped(forgotten, draft.now())));
-    }
-  }
-
-  /** A resume takes a number first, so if none was taken meanwhile, this one was forgotten. */
-  private static void recallResume(CatalogState before, Draft draft, BranchReport report) {
-    Branch branch = draft.state().branches().get(report.branch());
-    if (branch != null
-        && branch.phase() == Branch.Phase.PAUSED
-        && report.feeding() != Feeding.PAUSED
-        && report.feeding() != Feeding.AWAITING_CUT
-        && before.queue(branch.id()).isEmpty()
-        && before.lastNumber() == draft.state().lastNumber()) {
-      draft.put(branch.with(Branch.Phase.LIVE));
-    }
-  }
-
   /** The shards of an open attempt may have swapped already. */
-  private static long highestVersion(CatalogState state, DatabaseId database, long recorded) {
+  static long highestVersion(CatalogState state, DatabaseId database, long recorded) {
     return recorded + (state.attempting(database).isPresent() ? 1 : 0);
   }
 }

@@ -280,9 +280,13 @@ final class SwitchDriver {
             ? cuts.openAttempt(this::openAttempt)
             : openAttempt();
     Failpoints.reach("catalog.switch.opened");
+    long version =
+        database.equals(DatabaseId.PRODUCTION)
+            ? term.state().production().current().version()
+            : change.plan().fromVersion();
     List<Shards.Answer<Progress>> votes =
         shards.poll(
-            new SwitchRequests.Arm(database, change.id(), change.openAttempt()), ARM_PATIENCE);
+            new SwitchRequests.Arm(database, change.id(), change.openAttempt(), version), ARM_PATIENCE);
     Failpoints.reach("catalog.switch.armed");
     Optional<Integer> against =
         votes.stream()

@@ -16,8 +16,8 @@ import java.util.function.Function;
 public final class UserPublisher {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-  /** A group that was founded again has no notice, so it is posted now and then regardless. */
-  private static final Duration REFRESH = Duration.ofMinutes(1);
+  /** A shard that was emptied or put back from a copy lets the users of then log in. */
+  private static final Duration CHECK = Duration.ofSeconds(1);
 
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
   private final Leader leader;
@@ -38,10 +38,14 @@ public final class UserPublisher {
             leader,
             leader.production(),
             user -> Optional.of(user.production()).filter(_ -> user.may(Role.APPLICATION))),
-        new UserPublisher(
-            leader,
-            leader.branches(),
-            user -> Optional.of(user.branch()).filter(_ -> user.may(Role.DEVELOPER))));
+        forBranches(leader));
+  }
+
+  static UserPublisher forBranches(Leader leader) {
+    return new UserPublisher(
+        leader,
+        leader.branches(),
+        user -> Optional.of(user.branch()).filter(_ -> user.may(Role.DEVELOPER)));
   }
 
   /** Keeps the shards up to date until the term ends. */
@@ -49,15 +53,31 @@ public final class UserPublisher {
     while (leader.term().isActive()) {
       CatalogState state = leader.term().state();
       if (publish(state)) {
-        leader.term().awaitUntil(next -> next.usersVersion() != state.usersVersion(), REFRESH);
+        awaitNeed(state.usersVersion());
       } else {
         leader.scheduler().sleep(RETRY_PAUSE);
       }
     }
   }
 
+  /** Returns once the users have changed, or a shard has lost them. */
+  private void awaitNeed(long version) {
+    var read = new ShardRequests.ReadNotice(/* withContent= */ false);
+    while (leader.term().awaitUntil(next -> next.usersVersion() != version, CHECK).usersVersion()
+        == version) {
+      if (shards.askWhoever(read, PATIENCE).stream().anyMatch(held -> held.version() < version)) {
+        return;
+      }
+    }
+  }
+
   /** Returns whether every shard took the users within a second. */
   public boolean publish(CatalogState state) {
+    return shards.askWhoever(new ShardRequests.PostNotice(notice(state)), PATIENCE).size()
+        == shards.count();
+  }
+
+  ShardRequests.Notice notice(CatalogState state) {
     List<SqlUsers.SqlUser> users =
         state.users().values().stream()
             .flatMap(user ->
@@ -67,11 +87,8 @@ public final class UserPublisher {
                         new SqlUsers.SqlUser(user.name(), user.may(Role.ADMINISTRATOR), scram))
                     .stream())
             .toList();
-    var notice =
-        new ShardRequests.Notice(
+    return new ShardRequests.Notice(
             state.usersVersion(),
             Wire.encode(SqlUsers.class, new SqlUsers(state.usersVersion(), users)));
-    return shards.askWhoever(new ShardRequests.PostNotice(notice), PATIENCE).size()
-        == shards.count();
   }
 }

@@ -24,7 +24,6 @@ import java.util.function.Consumer;
 
 /** Checks and queues the commands that change a branch, and reports how they are going. */
 final class BranchCommands {
-  private static final int MAX_BRANCHES = 500;
   private static final Duration MAX_EXPIRY = Duration.ofDays(3650);
   private final Leader leader;
   private final Term term;
@@ -61,8 +60,8 @@ final class BranchCommands {
                             ? " is still being dropped"
                             : " already exists"));
               });
-          if (state.branches().size() >= MAX_BRANCHES) {
-            throw Guards.refused("there are already " + MAX_BRANCHES + " branches; drop one first");
+          if (state.branches().size() >= CatalogState.MAX_BRANCHES) {
+            throw Guards.refused("there are already " + CatalogState.MAX_BRANCHES + " branches; drop one first");
           }
           leader
               .branchRoom()

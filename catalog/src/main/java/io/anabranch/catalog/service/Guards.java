@@ -9,19 +9,15 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.Task;
-import java.util.regex.Pattern;
 
 /** The checks that several commands share. Each throws {@link ApiException}. */
 final class Guards {
   static final int MAX_QUEUED_TASKS = 256;
 
-  /** PostgreSQL's limit on the name of a database or a user. */
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_-]{1,63}");
-
   private Guards() {}
 
   static void requireName(String what, String name) {
-    if (!NAME.matcher(name).matches()) {
+    if (!CatalogState.NAME.matcher(name).matches()) {
       throw new ApiException(
           Kind.BAD_REQUEST, "a " + what + " takes 1 to 63 letters, digits, _ and -");
     }

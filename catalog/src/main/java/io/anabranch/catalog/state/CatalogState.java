@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,11 @@ public record CatalogState(
     @Nullable SequencedMap<String, Receipt> requestReceipts,
     @Nullable SequencedMap<String, Integer> requestAttempts) {
   public static final String PRODUCTION_NAME = "production";
+  public static final int MAX_BRANCHES = 500;
+
+  /** PostgreSQL's limit on the name of a database or a user. */
+  public static final Pattern NAME = Pattern.compile("[A-Za-z0-9_-]{1,63}");
+
   static final CatalogState EMPTY =
       new CatalogState(
           0,

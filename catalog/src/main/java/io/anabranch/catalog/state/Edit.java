@@ -69,6 +69,10 @@ public sealed interface Edit {
   @WireTag(0xc9115c)
   record RemoveUser(String name) implements Edit {}
 
+  /** Gives the same users a higher version, so that they replace a list that shards hold. */
+  @WireTag(0x7e4a16)
+  record RenumberUsers(long version) implements Edit {}
+
   /** Remembers that a request has had its effect. */
   @WireTag(0x7e4a13)
   record PutReceipt(Receipt receipt) implements Edit {}

@@ -112,6 +112,7 @@ final class Replay {
         users = without(users, name);
         usersVersion++;
       }
+      case Edit.RenumberUsers(long version) -> usersVersion = version;
       case Edit.Audit(AuditLog.Entry entry) ->
           audit = bounded(with(audit, entry.sequence(), entry), KEPT_AUDIT_ENTRIES, _ -> true);
     }

@@ -62,6 +62,11 @@ public final class Term {
     return lastNumber.incrementAndGet();
   }
 
+  /** Gives no number up to this one. That lasts once an update has taken a number. */
+  public void skipNumbersThrough(long used) {
+    lastNumber.accumulateAndGet(used, Math::max);
+  }
+
   /** Proves that no later leader exists. */
   public void confirm() {
     await(raft.readBarrier(number));

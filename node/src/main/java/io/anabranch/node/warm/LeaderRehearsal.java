@@ -97,7 +97,7 @@ final class LeaderRehearsal {
         watches++) {
       Preconditions.checkState(watches < MOST_WATCHES, "the build did not end");
     }
-    askAll(new SwitchRequests.Arm(DATABASE, switchId, ATTEMPT));
+    askAll(new SwitchRequests.Arm(DATABASE, switchId, ATTEMPT, 0));
     return switchId;
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.shard.leader;
 
+import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
@@ -19,6 +20,8 @@ import io.anabranch.protocol.sql.CommitRequests;
 import io.anabranch.protocol.sql.StampRequests;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.exec.Cursors;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.state.Applier;
 import io.anabranch.shard.state.DatabaseSwitches;
 import io.anabranch.shard.state.ShardCommand;
@@ -138,7 +141,7 @@ public final class LeaderEndpoints {
     serve(ShardRequests.Lease.class, gateways, LeaderEndpoints::lease);
     read(
         ShardRequests.ReadNotice.class,
-        gateways,
+        Sets.union(gateways, Set.of(NodeKind.CATALOG)),
         (term, request) ->
             request.withContent()
                 ? term.state().notice()
@@ -239,12 +242,16 @@ public final class LeaderEndpoints {
   }
 
   private static ShardRequests.CatalogMarks marks(Term term) {
+    ShardRole role = term.shard().role();
+    Database production = role.database(DatabaseId.PRODUCTION);
     return new ShardRequests.CatalogMarks(
-        term.database(DatabaseId.PRODUCTION).schema().version(),
+        production == null ? 0 : production.schema().version(),
         term.state().notice().version(),
+        term.state().notice().content().hashCode(),
         term.state().switches().values().stream()
             .mapToLong(DatabaseSwitches::newest)
-            .reduce(term.state().marker().cutId(), Math::max));
+            .reduce(Math.max(term.state().marker().cutId(), role.lastStep()), Math::max),
+ role.branchNames());
   }
 
   private CompletableFuture<SwitchRequests.Sizes> measure(

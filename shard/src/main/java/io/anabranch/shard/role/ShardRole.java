@@ -39,6 +39,16 @@ public interface ShardRole extends AutoCloseable {
   /** Returns every database that answers. */
   Map<DatabaseId, Database> databases();
 
+  /** Returns the names of the branches that it was told to make, and not to drop. */
+  default Map<DatabaseId, String> branchNames() {
+    return Map.of();
+  }
+
+  /** Returns the highest of the catalog's steps that it remembers. */
+  default long lastStep() {
+    return 0;
+  }
+
   /** Returns production's newest position, or a branch's P. */
   long position(DatabaseId id);
 

@@ -205,6 +205,7 @@ public final class Switches {
     if (other != null
         || phase(key) != Phase.READY
         || request.attempt() <= record.attempt()
+        || term.database(id).schema().version() < request.schemaVersion()
         || !searches.readyForAttempt(key)) {
       return vote(request);
     }

@@ -272,7 +272,11 @@ final class Shards implements AutoCloseable {
   }
 
   List<Phase> arm(long attempt) {
-    return all(new SwitchRequests.Arm(DATABASE, switchId, attempt)).stream()
+    return armFrom(0, attempt);
+  }
+
+  List<Phase> armFrom(long schemaVersion, long attempt) {
+    return all(new SwitchRequests.Arm(DATABASE, switchId, attempt, schemaVersion)).stream()
         .map(Progress::phase)
         .toList();
   }

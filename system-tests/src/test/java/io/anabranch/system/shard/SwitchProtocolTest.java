@@ -53,6 +53,15 @@ class SwitchProtocolTest extends ShardsTest {
   }
 
   @Test
+  void aShardThatLacksAnEarlierSwapVotesNo() {
+    shards.build(WIDEN);
+    long version = shards.schema().version();
+
+    assertThat(shards.armFrom(version + 1, 1)).containsOnly(Phase.READY);
+    assertThat(shards.armFrom(version, 2)).containsOnly(Phase.ARMED);
+  }
+
+  @Test
   void aLateDuplicateStandsAndBlocksTheSwitchUntilItIsFixed() {
     shards.build(UNIQUE);
     t.insert(1, 3, 10).count(session);

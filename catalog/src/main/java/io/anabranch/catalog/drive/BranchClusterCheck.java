@@ -1,0 +1,163 @@
+package io.anabranch.catalog.drive;
+
+import io.anabranch.catalog.state.Act;
+import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Edit;
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.Term;
+import io.anabranch.protocol.BranchRequests.BranchReport;
+import io.anabranch.protocol.BranchRequests.Feeding;
+import io.anabranch.protocol.BranchRequests.Inspect;
+import io.anabranch.protocol.BranchRequests.ShardReport;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.ShardRequests.CatalogMarks;
+import io.anabranch.protocol.ShardRequests.Notice;
+import io.anabranch.protocol.ShardRequests.ReadCatalogMarks;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Lets a catalog that was put back from older copies go on beside a branch cluster that was not.
+ * That cluster must not be able to stop production, so the catalog refuses nothing else for it.
+ */
+final class BranchClusterCheck {
+  /** No real catalog is further behind, and the branch cluster must not use up a counter. */
+  private static final long LONGEST_LEAP = 1L << 32;
+
+  private final Leader leader;
+  private final Term term;
+
+  BranchClusterCheck(Leader leader) {
+    this.leader = leader;
+    this.term = leader.term();
+  }
+
+  /**
+   * Moves the counters past those that the shards have seen, since they ignore lower ones, and
+   * lists the branches that only they know, so that those can be dropped.
+   *
+   * @return whether every branch shard answered, and the catalog was allowed to follow them
+   */
+  boolean lookAtOrders(Duration patience, BooleanSupplier allowed) {
+    CatalogState before = term.state();
+    List<CatalogMarks> shards = leader.branches().askWhoever(new ReadCatalogMarks(), patience);
+    if (!allowed.getAsBoolean()) {
+      return false;
+    }
+    term.confirm();
+    term.update(draft -> {
+      long lastNumber = draft.state().lastNumber();
+      Notice users = UserPublisher.forBranches(leader).notice(draft.state());
+      for (CatalogMarks marks : shards) {
+        skipNumbers(draft, marks.highestNumber());
+        replaceUsers(draft, users, marks);
+        marks
+            .branches()
+            .forEach((id, name) -> {
+              // One that was made or dropped while the shards were asked is not forgotten.
+              boolean isNew = id.value() > before.lastNumber() && id.value() <= lastNumber;
+              if (!isNew && !before.branches().containsKey(id)) {
+                listAsForgotten(draft, id, name);
+              }
+            });
+      }
+    });
+    return shards.size() == leader.branches().count();
+  }
+
+  private void skipNumbers(Draft draft, long used) {
+    long last = draft.state().lastNumber();
+    if (used > last && used - last < LONGEST_LEAP) {
+      term.skipNumbersThrough(used);
+      draft.nextNumber();
+    }
+  }
+
+  private static void replaceUsers(Draft draft, Notice ours, CatalogMarks marks) {
+    long held = marks.noticeVersion();
+    long version = draft.state().usersVersion();
+    boolean same = held == ours.version() && marks.noticeHash() == ours.content().hashCode();
+    if (held > 0 && held >= version && held - version < LONGEST_LEAP && !same) {
+      draft.add(new Edit.RenumberUsers(held + 1));
+    }
+  }
+
+  private static void listAsForgotten(Draft draft, DatabaseId id, String name) {
+    CatalogState state = draft.state();
+    if (id.value() <= DatabaseId.PRODUCTION.value()
+        || id.value() > state.lastNumber()
+        || state.branches().containsKey(id)
+        || state.branches().size() >= 2 * CatalogState.MAX_BRANCHES) {
+      return;
+    }
+    boolean free =
+        CatalogState.NAME.matcher(name).matches()
+            && !name.equalsIgnoreCase(CatalogState.PRODUCTION_NAME)
+            && state.findBranch(name).isEmpty();
+    var branch =
+        new Branch(
+            id,
+            free ? name : "forgotten-" + id.value(),
+            new Act(Expiry.SYSTEM_USER, draft.now()),
+            null,
+            Branch.Phase.LIVE,
+            Branch.Definition.unedited(state.production().current().version()),
+            0,
+            null,
+            null,
+            true);
+    draft.put(branch);
+    draft.audit(
+        Expiry.SYSTEM_USER, "branch.found", branch.name(), "only the branch cluster knew of it");
+  }
+
+  /** Returns whether every branch shard answered. */
+  boolean lookAtBranches(Duration patience) {
+    CatalogState before = term.state();
+    if (before.branches().isEmpty()) {
+      return true;
+    }
+    List<ShardReport> shards = leader.branches().askWhoever(new Inspect(), patience);
+    term.confirm();
+    term.update(draft ->
+        shards.stream()
+            .flatMap(shard -> shard.branches().stream())
+            .forEach(report -> {
+              markIfForgotten(draft, report);
+              recallResume(before, draft, report);
+            }));
+    return shards.size() == leader.branches().count();
+  }
+
+  private static void markIfForgotten(Draft draft, BranchReport report) {
+    Branch branch = draft.state().branches().get(report.branch());
+    if (branch != null
+        && !branch.isForgotten()
+        && report.schemaVersion()
+            > StalenessCheck.highestVersion(draft.state(), branch.id(), branch.definition().version())) {
+      draft.put(branch.asForgotten());
+      Failure forgotten = Failure.refused(Refusals.forgottenBranch(branch.name()));
+      draft
+          .state()
+          .latestMerge(branch.id())
+          .filter(merge -> merge.isOpen() && !merge.isUnderWay())
+          .ifPresent(merge -> draft.put(merge.stopped(forgotten, draft.now())));
+    }
+  }
+
+  /** A resume takes a number first, so if none was taken meanwhile, this one was forgotten. */
+  private static void recallResume(CatalogState before, Draft draft, BranchReport report) {
+    Branch branch = draft.state().branches().get(report.branch());
+    if (branch != null
+        && branch.phase() == Branch.Phase.PAUSED
+        && report.feeding() != Feeding.PAUSED
+        && report.feeding() != Feeding.AWAITING_CUT
+        && before.queue(branch.id()).isEmpty()
+        && before.lastNumber() == draft.state().lastNumber()) {
+      draft.put(branch.with(Branch.Phase.LIVE));
+    }
+  }
+}
