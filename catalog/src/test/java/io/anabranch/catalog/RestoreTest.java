@@ -76,6 +76,19 @@ class RestoreTest extends CatalogFixture {
   }
 
   @Test
+  void aPauseThatAShardHasLostIsReportedAndCanBeMadeAgain() {
+    catalog.createBranch(admin, "b");
+    admin.await(admin.pauseBranch("b"), _ -> {});
+    assertThat(admin.branchStatus("b").problem()).isNull();
+    catalog.branches.losePauses(1);
+    assertThat(admin.branchStatus("b").problem()).contains("has lost the pause");
+
+    admin.await(admin.pauseBranch("b"), _ -> {});
+    assertThat(admin.branchStatus("b").problem()).isNull();
+    assertThat(admin.branchStatus("b").state()).isEqualTo(BranchState.PAUSED);
+  }
+
+  @Test
   void aBranchThatOnlyItsShardsKnowIsListedSoThatItCanBeDropped() {
     Runnable restore = catalog.backUp();
     catalog.createBranch(admin, "later");

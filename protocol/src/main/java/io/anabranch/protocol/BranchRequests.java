@@ -101,7 +101,12 @@ public final class BranchRequests {
     @WireTag(0xdce35a)
     PAUSED,
     @WireTag(0xcdc19a)
-    NEEDS_REBASE
+    NEEDS_REBASE;
+
+    /** Returns whether no pause is in force or on its way. */
+    public boolean knowsNoPause() {
+      return this != PAUSED && this != AWAITING_CUT;
+    }
   }
 
   /** The mirror of one shard. */

@@ -8,7 +8,6 @@ import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.protocol.BranchRequests.BranchReport;
-import io.anabranch.protocol.BranchRequests.Feeding;
 import io.anabranch.protocol.BranchRequests.Inspect;
 import io.anabranch.protocol.BranchRequests.ShardReport;
 import io.anabranch.protocol.DatabaseId;
@@ -153,8 +152,7 @@ final class BranchClusterCheck {
     Branch branch = draft.state().branches().get(report.branch());
     if (branch != null
         && branch.phase() == Branch.Phase.PAUSED
-        && report.feeding() != Feeding.PAUSED
-        && report.feeding() != Feeding.AWAITING_CUT
+        && report.feeding().knowsNoPause()
         && before.queue(branch.id()).isEmpty()
         && before.lastNumber() == draft.state().lastNumber()) {
       draft.put(branch.with(Branch.Phase.LIVE));

@@ -191,6 +191,7 @@ final class BranchDriver {
   }
 
   void pause() {
+    noticeLostPause();
     var patience = new Patience(leader.scheduler(), Patience.LIMIT);
     for (int tries = 1; term.state().branch(id).phase() != Branch.Phase.PAUSED; tries++) {
       leader.checkCancelled(task);
@@ -216,6 +217,16 @@ final class BranchDriver {
       backOff(tries);
     }
     finish(Branch.Phase.PAUSED);
+  }
+
+  /** A shard that was put back from a copy may feed a branch that the catalog has paused. */
+  private void noticeLostPause() {
+    if (term.state().branch(id).phase() == Branch.Phase.PAUSED
+        && shards.askAll(new BranchRequests.Inspect()).stream()
+            .flatMap(shard -> shard.branches().stream())
+            .anyMatch(report -> report.branch().equals(id) && report.feeding().knowsNoPause())) {
+      term.update(draft -> draft.put(draft.state().branch(id).with(Branch.Phase.LIVE)));
+    }
   }
 
   /** Ends a pause that failed, whose earlier tries may have paused some shards. */

@@ -108,6 +108,12 @@ public final class Refusals {
         .formatted(name);
   }
 
+  /** Says that a shard's replicas were all put back from copies made before a branch's pause. */
+  public static String lostPause(String name) {
+    return "the branch cluster has lost the pause of branch %1$s, which no longer stands at its cut. Give its shards their latest data folders back, or pause it at a new cut: anabranch branch pause %1$s"
+        .formatted(name);
+  }
+
   /** Says that a shard has no trace of a branch, since all its replicas have lost their disks. */
   public static String lostBranch(String name) {
     return "the branch cluster has lost branch %1$s, with its own rows; an approved merge can still be applied, or run: anabranch branch drop %1$s"

@@ -122,6 +122,9 @@ final class BranchReports {
           && report.schemaVersion() < branch.definition().version()) {
         return Refusals.olderBranch(branch.name());
       }
+      if (report.feeding().knowsNoPause() && staysPaused(state, branch)) {
+        return Refusals.lostPause(branch.name());
+      }
       if (report.building().failure() != null) {
         return "a build failed, and will be tried again: " + report.building().failure();
       }
@@ -139,6 +142,13 @@ final class BranchReports {
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null);
+  }
+
+  /** A resume takes a number first, so none came while the shards were asked if none was taken. */
+  private boolean staysPaused(CatalogState before, Branch branch) {
+    return branch.phase() == Branch.Phase.PAUSED
+        && before.queue(branch.id()).isEmpty()
+        && before.lastNumber() == term.state().lastNumber();
   }
 
   /** Returns whether a shard lacks a branch that had started before it was asked, and still is. */
