@@ -47,6 +47,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A shard of the branch cluster: one mirror of its production shard, and every branch. */
@@ -147,6 +148,18 @@ public final class BranchRole implements ShardRole {
   private void followMirror() {
     copier.follow();
     awaitsFirstCopy = data().mirror().wanted() && data().mirror().tables() == null;
+  }
+
+  @Override
+  public Map<DatabaseId, String> branchNames() {
+    return data().entries().stream().collect(Collectors.toMap(BranchEntry::id, BranchEntry::name));
+  }
+
+  @Override
+  public long lastStep() {
+    return data().entries().stream()
+        .mapToLong(BranchEntry::step)
+        .reduce(data().mirror().step(), Math::max);
   }
 
   @Override
