@@ -8,6 +8,6 @@ Found by independent model-run testing of b66318f8.
 
 **Fix.** `branch list` and `branch status` compare each shard's version with the one that the catalog had recorded before it asked, and name the loss and the remedies. The catalog's edits are whole, so an approved merge can still be applied, as for a branch that is lost altogether.
 
-Lost own writes leave no trace to compare. A lost pause looks like a resume that the catalog has forgotten, and a new leader of the catalog then shows the branch as live, which it is.
+Lost own writes leave no trace to compare. A lost pause [is reported too](pause-lost-by-a-restore-is-not-reported.md), until a new leader of the catalog takes it for a forgotten resume and shows the branch as live, which it is.
 
 **Test.** `RestoreTest.aBranchWhoseEditItsShardHasLostIsReported`.

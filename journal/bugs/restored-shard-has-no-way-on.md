@@ -13,6 +13,6 @@ the catalog may know nothing. The catalog moves first, so that a crash between t
 
 It waits for the operator's word, since a shard that starts empty would otherwise soon answer as if it had no rows.
 
-**What is left.** Old rows may not fit a change that is repeated, if production had mended them after the copy. `status` then says so, and the shard stays behind: see `restored-rows-do-not-fit-a-lost-change`.
+Old rows may not fit a change that is repeated, if production had mended them after the copy. [The operator then mends them again](restored-rows-do-not-fit-a-lost-change.md).
 
 **Test.** The script of this name, with a conversion, an index, a hidden column and a revert.
