@@ -116,7 +116,8 @@ class BranchTest extends CatalogFixture {
     catalog.ddl(
         "production",
         IntStream.range(0, 10)
-            .mapToObj(i -> "CREATE TABLE w" + i + " (id int PRIMARY KEY" + columns(95) + indexes + ")")
+            .mapToObj(
+                i -> "CREATE TABLE w" + i + " (id int PRIMARY KEY" + columns(95) + indexes + ")")
             .toArray(String[]::new));
     catalog.approved("drop", "DROP TABLE w0, w1, w2, w3, w4, w5, w6, w7, w8, w9");
     catalog.merge("drop", false);

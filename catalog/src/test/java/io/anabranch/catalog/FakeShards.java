@@ -132,6 +132,16 @@ final class FakeShards {
     };
   }
 
+  /** Returns what gives the shards their present branches again. */
+  synchronized Runnable backUpBranches() {
+    Map<DatabaseId, BranchOnShard> present = Map.copyOf(shards.getFirst().branches);
+    return () -> {
+      synchronized (this) {
+        shards.forEach(shard -> shard.branches.putAll(present));
+      }
+    };
+  }
+
   /** Feeds every branch on one shard, as if it had never been told to pause them. */
   synchronized void losePauses(int shard) {
     shards.get(shard).branches.replaceAll((_, was) -> new BranchOnShard(was.cutId(), false));

@@ -33,6 +33,9 @@ class OverlappingMergesTest extends CatalogFixture {
     admin.swapMerge("held");
     assertThat(catalog.settle("after").state()).isEqualTo(State.MERGED);
     assertThat(catalog.settle("name").problem().conflicts()).hasSize(1);
+    // Later merges took their tables, so the catalog would finish these at any moment.
+    admin.await(admin.finishMerge("held"), _ -> {});
+    admin.await(admin.finishMerge("both"), _ -> {});
     assertThat(catalog.columns("production")).containsExactly("id", "v", "a", "b");
     catalog.settle("held");
     assertThat(admin.schema("held").sql()).contains("other", "direct", "fresh");

@@ -102,6 +102,25 @@ class RestoreTest extends CatalogFixture {
   }
 
   @Test
+  void aDroppedBranchThatItsShardsHaveAgainIsListedSoThatItCanBeDropped() {
+    catalog.createBranch(admin, "gone");
+    Runnable restore = catalog.branches.backUpBranches();
+    admin.await(admin.dropBranch("gone"), _ -> {});
+    restore.run();
+
+    catalog.await(() -> !admin.branches().branches().isEmpty());
+    admin.await(admin.dropBranch("gone"), _ -> {});
+    assertThat(catalog.branches.branches()).isEmpty();
+  }
+
+  @Test
+  void noBranchStartsFromAShardThatIsBehind() {
+    catalog.production.replaceSchema(1, Schema.EMPTY);
+    assertProblem(Kind.REFUSED, "older than the catalog", () -> catalog.createBranch(admin, "b"));
+    catalog.await(() -> catalog.branches.branches().isEmpty());
+  }
+
+  @Test
   void theBranchClusterTakesTheUsersOfACatalogThatWasPutBackWithProduction() {
     admin.addUser("ana", List.of(Role.DEVELOPER));
     Runnable restoreProduction = catalog.production.backUpUsers();

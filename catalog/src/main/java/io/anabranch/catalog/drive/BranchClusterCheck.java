@@ -19,10 +19,13 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * Lets a catalog that was put back from older copies go on beside a branch cluster that was not.
- * That cluster must not be able to stop production, so the catalog refuses nothing else for it.
+ * Lets the catalog go on when it, or the branch cluster, was put back from older copies alone. That
+ * cluster must not be able to stop production, so the catalog refuses nothing else for it.
  */
 final class BranchClusterCheck {
+  /** Stands for the creator of a branch that only its shards knew. */
+  static final String FINDER = "(restore)";
+
   /** No real catalog is further behind, and the branch cluster must not use up a counter. */
   private static final long LONGEST_LEAP = 1L << 32;
 
@@ -53,18 +56,31 @@ final class BranchClusterCheck {
       for (CatalogMarks marks : shards) {
         skipNumbers(draft, marks.highestNumber());
         replaceUsers(draft, users, marks);
-        marks
-            .branches()
-            .forEach((id, name) -> {
-              // One that was made or dropped while the shards were asked is not forgotten.
-              boolean isNew = id.value() > before.lastNumber() && id.value() <= lastNumber;
-              if (!isNew && !before.branches().containsKey(id)) {
-                listAsForgotten(draft, id, name);
-              }
-            });
+        listStrays(draft, before, lastNumber, marks);
       }
     });
     return shards.size() == leader.branches().count();
+  }
+
+  /** Lists the dropped branches that have come back with older copies of their shards. */
+  void lookForStrays(Duration patience) {
+    CatalogState before = term.state();
+    List<CatalogMarks> shards = leader.branches().askWhoever(new ReadCatalogMarks(), patience);
+    term.update(draft ->
+        shards.forEach(marks -> listStrays(draft, before, draft.state().lastNumber(), marks)));
+  }
+
+  /** A branch that was made or dropped while the shards were asked is no stray. */
+  private static void listStrays(
+      Draft draft, CatalogState before, long lastNumberAfter, CatalogMarks marks) {
+    marks
+        .branches()
+        .forEach((id, name) -> {
+          boolean isNew = id.value() > before.lastNumber() && id.value() <= lastNumberAfter;
+          if (!isNew && !before.branches().containsKey(id)) {
+            listAsForgotten(draft, id, name);
+          }
+        });
   }
 
   private void skipNumbers(Draft draft, long used) {
@@ -100,7 +116,7 @@ final class BranchClusterCheck {
         new Branch(
             id,
             free ? name : "forgotten-" + id.value(),
-            new Act(Expiry.SYSTEM_USER, draft.now()),
+            new Act(FINDER, draft.now()),
             null,
             Branch.Phase.LIVE,
             Branch.Definition.unedited(state.production().current().version()),
@@ -109,8 +125,7 @@ final class BranchClusterCheck {
             null,
             true);
     draft.put(branch);
-    draft.audit(
-        Expiry.SYSTEM_USER, "branch.found", branch.name(), "only the branch cluster knew of it");
+    draft.audit(FINDER, "branch.found", branch.name(), "only the branch cluster knew of it");
   }
 
   /** Returns whether every branch shard answered. */
@@ -136,9 +151,10 @@ final class BranchClusterCheck {
     if (branch != null
         && !branch.isForgotten()
         && report.schemaVersion()
-            > StalenessCheck.highestVersion(draft.state(), branch.id(), branch.definition().version())) {
+            > StalenessCheck.highestVersion(
+                draft.state(), branch.id(), branch.definition().version())) {
       draft.put(branch.asForgotten());
-      Failure forgotten = Failure.refused(Refusals.forgottenBranch(branch.name()));
+      Failure forgotten = Failure.refused(Refusals.forgottenBranch(branch));
       draft
           .state()
           .latestMerge(branch.id())

@@ -84,6 +84,7 @@ final class BranchDriver {
               cutId -> new BranchRequests.CreateAt(id, cutId, task.databaseName(), cutId, paused),
               this::takeProductionSchema);
       if (cut instanceof CutMaker.Made(long cutId) && actedOn(cutId)) {
+        requireWholeSchema();
         Failpoints.reach("catalog.branch.started");
         Branch.Phase phase = paused ? Branch.Phase.PAUSED : Branch.Phase.LIVE;
         term.update(draft -> draft.put(draft.state().branch(id).with(phase)));
@@ -95,6 +96,18 @@ final class BranchDriver {
       }
       backOff(tries);
       seedMirror(keep);
+    }
+  }
+
+  /** A branch whose shards start from different schemas would never answer. */
+  private void requireWholeSchema() {
+    long version = term.state().branch(id).definition().version();
+    if (shards.askAll(new BranchRequests.Await(id, 0, 0)).stream()
+        .anyMatch(report -> report.schemaVersion() < version)) {
+      throw abandon(
+          Failure.refused(
+              "production is older than the catalog, so no branch can start; see: anabranch status"),
+          "production is older than the catalog");
     }
   }
 

@@ -146,7 +146,8 @@ final class LossRecovery {
                 shards.ask(shard, new SwitchRequests.Watch(PRODUCTION, id, Shards.POLL_MILLIS));
         case READY -> {
           attempt = term.decide(Draft::nextNumber);
-          progress = shards.ask(shard, new SwitchRequests.Arm(PRODUCTION, id, attempt, from.version()));
+          progress =
+              shards.ask(shard, new SwitchRequests.Arm(PRODUCTION, id, attempt, from.version()));
         }
         case ARMED ->
             progress =

@@ -4,6 +4,7 @@ import io.anabranch.api.Diff;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.MisfitViews;
@@ -97,7 +98,12 @@ public final class Refusals {
   }
 
   /** Says that the catalog is from a copy that is older than a change of a branch's schema. */
-  public static String forgottenBranch(String name) {
+  public static String forgottenBranch(Branch branch) {
+    String name = branch.name();
+    if (branch.created().user().equals(BranchClusterCheck.FINDER)) {
+      return "only the branch cluster knew of branch %1$s, since it or the catalog was put back from older copies. The branch can only be queried, until you run: anabranch branch drop %1$s"
+          .formatted(name);
+    }
     return "the catalog is older than the schema of branch %1$s, so that cannot be compared, changed or merged. Give the catalog its latest data folders back, or run: anabranch branch drop %1$s"
         .formatted(name);
   }

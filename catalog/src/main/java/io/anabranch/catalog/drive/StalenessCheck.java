@@ -36,6 +36,8 @@ public final class StalenessCheck {
   /** A restore of production starts no new term of the catalog, so the check is repeated. */
   private static final Duration PERIOD = Duration.ofSeconds(2);
 
+  private static final Duration STRAY_PERIOD = Duration.ofSeconds(5);
+
   private final Leader leader;
   private final Term term;
   private final LossRecovery recovery;
@@ -89,6 +91,7 @@ public final class StalenessCheck {
   /** Learns what the catalog has forgotten of its branches. A restore starts a new term. */
   public void checkBranches() {
     untilDone(branchCluster::lookAtBranches, firstLookAtBranches);
+    awaitEndOfTerm();
   }
 
   /**
@@ -99,12 +102,18 @@ public final class StalenessCheck {
     untilDone(
         patience ->
             branchCluster.lookAtOrders(
-                patience,
-                () -> {
-                  leader.scheduler().await(firstLook);
-                  return heardAll && olderCatalog == null;
-                }) || olderCatalog != null,
+                    patience,
+                    () -> {
+                      leader.scheduler().await(firstLook);
+                      return heardAll && olderCatalog == null;
+                    })
+                || olderCatalog != null,
         firstLookAtOrders);
+    while (olderCatalog == null) {
+      term.awaitUntil(_ -> false, STRAY_PERIOD);
+      branchCluster.lookForStrays(PATIENCE);
+    }
+    awaitEndOfTerm();
   }
 
   private void untilDone(Predicate<Duration> look, CompletableFuture<Done> first) {
@@ -118,7 +127,6 @@ public final class StalenessCheck {
     } finally {
       first.complete(Done.DONE);
     }
-    awaitEndOfTerm();
   }
 
   /** Returns what has been found so far, without waiting. Any thread. */

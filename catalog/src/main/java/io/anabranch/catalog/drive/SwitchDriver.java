@@ -286,7 +286,8 @@ final class SwitchDriver {
             : change.plan().fromVersion();
     List<Shards.Answer<Progress>> votes =
         shards.poll(
-            new SwitchRequests.Arm(database, change.id(), change.openAttempt(), version), ARM_PATIENCE);
+            new SwitchRequests.Arm(database, change.id(), change.openAttempt(), version),
+            ARM_PATIENCE);
     Failpoints.reach("catalog.switch.armed");
     Optional<Integer> against =
         votes.stream()

@@ -88,7 +88,7 @@ public final class UserPublisher {
                     .stream())
             .toList();
     return new ShardRequests.Notice(
-            state.usersVersion(),
-            Wire.encode(SqlUsers.class, new SqlUsers(state.usersVersion(), users)));
+        state.usersVersion(),
+        Wire.encode(SqlUsers.class, new SqlUsers(state.usersVersion(), users)));
   }
 }

@@ -61,7 +61,8 @@ final class BranchCommands {
                             : " already exists"));
               });
           if (state.branches().size() >= CatalogState.MAX_BRANCHES) {
-            throw Guards.refused("there are already " + CatalogState.MAX_BRANCHES + " branches; drop one first");
+            throw Guards.refused(
+                "there are already " + CatalogState.MAX_BRANCHES + " branches; drop one first");
           }
           leader
               .branchRoom()

@@ -112,7 +112,7 @@ final class BranchReports {
       return "no answer from %d of %d branch shards".formatted(count - shards.size(), count);
     }
     if (branch.isForgotten()) {
-      return Refusals.forgottenBranch(branch.name());
+      return Refusals.forgottenBranch(branch);
     }
     if (isLost(branch, shards)) {
       return Refusals.lostBranch(branch.name());

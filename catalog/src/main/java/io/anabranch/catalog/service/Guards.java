@@ -45,7 +45,7 @@ final class Guards {
 
   private static void requireRemembered(Branch branch) {
     if (branch.isForgotten()) {
-      throw refused(Refusals.forgottenBranch(branch.name()));
+      throw refused(Refusals.forgottenBranch(branch));
     }
   }
 

@@ -50,7 +50,8 @@ public final class DatabaseClient {
   /** Refuses a statement for a shard that it does not show, which may have another schema. */
   void requireShown(Set<Integer> wanted) {
     if (onlyShard != null && !shards.containsAll(wanted)) {
-      throw SqlException.unsupported("a write to another shard in the database of shard " + onlyShard);
+      throw SqlException.unsupported(
+          "a write to another shard in the database of shard " + onlyShard);
     }
   }
 

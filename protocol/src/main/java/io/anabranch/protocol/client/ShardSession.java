@@ -123,7 +123,8 @@ public final class ShardSession {
       return pointToLockAt(schemaVersion, needed, mayReadAny, indexes);
     }
     earlierWriters.await();
-    return ReadPoint.ofOneShard(this, mayReadAny ? database.shards().first() : needed.iterator().next());
+    return ReadPoint.ofOneShard(
+        this, mayReadAny ? database.shards().first() : needed.iterator().next());
   }
 
   /** Returns such a point, as of which a statement may also find the rows that it locks. */

@@ -251,7 +251,7 @@ public final class LeaderEndpoints {
         term.state().switches().values().stream()
             .mapToLong(DatabaseSwitches::newest)
             .reduce(Math.max(term.state().marker().cutId(), role.lastStep()), Math::max),
- role.branchNames());
+        role.branchNames());
   }
 
   private CompletableFuture<SwitchRequests.Sizes> measure(
