@@ -33,7 +33,10 @@ public final class ShardRequests {
 
   /** Takes numbers, none below the floor, that the counter never gives out again. */
   public record Lease(DatabaseId database, long counterId, long floor, long count)
-      implements Request<Leased> {}
+      implements Request<Leased> {
+    /** The shard that gives out numbers. */
+    public static final int SHARD = 0;
+  }
 
   /** The first of the leased numbers. */
   public record Leased(long first) {}

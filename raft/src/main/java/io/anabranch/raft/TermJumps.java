@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * Where a history may fork, the term jumps by a random amount, so that an entry of one side never
  * passes for an entry of the other.
  */
-final class TermJumps {
+public final class TermJumps {
   private static final long SPREAD = 1L << 20;
 
   /** More than the elections and cold starts of a group while one of its replicas is away. */
@@ -33,7 +33,7 @@ final class TermJumps {
         + scheduler.random().nextLong(SPREAD);
   }
 
-  static boolean overrideLiesBetween(long earlierTerm, long laterTerm) {
+  public static boolean overrideLiesBetween(long earlierTerm, long laterTerm) {
     return laterTerm - earlierTerm >= OVERRIDE_GAP;
   }
 }

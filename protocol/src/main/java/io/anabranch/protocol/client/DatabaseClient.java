@@ -19,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Production or one branch, with the newest schema that any of its shards has shown. */
 public final class DatabaseClient {
-  private static final int COUNTER_SHARD = 0;
-
   private final ClusterClient cluster;
   private final DatabaseId id;
   private final @Nullable Integer onlyShard;
@@ -92,7 +90,7 @@ public final class DatabaseClient {
   /** Returns the first of {@code count} numbers that nobody else gets, none below the floor. */
   public long lease(long counterId, long floor, long count) {
     return cluster
-        .await(cluster.router().call(COUNTER_SHARD, new Lease(id, counterId, floor, count)))
+        .await(cluster.router().call(Lease.SHARD, new Lease(id, counterId, floor, count)))
         .first();
   }
 

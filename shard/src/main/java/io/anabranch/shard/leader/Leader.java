@@ -65,6 +65,7 @@ public final class Leader {
   final Deadlocks deadlocks;
   final Switches switches;
   final Riders riders;
+  final Counters counters;
 
   private final Succession succession;
   private final Orphans orphans;
@@ -96,6 +97,7 @@ public final class Leader {
     orphans = new Orphans(term, transactions);
     riders = new Riders(term, transactions, participation, cuts);
     switches = new Switches(term, transactions, gates, cuts, survey, riders);
+    counters = new Counters(term);
     gates.resume();
     term.later(this::tick);
   }

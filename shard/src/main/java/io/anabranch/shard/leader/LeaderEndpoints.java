@@ -138,7 +138,7 @@ public final class LeaderEndpoints {
         gateways,
         (leader, request) -> leader.statements.keepAlive(request));
     serveAtOnce(StatementRequests.ReadSeen.class, gateways, (leader, _) -> leader.cuts.seen());
-    serve(ShardRequests.Lease.class, gateways, LeaderEndpoints::lease);
+    serve(ShardRequests.Lease.class, gateways, (leader, request) -> leader.counters.lease(request));
     read(
         ShardRequests.ReadNotice.class,
         Sets.union(gateways, Set.of(NodeKind.CATALOG)),
@@ -191,6 +191,8 @@ public final class LeaderEndpoints {
     serve(
         PeerRequests.Inquire.class, shards, (leader, request) -> leader.outcomes.inquire(request));
     serve(PeerRequests.ListPrepared.class, shards, (leader, _) -> leader.decisions.listPrepared());
+    serve(PeerRequests.ReadCounters.class, shards, (leader, _) -> leader.counters.read());
+    serve(PeerRequests.CopyCounters.class, shards, (leader, request) -> leader.counters.raise(request.values()));
 
     serveAtOnce(PeerRequests.ListWaits.class, shards, (leader, _) -> leader.deadlocks.waits());
   }
@@ -343,21 +345,6 @@ public final class LeaderEndpoints {
         .thenApply(_ -> {
           leader.term.database(request.database());
           return new Position(leader.term.shard().role().position(request.database()));
-        });
-  }
-
-  private static CompletableFuture<Leased> lease(Leader leader, ShardRequests.Lease request) {
-    leader.term.database(request.database());
-    return leader
-        .term
-        .propose(new ShardCommand.Lease(request))
-        .thenApply(first -> {
-          if (first == Applier.EXHAUSTED) {
-            throw new SqlException(
-                SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
-                "the counter has reached its maximum value");
-          }
-          return new Leased(first);
         });
   }
 

@@ -64,6 +64,7 @@ public final class Applier {
       case ShardCommand.Lease lease -> {
         return new CounterApplier(state).lease(batch, lease.lease());
       }
+      case ShardCommand.RaiseCounters raise -> new CounterApplier(state).raise(batch, raise);
       case ShardCommand.Prepare prepare -> prepare(batch, prepare);
       case ShardCommand.Stage stage -> large.stage(batch, stage);
       case ShardCommand.Drain drain -> large.drain(store, batch, drain);

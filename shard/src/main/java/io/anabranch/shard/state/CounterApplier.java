@@ -16,13 +16,20 @@ import java.util.Objects;
 record CounterApplier(ShardState state) {
   /** Returns the first of a run of values that nobody else gets. */
   long lease(Batch batch, ShardRequests.Lease lease) {
-    CounterKey key = keyOf(lease.database(), lease.counterId());
-    long first = Math.max(lease.floor(), Objects.requireNonNullElse(state.counters().get(key), 0L));
+    CounterKey key = state.counterKey(lease.database(), lease.counterId());
+    long first = Math.max(lease.floor(), state.counter(key));
     if (lease.count() <= 0 || first > Long.MAX_VALUE - lease.count()) {
       return Applier.EXHAUSTED;
     }
     state.counters().put(batch, key, first + lease.count());
     return first;
+  }
+
+  void raise(Batch batch, ShardCommand.RaiseCounters raise) {
+    raise.values().forEach((key, value) -> state.counters().put(batch, key, Math.max(value, state.counter(key))));
+    if (raise.comparedInTerm() > state.countersComparedInTerm()) {
+      state.setCountersComparedInTerm(batch, raise.comparedInTerm());
+    }
   }
 
   /**
@@ -45,7 +52,7 @@ record CounterApplier(ShardState state) {
                     .put(
                         batch,
                         new CounterKey(database, column.value()),
-                        keyOf(database, old.column().value()));
+                        state.counterKey(database, old.column().value()));
               }
             });
       }
@@ -59,10 +66,5 @@ record CounterApplier(ShardState state) {
           .toList()
           .forEach(key -> table.remove(batch, key));
     }
-  }
-
-  private CounterKey keyOf(DatabaseId database, long counterId) {
-    var key = new CounterKey(database, counterId);
-    return Objects.requireNonNullElse(state.counterAliases().get(key), key);
   }
 }

@@ -1,4 +1,5 @@
 package io.anabranch.shard.state;
+import java.util.Map;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.WireTag;
@@ -91,6 +92,14 @@ public sealed interface ShardCommand {
   /** Advances a counter. */
   @WireTag(0xbb3221)
   record Lease(ShardRequests.Lease lease) implements ShardCommand {}
+
+  /**
+   * Takes other shards' values for the counters that are lower here.
+   *
+   * @param comparedInTerm the term in which every shard's counters were heard, or 0
+   */
+  @WireTag(0x5c07e1)
+  record RaiseCounters(Map<ShardState.CounterKey, Long> values, long comparedInTerm) implements ShardCommand {}
 
   /** Replaces the notice with a later one. */
   @WireTag(0x57b88e)

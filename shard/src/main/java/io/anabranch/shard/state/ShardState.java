@@ -56,6 +56,7 @@ public final class ShardState {
       new MetaTable<>('c', CounterKey.class, Long.class);
   private final MetaTable<CounterKey, CounterKey> counterAliases =
       new MetaTable<>('a', CounterKey.class, CounterKey.class);
+  private final MetaTable<Only, Long> countersCompared = new MetaTable<>('g', Only.class, Long.class);
   private final MetaTable<Only, Marker> marker = new MetaTable<>('m', Only.class, Marker.class);
   private final MetaTable<Only, Notice> notice = new MetaTable<>('n', Only.class, Notice.class);
   private final MetaTable<Only, Long> forgotten = new MetaTable<>('f', Only.class, Long.class);
@@ -77,6 +78,7 @@ public final class ShardState {
             pastSwaps.changes,
             counters,
             counterAliases,
+            countersCompared,
             marker,
             notice,
             forgotten,
@@ -132,6 +134,26 @@ public final class ShardState {
   /** Returns the counters that go on under the name that they had before a rebase. */
   public MetaTable<CounterKey, CounterKey> counterAliases() {
     return counterAliases;
+  }
+
+  /** Returns the name under which a column's counter is kept. */
+  public CounterKey counterKey(DatabaseId database, long counterId) {
+    var key = new CounterKey(database, counterId);
+    return Objects.requireNonNullElse(counterAliases.get(key), key);
+  }
+
+  /** Returns the lowest number that a counter may not have given out. */
+  public long counter(CounterKey key) {
+    return Objects.requireNonNullElse(counters.get(key), 0L);
+  }
+
+  /** Returns a term in which the counters were at least as high as every shard's copy. */
+  public long countersComparedInTerm() {
+    return Objects.requireNonNullElse(countersCompared.get(Only.VALUE), 0L);
+  }
+
+  void setCountersComparedInTerm(Batch batch, long term) {
+    countersCompared.put(batch, Only.VALUE, term);
   }
 
   /** Returns the logged reply of a lone statement that has a receipt. */

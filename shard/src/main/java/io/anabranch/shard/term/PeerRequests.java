@@ -1,4 +1,7 @@
 package io.anabranch.shard.term;
+import io.anabranch.net.Done;
+import io.anabranch.shard.state.ShardState.CounterKey;
+import java.util.Map;
 
 import io.anabranch.base.WireTag;
 import io.anabranch.net.Message;
@@ -43,6 +46,14 @@ public final class PeerRequests {
   public record ListPrepared() implements Request<PreparedIds> {}
 
   public record PreparedIds(List<TransactionId> transactions) {}
+
+  /** Asks for a shard's copy of the counters. */
+  public record ReadCounters() implements Request<CounterValues> {}
+
+  public record CounterValues(Map<CounterKey, Long> values) {}
+
+  /** Has a shard note how far some counters have come. */
+  public record CopyCounters(Map<CounterKey, Long> values) implements Request<Done> {}
 
   /** Asks who waits for whom. */
   public record ListWaits() implements Request<Waits> {}

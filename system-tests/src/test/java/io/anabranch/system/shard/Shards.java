@@ -206,6 +206,11 @@ final class Shards implements AutoCloseable {
     lose((from, _) -> from.equals(node));
   }
 
+  /** Lets a replica vote without its peers' word, as `--accept-data-loss` does. */
+  void acceptLoss(NodeId node) {
+    servers.get(node).raft().overrideGate();
+  }
+
   RaftStatus status(NodeId node) {
     return servers.get(node).status();
   }

@@ -1,0 +1,155 @@
+package io.anabranch.shard.leader;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.net.Done;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.ShardRequests.Lease;
+import io.anabranch.protocol.ShardRequests.Leased;
+import io.anabranch.raft.TermJumps;
+import io.anabranch.shard.state.Applier;
+import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.state.ShardState.CounterKey;
+import io.anabranch.shard.term.PeerRequests.CopyCounters;
+import io.anabranch.shard.term.PeerRequests.CounterValues;
+import io.anabranch.shard.term.PeerRequests.ReadCounters;
+import io.anabranch.shard.term.Term;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Leases the numbers of serial columns. Rows on every shard hold them, so every shard keeps a copy
+ * of the counters, from which a leader takes back what its own shard has lost. No lease waits for
+ * its copies.
+ */
+final class Counters {
+  private static final Duration BEFORE_RETRY = Duration.ofSeconds(1);
+
+  /** How long a new leader's leases wait for silent shards, unless writes are known to be lost. */
+  private static final Duration PATIENCE = Duration.ofMillis(200);
+
+  /** A lone replica cannot tell an older folder from its own, and leads anew only as it starts. */
+  private static final Duration PATIENCE_ALONE = Duration.ofSeconds(5);
+
+  private final Term term;
+  private final List<Copy> copies;
+  private final CompletableFuture<?> ready;
+
+  Counters(Term term) {
+    this.term = term;
+    boolean leases = term.shard().shard() == Lease.SHARD;
+    copies =
+        IntStream.range(0, leases ? term.shard().router().shardCount() : 0)
+            .filter(shard -> shard != Lease.SHARD)
+            .mapToObj(Copy::new)
+            .toList();
+    ready = copies.isEmpty() ? CompletableFuture.completedFuture(null) : compareAll();
+  }
+
+  CompletableFuture<Leased> lease(Lease request) {
+    return ready
+        .thenCompose(_ -> {
+          term.database(request.database());
+          return term.propose(new ShardCommand.Lease(request));
+        })
+        .thenApply(first -> {
+          if (first == Applier.EXHAUSTED) {
+            throw new SqlException(
+                SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+                "the counter has reached its maximum value");
+          }
+          CounterKey key = term.state().counterKey(request.database(), request.counterId());
+          copies.forEach(copy -> copy.send(Map.of(key, first + request.count())));
+          return new Leased(first);
+        });
+  }
+
+  CompletableFuture<CounterValues> read() {
+    return term.confirm()
+        .thenApply(_ -> new CounterValues(new LinkedHashMap<>(term.state().counters().all())));
+  }
+
+  /** Logs those of the values that are higher than this shard's. */
+  CompletableFuture<Done> raise(Map<CounterKey, Long> values) {
+    var higher = new LinkedHashMap<>(values);
+    higher
+        .entrySet()
+        .removeIf(entry ->
+            entry.getValue() <= term.state().counter(entry.getKey())
+                || term.shard().role().database(entry.getKey().database()) == null);
+    return higher.isEmpty()
+        ? CompletableFuture.completedFuture(Done.DONE)
+        : term.propose(new ShardCommand.RaiseCounters(higher, 0)).thenApply(_ -> Done.DONE);
+  }
+
+  private CompletableFuture<?> compareAll() {
+    copies.forEach(copy -> term.later(copy::compare));
+    var compared =
+        CompletableFuture.allOf(
+            copies.stream().map(copy -> copy.compared).toArray(CompletableFuture<?>[]::new));
+    if (TermJumps.overrideLiesBetween(term.state().countersComparedInTerm(), term.number())) {
+      return compared.thenRun(
+          () -> term.propose(new ShardCommand.RaiseCounters(Map.of(), term.number())));
+    }
+    return CompletableFuture.anyOf(
+        compared, term.after(term.shard().peers().isEmpty() ? PATIENCE_ALONE : PATIENCE));
+  }
+
+  /** Another shard's copy. One message is under way at a time, with all that has gathered. */
+  private final class Copy {
+    private final int shard;
+    private final CompletableFuture<Void> compared = new CompletableFuture<>();
+    private final Map<CounterKey, Long> unsent = new LinkedHashMap<>();
+    private boolean sending;
+
+    Copy(int shard) {
+      this.shard = shard;
+    }
+
+    void compare() {
+      term.call(shard, new ReadCounters(), Router.PATIENCE)
+          .thenCompose(theirs -> {
+            var ahead = new LinkedHashMap<>(term.state().counters().all());
+            ahead
+                .entrySet()
+                .removeIf(own -> own.getValue() <= theirs.values().getOrDefault(own.getKey(), 0L));
+            send(ahead);
+            return raise(theirs.values());
+          })
+          .whenComplete((_, failure) -> {
+            if (failure == null) {
+              compared.complete(null);
+            } else {
+              term.schedule(BEFORE_RETRY, this::compare);
+            }
+          });
+    }
+
+    void send(Map<CounterKey, Long> values) {
+      values.forEach((key, value) -> unsent.merge(key, value, Math::max));
+      if (!sending) {
+        sendUnsent();
+      }
+    }
+
+    private void sendUnsent() {
+      sending = !unsent.isEmpty();
+      if (sending) {
+        var values = new LinkedHashMap<>(unsent);
+        term.call(shard, new CopyCounters(values), Router.PATIENCE)
+            .whenComplete((_, failure) -> {
+              if (failure == null) {
+                values.forEach(unsent::remove);
+                sendUnsent();
+              } else {
+                term.schedule(BEFORE_RETRY, this::sendUnsent);
+              }
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,58 @@
+package io.anabranch.system.shard;
+import io.anabranch.raft.RaftStatus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.base.DurableFiles;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.protocol.Router;
+import io.anabranch.shard.term.PeerRequests;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The counters of serial columns, when the shard that leases them loses writes. */
+class CountersTest extends ShardsTest {
+  private static final long COUNTER = 7;
+
+  @Test
+  void noNumberIsGivenTwiceAfterAnAcceptedLoss() throws IOException {
+    List<NodeId> replicas = shards.replicas(0);
+    NodeId behind = replicas.get(0);
+    shards.stop(behind);
+    assertThat(lease("before")).isZero();
+    Router peer = shards.router(new NodeId("observer"), NodeKind.PRODUCTION_SHARD);
+    shards.until(() -> !peer.ask(1, new PeerRequests.ReadCounters()).values().isEmpty());
+    shards.stop(replicas.get(1));
+    shards.stop(replicas.get(2));
+    DurableFiles.delete(folder.resolve(replicas.get(1).name()));
+
+    shards.lose((from, to) -> between(0, 1, from, to));
+    for (NodeId replica : replicas.subList(0, 2)) {
+      shards.start(replica);
+      shards.acceptLoss(replica);
+    }
+    shards.until(() -> shards.status(behind).role() == RaftStatus.Role.LEADER);
+    var lease = shards.spawn(() -> lease("after"));
+    shards.scheduler.sleep(Duration.ofSeconds(1));
+    assertThat(lease).isNotDone();
+    shards.heal();
+
+    assertThat(lease.join()).isEqualTo(32);
+  }
+
+  @Test
+  void aNewLeaderLeasesWithoutAShardThatIsDown() {
+    assertThat(lease("before")).isZero();
+    shards.replicas(1).forEach(shards::stop);
+    shards.changeLeader(0);
+
+    assertThat(lease("after")).isEqualTo(32);
+  }
+
+  private long lease(String gateway) {
+    return shards.gateway(new NodeId(gateway)).database(Shards.DATABASE).lease(COUNTER, 0, 32);
+  }
+}
