@@ -3,6 +3,7 @@ package io.anabranch.merge;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.IndexZones;
 import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
@@ -187,12 +188,14 @@ final class TableMerge {
 
   private Rule addedByBoth(Rule ours, Rule theirs) {
     Rule rule = carry(ours, production, true);
-    if (!rule.map(Retyping::withoutIdleCasts)
-        .definition()
-        .equals(carry(theirs, branch, true).map(Retyping::withoutIdleCasts).definition())) {
+    if (!asWritten(rule).equals(asWritten(carry(theirs, branch, true)))) {
       throw Clash.addedTwice();
     }
     return rule;
+  }
+
+  private static Rule asWritten(Rule rule) {
+    return rule.map(Retyping::withoutIdleCasts).map(IndexZones::withoutAny).definition();
   }
 
   /**

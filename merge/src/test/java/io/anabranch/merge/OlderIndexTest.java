@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.expr.IndexZones;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -12,6 +13,8 @@ import io.anabranch.sql.edit.SchemaEditor;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,22 +41,43 @@ class OlderIndexTest {
         .isEqualTo(production.applyTo(base).tables());
   }
 
+  @Test
+  void anIndexWithoutRecordedZonesEqualsOneWithThem() {
+    Schema base =
+        edit(Schema.EMPTY, "CREATE TABLE t (k int PRIMARY KEY, at timestamptz)")
+            .applyTo(Schema.EMPTY);
+    String index = "CREATE INDEX i ON t ((at AT TIME ZONE 'Europe/Paris'))";
+    SchemaChange production = edit(base, index);
+    SchemaChange branch = withIndex(edit(base, index), made -> made.map(IndexZones::withoutAny));
+
+    MergeResult result = ThreeWayMerge.merge(base, production, branch);
+
+    assertThat(result.conflicts()).isEmpty();
+    assertThat(result.forBranch().applyTo(branch.applyTo(base)).tables())
+        .isEqualTo(production.applyTo(base).tables());
+  }
+
   private SchemaChange edit(Schema schema, String script) {
     return SchemaEditor.apply(schema, script, context).change();
   }
 
   private static SchemaChange withoutLimit(SchemaChange change) {
+    return withIndex(
+        change,
+        made ->
+            new Index(
+                made.id(),
+                made.name(),
+                List.of(made.parts().getFirst().withoutLimit()),
+                null,
+                false,
+                false));
+  }
+
+  private static SchemaChange withIndex(SchemaChange change, UnaryOperator<Index> asItWas) {
     var altered = (TableChange.Altered) change.tables().getFirst();
     Table t = altered.after();
-    Index made = t.indexes().getFirst();
-    var older =
-        new Index(
-            made.id(),
-            made.name(),
-            List.of(made.parts().getFirst().withoutLimit()),
-            null,
-            false,
-            false);
+    Index older = asItWas.apply(t.indexes().getFirst());
     Table after =
         t.with(
             t.id(),

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Shared;
 import io.anabranch.base.Wire;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param packed the regions, encoded and deflated, since each expression has a copy of its own
  */
+@Shared
 public record RecordedZones(Bytes packed) {
   private record Contents(List<Region> regions) {}
 
@@ -64,18 +66,11 @@ public record RecordedZones(Bytes packed) {
 
   private record Loaded(Map<String, Supplier<ZoneRules>> byName, Supplier<Boolean> current) {}
 
-  /** Equal copies, in other indexes and shards, share what is unpacked. */
-  private static final LoadingCache<Bytes, Loaded> BY_CONTENT =
-      CacheBuilder.newBuilder()
-          .weakValues()
-          .build(CacheLoader.from(packed -> load(new RecordedZones(packed).regions())));
-
   /** Weak keys are compared by identity, which spares each row a hash of all the rules. */
   private static final LoadingCache<Bytes, Loaded> LOADED =
       CacheBuilder.newBuilder()
           .weakKeys()
-          // The other cache gets a copy, or it would keep this one's key alive.
-          .build(CacheLoader.from(packed -> BY_CONTENT.getUnchecked(Bytes.wrap(packed.array()))));
+          .build(CacheLoader.from(packed -> load(new RecordedZones(packed).regions())));
 
   private static final Supplier<RecordedZones> ALL =
       Suppliers.memoize(

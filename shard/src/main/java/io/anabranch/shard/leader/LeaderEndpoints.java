@@ -13,7 +13,6 @@ import io.anabranch.net.Transport;
 import io.anabranch.protocol.CutRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
-import io.anabranch.protocol.ShardRequests.Leased;
 import io.anabranch.protocol.ShardRequests.Position;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.sql.CommitRequests;
@@ -22,7 +21,6 @@ import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.exec.Cursors;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.ShardRole;
-import io.anabranch.shard.state.Applier;
 import io.anabranch.shard.state.DatabaseSwitches;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.term.LocalShard;
@@ -192,7 +190,10 @@ public final class LeaderEndpoints {
         PeerRequests.Inquire.class, shards, (leader, request) -> leader.outcomes.inquire(request));
     serve(PeerRequests.ListPrepared.class, shards, (leader, _) -> leader.decisions.listPrepared());
     serve(PeerRequests.ReadCounters.class, shards, (leader, _) -> leader.counters.read());
-    serve(PeerRequests.CopyCounters.class, shards, (leader, request) -> leader.counters.raise(request.values()));
+    serve(
+        PeerRequests.CopyCounters.class,
+        shards,
+        (leader, request) -> leader.counters.raise(request.values()));
 
     serveAtOnce(PeerRequests.ListWaits.class, shards, (leader, _) -> leader.deadlocks.waits());
   }

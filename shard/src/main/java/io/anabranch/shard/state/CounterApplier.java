@@ -10,7 +10,6 @@ import io.anabranch.protocol.ShardRequests;
 import io.anabranch.shard.state.ShardState.CounterKey;
 import io.anabranch.store.Batch;
 import java.util.List;
-import java.util.Objects;
 
 /** The counters of serial and identity columns, each named by its column's id. */
 record CounterApplier(ShardState state) {
@@ -26,7 +25,10 @@ record CounterApplier(ShardState state) {
   }
 
   void raise(Batch batch, ShardCommand.RaiseCounters raise) {
-    raise.values().forEach((key, value) -> state.counters().put(batch, key, Math.max(value, state.counter(key))));
+    raise
+        .values()
+        .forEach(
+            (key, value) -> state.counters().put(batch, key, Math.max(value, state.counter(key))));
     if (raise.comparedInTerm() > state.countersComparedInTerm()) {
       state.setCountersComparedInTerm(batch, raise.comparedInTerm());
     }

@@ -1,5 +1,4 @@
 package io.anabranch.shard.state;
-import java.util.Map;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.WireTag;
@@ -15,6 +14,7 @@ import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.store.PackedEntries;
 import io.anabranch.store.TreeId;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of a shard's replicated log. Times are the leader's, so that replicas agree on them. */
@@ -99,7 +99,8 @@ public sealed interface ShardCommand {
    * @param comparedInTerm the term in which every shard's counters were heard, or 0
    */
   @WireTag(0x5c07e1)
-  record RaiseCounters(Map<ShardState.CounterKey, Long> values, long comparedInTerm) implements ShardCommand {}
+  record RaiseCounters(Map<ShardState.CounterKey, Long> values, long comparedInTerm)
+      implements ShardCommand {}
 
   /** Replaces the notice with a later one. */
   @WireTag(0x57b88e)

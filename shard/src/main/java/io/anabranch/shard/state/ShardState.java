@@ -56,7 +56,8 @@ public final class ShardState {
       new MetaTable<>('c', CounterKey.class, Long.class);
   private final MetaTable<CounterKey, CounterKey> counterAliases =
       new MetaTable<>('a', CounterKey.class, CounterKey.class);
-  private final MetaTable<Only, Long> countersCompared = new MetaTable<>('g', Only.class, Long.class);
+  private final MetaTable<Only, Long> countersCompared =
+      new MetaTable<>('g', Only.class, Long.class);
   private final MetaTable<Only, Marker> marker = new MetaTable<>('m', Only.class, Marker.class);
   private final MetaTable<Only, Notice> notice = new MetaTable<>('n', Only.class, Notice.class);
   private final MetaTable<Only, Long> forgotten = new MetaTable<>('f', Only.class, Long.class);

@@ -1,16 +1,16 @@
 package io.anabranch.shard.term;
-import io.anabranch.net.Done;
-import io.anabranch.shard.state.ShardState.CounterKey;
-import java.util.Map;
 
 import io.anabranch.base.WireTag;
+import io.anabranch.net.Done;
 import io.anabranch.net.Message;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.state.ShardState.CounterKey;
 import io.anabranch.shard.state.TreeDigests;
 import io.anabranch.shard.state.TreeProgress;
 import io.anabranch.store.TreeId;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What the shards of one cluster, and the replicas of one shard, send each other. */

@@ -1,5 +1,4 @@
 package io.anabranch.system.shard;
-import io.anabranch.raft.RaftStatus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +6,7 @@ import io.anabranch.base.DurableFiles;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.protocol.Router;
+import io.anabranch.raft.RaftStatus;
 import io.anabranch.shard.term.PeerRequests;
 import java.io.IOException;
 import java.time.Duration;
