@@ -16,7 +16,7 @@ The status asks each shard for a count of this one branch. The shard searches if
 
 ## What stays
 
-If a table's last search took over a second, or the shard does not answer in two, the last count stands: the console asks again and again, and searches would pile up. The count in `branch list` and the warning on queries still come from the background search.
+If a table's last search took over a second, or the shard does not answer in two, the last count stands: the console asks again and again, and searches would pile up. The status [now says so](listed-count-of-misfits-trails.md). The warning on queries still comes from the background search.
 
 ## Tests
 

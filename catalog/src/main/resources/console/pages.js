@@ -57,7 +57,7 @@ function feedCard(status) {
   ];
   const totals = {
     Lag: worstLag(status),
-    Misfits: count(status.misfit_rows),
+    Misfits: count(status.misfit_rows) + (status.counting ? " at the last count" : ""),
     "Own rows": count(status.own_rows),
   };
   const problem = status.problem && note("warn", status.problem);

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 public record BranchList(List<Entry> branches) {
   /**
    * One branch, with the lag of its slowest shard. Times are in ISO 8601. Lag and misfits are null
-   * unless every shard answered.
+   * unless every shard answered, and misfits also while they are being counted.
    *
    * @param problem why it is not being fed, or why that is not known
    */

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param building whether a replica that serves a shard has yet to build and verify a table or an
  *     index of the branch
+ * @param counting whether the misfits are those of an earlier search, since a new one takes long
  * @param clusterDiskBytes what the mirror and all branches take, counting one replica of each shard
  * @param problem why it is not being fed
  * @param rebased the last time that it was rebased unasked, if ever
@@ -17,6 +18,7 @@ public record BranchStatus(
     BranchState state,
     boolean building,
     long misfitRows,
+    boolean counting,
     long ownRows,
     List<Shard> shards,
     String owner,

@@ -45,6 +45,10 @@ final class BranchService {
   private static final Set<NodeKind> CATALOG_AND_GATEWAYS =
       Set.of(NodeKind.CATALOG, NodeKind.BRANCH_GATEWAY);
   private static final int MAX_MISFITS_LISTED = 10_000;
+
+  /** A report on all branches is waited for only a second. */
+  private static final int VALUES_SEARCHED_FOR_A_REPORT = 20_000;
+
   private final MirrorHost host;
   private final SeedCopier copier;
   private final ClashWatch clashes;
@@ -105,6 +109,7 @@ final class BranchService {
     handlers.serve(
         BranchRequests.Explain.class, CATALOG, _ -> CompletableFuture.completedFuture(explain()));
     handlers.serveAsLeader(BranchRequests.ListMisfits.class, CATALOG, this::misfits);
+    handlers.serveAsLeader(BranchRequests.CountMisfits.class, CATALOG, this::countMisfits);
     handlers.serveAsLeader(
         BranchRequests.Verify.class, CATALOG, verify -> leadership.get().verifier().watch(verify));
     handlers.serveAsLeader(
@@ -206,7 +211,7 @@ final class BranchService {
             throw MirrorData.noSuchBranch();
           }
           leadership.get().feeder().requireSameHistory();
-          return offLoop(reporter(entry));
+          return offLoop(reporter(entry, new ClashWatch.Allowance(0)));
         });
   }
 
@@ -223,7 +228,8 @@ final class BranchService {
     Set<TreeId> trees = new HashSet<>(host.data().store().forest().trees().keySet());
     host.data().store().forest().freezes().values().forEach(trees::addAll);
     Store sized = host.data().store();
-    var reporters = host.data().entries().stream().map(this::reporter).toList();
+    var searches = new ClashWatch.Allowance(VALUES_SEARCHED_FOR_A_REPORT);
+    var reporters = host.data().entries().stream().map(entry -> reporter(entry, searches)).toList();
     // Sizing the trees of many branches takes seconds. The open snapshot keeps their files.
     return offLoop(store ->
         new BranchRequests.ShardReport(
@@ -234,7 +240,7 @@ final class BranchService {
 
   /** Reads positions now, and leaves the counting of rows for a snapshot. */
   private java.util.function.Function<StoreReader, BranchRequests.BranchReport> reporter(
-      BranchEntry entry) {
+      BranchEntry entry, ClashWatch.Allowance searches) {
     Freshness freshness = leadership.get().feeder().freshness();
     Branch branch = entry.branch();
     long production = freshness.productionPosition(host.data().feed().applied());
@@ -255,28 +261,37 @@ final class BranchService {
               production,
               0,
               0,
+              false,
               0,
               BranchRequests.Building.NONE);
     }
     LogTail applied = host.data().applied(branch);
     BranchRequests.Building building = leadership.get().builds().report(entry.id(), branch);
     long lagMillis = freshness.lagMillis(applied, branch.hold() == null);
-    return store ->
-        new BranchRequests.BranchReport(
-            entry.id(),
-            entry.order() != null ? BranchRequests.Feeding.AWAITING_CUT : branch.feeding(),
-            branch.cutId(),
-            branch.schema().version(),
-            mirrorVersion,
-            branch.startPosition(),
-            applied.position(),
-            production,
-            lagMillis,
-            TableMisfits.list(
-                    branch.misfits(store, table -> clashes.known(branch, table, store)), 0)
-                .count(),
-            branch.ownRows(store),
-            building);
+    return store -> {
+      BranchRequests.MisfitCount misfits = clashes.count(branch, store, searches);
+      return new BranchRequests.BranchReport(
+          entry.id(),
+          entry.order() != null ? BranchRequests.Feeding.AWAITING_CUT : branch.feeding(),
+          branch.cutId(),
+          branch.schema().version(),
+          mirrorVersion,
+          branch.startPosition(),
+          applied.position(),
+          production,
+          lagMillis,
+          misfits.rows(),
+          misfits.trails(),
+          branch.ownRows(store),
+          building);
+    };
+  }
+
+  private CompletableFuture<BranchRequests.MisfitCount> countMisfits(
+      BranchRequests.CountMisfits request) {
+    Branch branch = host.data().started(request.branch());
+    host.data().lost().requireRowsOf(branch);
+    return offLoop(store -> clashes.count(branch, store));
   }
 
   private CompletableFuture<Misfit.Listing> misfits(BranchRequests.ListMisfits list) {

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A production row that arrives with an own row's unique value is a misfit. */
 final class OwnUniqueValuesTest {
@@ -137,6 +139,25 @@ final class OwnUniqueValuesTest {
     assertThat(pair.ask(new BranchRequests.ListMisfits(branch, 5, 1, null)))
         .isEqualTo(new Misfit.Listing(rows, listing.first().subList(0, 1)));
     pair.until(() -> pair.ask(new BranchRequests.Await(branch, 0, 0)).misfitRows() == rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 20_001})
+  void aReportHasThePresentCountOrSaysThatItTrails(int own) {
+    pair.insertTogether(branch, IntStream.range(10, 10 + own).mapToObj(k -> k + ",1,v").toList());
+    for (int rows = 1; rows <= 10; rows++) {
+      feed((10 + rows) + ",2,v");
+      BranchRequests.BranchReport report =
+          pair.ask(new BranchRequests.Inspect()).branches().getFirst();
+      if (own == 200 || !report.misfitsTrail()) {
+        assertThat(report.misfitRows()).isEqualTo(rows);
+      }
+      BranchRequests.MisfitCount count = pair.ask(new BranchRequests.CountMisfits(branch));
+      assertThat(count.trails() || count.rows() == rows).as("%s of %d", count, rows).isTrue();
+    }
+    pair.until(() ->
+        pair.ask(new BranchRequests.CountMisfits(branch))
+            .equals(new BranchRequests.MisfitCount(10, false)));
   }
 
   @Test

@@ -439,6 +439,7 @@ final class FakeShards {
           0,
           0,
           0,
+          false,
           0,
           BranchRequests.Building.NONE);
     }

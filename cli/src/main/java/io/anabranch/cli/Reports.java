@@ -48,6 +48,10 @@ final class Reports {
                 Words.name(status.state()),
                 Words.count(status.misfitRows()),
                 Words.count(status.ownRows()))
+        + (status.counting()
+            ? "That count of misfits is from an earlier search. For the present one: anabranch branch misfits %s\n"
+                .formatted(status.name())
+            : "")
         + (status.building() ? "It is building tables or indexes.\n" : "")
         + (rebased == null
             ? ""

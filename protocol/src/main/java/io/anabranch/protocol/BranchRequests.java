@@ -65,6 +65,12 @@ public final class BranchRequests {
   /** The names of branches. */
   public record Names(List<String> names) {}
 
+  /** Counts one branch's misfits, with more searching than a report on all branches can afford. */
+  public record CountMisfits(DatabaseId branch) implements Request<MisfitCount> {}
+
+  /** A number of misfits, and whether it is in part that of an earlier search. */
+  public record MisfitCount(long rows, boolean trails) {}
+
   /**
    * Lists misfits.
    *
@@ -123,6 +129,7 @@ public final class BranchRequests {
    *
    * @param cutId that of the last marker that it acted on
    * @param mirrorVersion the version of production's schema that the shard has come to
+   * @param misfitsTrail whether their count is in part that of an earlier search
    */
   public record BranchReport(
       DatabaseId branch,
@@ -135,6 +142,7 @@ public final class BranchRequests {
       long productionPosition,
       long lagMillis,
       long misfitRows,
+      boolean misfitsTrail,
       long ownRows,
       Building building) {}
 

@@ -4,6 +4,7 @@ import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.branching.read.TableMisfits;
 import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.BranchRequests.MisfitCount;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -31,6 +34,21 @@ public final class ClashWatch {
 
   /** A bare count is asked for often, and not waited for long. */
   private static final Duration LONGEST_COUNT = Duration.ofSeconds(1);
+
+  /** The number of values that one report may still search, for all its branches. */
+  public static final class Allowance {
+    private long values;
+
+    public Allowance(long values) {
+      this.values = values;
+    }
+
+    private boolean take(long wanted) {
+      boolean fits = wanted <= values;
+      values -= fits ? wanted : 0;
+      return fits;
+    }
+  }
 
   private record Result(List<Object> fingerprint, long count, long nanos) {}
 
@@ -67,23 +85,55 @@ public final class ClashWatch {
     return new TableMisfits.Others(result == null ? 0 : result.count(), List.of());
   }
 
-  /**
-   * Counts a table's clashes as they are in a snapshot, and gives the first. If none is wanted and
-   * a search is slow, the last count stands. Not for the loop.
-   */
+  /** Counts a table's clashes as they are in a snapshot, and gives the first. Not for the loop. */
   public TableMisfits.Others search(Branch branch, Table table, StoreReader snapshot, int limit) {
     Clashes clashes = branch.clashes(table, snapshot);
-    if (clashes == null || clashes.ownValues() == 0) {
-      return TableMisfits.Others.NONE;
-    }
-    TreeId name = name(branch, table);
-    if (limit > 0) {
-      return search(name, clashes, limit);
-    }
-    Result last = results.get(name);
-    boolean isSlow = last != null && isLarge(clashes) && last.nanos() > LONGEST_COUNT.toNanos();
-    return new TableMisfits.Others(
-        last != null && isSlow ? last.count() : refresh(name, clashes), List.of());
+    return clashes == null || clashes.ownValues() == 0
+        ? TableMisfits.Others.NONE
+        : search(name(branch, table), clashes, limit);
+  }
+
+  /** Counts all of a branch's misfits, with every search that was not slow. Not for the loop. */
+  public MisfitCount count(Branch branch, StoreReader snapshot) {
+    return count(
+        branch,
+        snapshot,
+        (name, _) -> {
+          Result last = results.get(name);
+          return last == null || last.nanos() <= LONGEST_COUNT.toNanos();
+        });
+  }
+
+  /** Counts them with the searches that fit in what is left of an allowance. Not for the loop. */
+  public MisfitCount count(Branch branch, StoreReader snapshot, Allowance allowance) {
+    return count(
+        branch,
+        snapshot,
+        (_, clashes) -> allowance.take(clashes.ownValues() + clashes.duplicates()));
+  }
+
+  private MisfitCount count(
+      Branch branch, StoreReader snapshot, BiPredicate<TreeId, Clashes> maySearch) {
+    var trails = new AtomicBoolean();
+    List<TableMisfits> tables =
+        branch.misfits(
+            snapshot,
+            table -> {
+              Clashes clashes = branch.clashes(table, snapshot);
+              if (clashes == null || clashes.ownValues() == 0) {
+                return TableMisfits.Others.NONE;
+              }
+              TreeId name = name(branch, table);
+              Result last = results.get(name);
+              if (last == null || !last.fingerprint().equals(clashes.fingerprint())) {
+                if (!isLarge(clashes) || maySearch.test(name, clashes)) {
+                  return search(name, clashes, 0);
+                }
+                trails.set(true);
+              }
+              return new TableMisfits.Others(last == null ? 0 : last.count(), List.of());
+            });
+    return new MisfitCount(TableMisfits.list(tables, 0).count(), trails.get());
   }
 
   private TableMisfits.Others search(TreeId name, Clashes clashes, int limit) {

@@ -25,6 +25,7 @@ import io.anabranch.net.CallException;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.BranchRequests.BranchReport;
 import io.anabranch.protocol.BranchRequests.Feeding;
+import io.anabranch.protocol.BranchRequests.MisfitCount;
 import io.anabranch.protocol.BranchRequests.ShardReport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
@@ -85,7 +86,9 @@ final class BranchReports {
         expiry(branch),
         state.latestMerge(branch.id()).map(Merge::state).orElse(null),
         complete ? reports.stream().mapToLong(BranchReport::lagMillis).max().orElse(0) : null,
-        complete ? reports.stream().mapToLong(BranchReport::misfitRows).sum() : null,
+        complete && reports.stream().noneMatch(BranchReport::misfitsTrail)
+            ? reports.stream().mapToLong(BranchReport::misfitRows).sum()
+            : null,
         outage != null ? outage : problem(state, branch, fed, shards));
   }
 
@@ -164,9 +167,7 @@ final class BranchReports {
     CatalogState state = term.state();
     Branch branch = Guards.branch(state, name);
     List<ShardReport> reports = inspect();
-    // A report on all branches has only the count of the last search.
-    List<Optional<Misfit.Listing>> misfits =
-        leader.branches().tryAll(new BranchRequests.ListMisfits(branch.id(), 0), COUNT_PATIENCE);
+    List<MisfitCount> misfits = countMisfits(branch, reports);
     List<BranchStatus.Shard> shards =
         IntStream.range(0, reports.size())
             .mapToObj(shard -> shardStatus(branch, shard, reports.get(shard), misfits.get(shard)))
@@ -178,6 +179,7 @@ final class BranchReports {
         fed,
         reportsOn(branch, reports).stream().anyMatch(report -> report.building().underWay()),
         shards.stream().mapToLong(BranchStatus.Shard::misfitRows).sum(),
+        misfits.stream().anyMatch(MisfitCount::trails),
         shards.stream().mapToLong(BranchStatus.Shard::ownRows).sum(),
         shards,
         branch.created().user(),
@@ -189,8 +191,28 @@ final class BranchReports {
             : new BranchStatus.Rebased(rebased.time().toString(), rebased.tables()));
   }
 
+  /** Gives each shard's count. A report on all branches leaves out the longer searches. */
+  private List<MisfitCount> countMisfits(Branch branch, List<ShardReport> shards) {
+    List<MisfitCount> reported =
+        shards.stream()
+            .map(shard ->
+                reportsOn(branch, List.of(shard)).stream()
+                    .findFirst()
+                    .map(on -> new MisfitCount(on.misfitRows(), on.misfitsTrail()))
+                    .orElse(new MisfitCount(0, false)))
+            .toList();
+    if (reported.stream().noneMatch(MisfitCount::trails)) {
+      return reported;
+    }
+    List<Optional<MisfitCount>> searched =
+        leader.branches().tryAll(new BranchRequests.CountMisfits(branch.id()), COUNT_PATIENCE);
+    return IntStream.range(0, reported.size())
+        .mapToObj(shard -> searched.get(shard).orElse(reported.get(shard)))
+        .toList();
+  }
+
   private static BranchStatus.Shard shardStatus(
-      Branch branch, int shard, ShardReport report, Optional<Misfit.Listing> misfits) {
+      Branch branch, int shard, ShardReport report, MisfitCount misfits) {
     return reportsOn(branch, List.of(report)).stream()
         .findFirst()
         .map(on ->
@@ -200,7 +222,7 @@ final class BranchReports {
                 on.appliedPosition(),
                 on.productionPosition(),
                 on.lagMillis(),
-                misfits.map(Misfit.Listing::count).orElse(on.misfitRows()),
+                misfits.rows(),
                 on.ownRows()))
         .orElseGet(() ->
             new BranchStatus.Shard(shard, 0, 0, report.mirror().productionPosition(), 0, 0, 0));
