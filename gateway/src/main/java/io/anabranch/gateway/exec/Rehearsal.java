@@ -31,7 +31,7 @@ public final class Rehearsal {
   }
 
   /**
-   * Makes the first pass, and begins the second.
+   * Makes the first pass, and returns the rows of the second, which begins when one is asked for.
    *
    * @param check is applied to the first pass's rows, so that it fails now if it would later
    */
@@ -40,11 +40,15 @@ public final class Rehearsal {
     var rehearsal = new Rehearsal(execution);
     long seed = ThreadLocalRandom.current().nextLong();
     execution.beginPass(rehearsal, new SplittableRandom(seed));
-    check.apply(query.apply(execution).rows()).drain(_ -> execution.checkCancelled());
+    Outcome first = query.apply(execution);
+    check.apply(first.rows()).drain(_ -> execution.checkCancelled());
     rehearsal.recordings.values().forEach(Recording::rewind);
     rehearsal.endedAt = execution.session().work().mark();
     execution.beginPass(rehearsal, new SplittableRandom(seed));
-    return query.apply(execution);
+    return new Outcome(
+        first.command(),
+        first.count(),
+        RowSource.concat(List.of(() -> query.apply(execution).rows())));
   }
 
   /**

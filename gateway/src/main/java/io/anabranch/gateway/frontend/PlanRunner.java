@@ -145,12 +145,12 @@ final class PlanRunner {
       RowSource rows = asExpected.apply(outcome.rows());
       if (!plan.writes()) {
         rows =
-            rows.map(
-                    row -> {
-                      execution.checkCancelled();
-                      return row;
-                    })
-                .prefetched();
+            rows.map(row -> {
+              execution.checkCancelled();
+              return row;
+            });
+        // The transaction may yet change a locking cursor's first row.
+        rows = lockingCursor ? rows : rows.prefetched();
         if (plan.usesTables()) {
           execution.requireSchema(plan.schemaVersion());
         }

@@ -331,9 +331,14 @@ public final class SystemFunctions {
         1,
         call -> {
           String catalog = call.text(0).replace("pg_catalog.", "");
-          return Oids.CATALOGS.containsKey(catalog)
-              ? catalog
-              : relation(call).map(Catalog.Rel::printedName).orElse(null);
+          if (Oids.CATALOGS.containsKey(catalog)) {
+            return catalog;
+          }
+          RelationName name = Parser.parseRelation(call.text(0), call.session().databaseName());
+          if (SystemTables.find(name).isPresent()) {
+            return "information_schema".equals(name.schema()) ? name.toString() : name.name();
+          }
+          return relation(call).map(Catalog.Rel::printedName).orElse(null);
         });
     define("quote_ident", TEXT, List.of(TEXT), 1, call -> SqlPrinter.identifier(call.text(0)));
   }

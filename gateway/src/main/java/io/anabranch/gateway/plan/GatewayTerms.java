@@ -17,6 +17,7 @@ import io.anabranch.model.expr.Typing;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.bind.Expansions;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.TypeName;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class GatewayTerms {
   private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regtype", "regnamespace");
+
+  private static final Set<String> PATH_OPERATORS = Set.of("?|", "?&", "#>", "#>>", "#-");
 
   private final Names names;
   private final Binder binder;
@@ -61,6 +65,14 @@ final class GatewayTerms {
 
   private @Nullable Expr tryBind(Term term) {
     return switch (term) {
+      case Term.Call call
+          when call.name().equals("jsonb_set")
+              && hasPath(call.arguments())
+              && call.equals(Term.Call.of(call.name(), call.arguments())) ->
+          withPath(call.arguments(), operands -> Typing.function(call.name(), operands));
+      case Term.Operator(String symbol, List<Term> terms)
+          when PATH_OPERATORS.contains(symbol) && hasPath(terms) ->
+          withPath(terms, operands -> Typing.operator(symbol, operands));
       case Term.Call call -> call(call);
       case Term.Cast cast -> cast(cast);
       case Term.Operator(String symbol, List<Term> operands)
@@ -111,6 +123,31 @@ final class GatewayTerms {
               Type.INTEGER);
       default -> null;
     };
+  }
+
+  /** Returns whether the second operand is an array of constants and parameters. */
+  private static boolean hasPath(List<Term> operands) {
+    return operands.size() > 1
+        && !(operands.get(1) instanceof Term.Text)
+        && isWrittenOut(operands.get(1))
+        && !operands
+            .get(1)
+            .contains(part ->
+                part instanceof Term.Name
+                    || part instanceof Term.Call
+                    || part instanceof Term.Subquery);
+  }
+
+  /** A path into jsonb, or a list of its keys, is taken as the text of an array. */
+  private Expr withPath(List<Term> terms, Function<List<Expr>, Expr> combine) {
+    List<Expr> operands =
+        IntStream.range(0, terms.size())
+            .mapToObj(i ->
+                i == 1
+                    ? textOfArray(Expansions.elements(terms.get(i)))
+                    : binder.bindOpen(terms.get(i)))
+            .toList();
+    return names.planning.parameters.learn(combine.apply(operands));
   }
 
   private static boolean isEquality(Term.Operator operator) {
@@ -290,6 +327,10 @@ final class GatewayTerms {
 
   private Expr array(List<Term> terms) {
     requireCatalogs(names);
+    return textOfArray(terms);
+  }
+
+  private Expr textOfArray(List<Term> terms) {
     List<Formula> elements = terms.stream().map(term -> new Formula(binder.bind(term))).toList();
     return slots.computed(
         Type.TEXT,

@@ -33,6 +33,7 @@ final class Cursor {
   private final CompletableFuture<Boolean> worthKeeping;
   private Supplier<CompletableFuture<Reply>> ahead;
   private long currentBytes;
+  private volatile long number;
   private int pageNumber;
   private @Nullable NodeId openAt;
   private boolean closed;
@@ -58,7 +59,12 @@ final class Cursor {
     this.worthKeeping =
         first.thenApply(queried ->
             queried.reply() instanceof Page page && page.more() && !queried.keepsNoInstant());
-    this.ahead = Suppliers.ofInstance(first.thenCompose(queried -> received(queried.reply())));
+    this.ahead =
+        Suppliers.ofInstance(
+            first.thenCompose(queried -> {
+              number = queried.cursor();
+              return received(queried.reply());
+            }));
   }
 
   /** Waits for the first page, and returns the stamp as of which the query reads. */
@@ -121,7 +127,8 @@ final class Cursor {
   private CompletableFuture<Reply> fetch(NodeId replica) {
     return cluster
         .router()
-        .callReplica(replica, shard, new Fetch(step.transaction(), step.number(), ++pageNumber))
+        .callReplica(
+            replica, shard, new Fetch(step.transaction(), step.number(), ++pageNumber, number))
         .exceptionally(failure ->
             Reply.Failed.of(
                 Futures.cause(failure) instanceof SqlException error

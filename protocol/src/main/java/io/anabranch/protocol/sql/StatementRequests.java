@@ -204,15 +204,26 @@ public final class StatementRequests {
    * @param stamp the stamp as of which it reads
    * @param highestStamp that of the latest commit that it may show, which later writes must follow
    * @param keepsNoInstant true if there is no other replica to keep one, or no disk to log one
+   * @param cursor the number of the scan that has the later pages
    */
-  public record Queried(Reply reply, long stamp, long highestStamp, boolean keepsNoInstant) {
+  public record Queried(
+      Reply reply, long stamp, long highestStamp, boolean keepsNoInstant, long cursor) {
     public Queried(Reply reply, long stamp) {
       this(reply, stamp, stamp, false);
+    }
+
+    public Queried(Reply reply, long stamp, long highestStamp, boolean keepsNoInstant) {
+      this(reply, stamp, highestStamp, keepsNoInstant, 0);
+    }
+
+    public Queried withCursor(long number) {
+      return new Queried(reply, stamp, highestStamp, keepsNoInstant, number);
     }
   }
 
   /** Reads a later page of a query, from the replica that gave the first, which is number 0. */
-  public record Fetch(TransactionId transaction, int step, int page) implements Request<Reply> {
+  public record Fetch(TransactionId transaction, int step, int page, long cursor)
+      implements Request<Reply> {
     @Override
     public Lane lane() {
       return Lane.BULK;

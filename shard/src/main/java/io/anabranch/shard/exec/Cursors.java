@@ -4,6 +4,7 @@ import io.anabranch.net.Done;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.Fetch;
+import io.anabranch.protocol.sql.StatementRequests.Queried;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.shard.term.Term;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -27,7 +29,11 @@ public final class Cursors {
 
   /** It keeps its latest page, in case the answer is lost. */
   private final class Cursor {
+    /** A late copy of a query may start another scan, once the first has been given up. */
+    final long number;
+
     final BackgroundScan scan;
+    final Function<Reply, Queried> answer;
     final boolean misfits;
     CompletableFuture<Reply> page;
 
@@ -39,7 +45,9 @@ public final class Cursors {
     int idleTicks;
     int waitedTicks;
 
-    Cursor(BackgroundScan scan, boolean misfits) {
+    Cursor(long number, BackgroundScan scan, Function<Reply, Queried> answer, boolean misfits) {
+      this.number = number;
+      this.answer = answer;
       this.scan = scan;
       this.misfits = misfits;
       this.slice = readSlice();
@@ -78,16 +86,25 @@ public final class Cursors {
   private final LocalShard shard;
   private final Map<CursorId, Cursor> cursors = new LinkedHashMap<>();
   private boolean ticking;
+  private long lastNumber = Long.MIN_VALUE;
 
   public Cursors(LocalShard shard) {
     this.shard = shard;
   }
 
-  /** Returns a query's first page, and starts its scan unless an earlier copy of it did. */
-  CompletableFuture<Reply> open(
-      StatementRequests.Step step, Supplier<BackgroundScan> scan, boolean misfits) {
+  /**
+   * Returns a query's first page, and starts its scan unless an earlier copy of it did.
+   *
+   * @param answer adds the scan's stamps. That of the copy which started the scan serves them all.
+   */
+  CompletableFuture<Queried> open(
+      StatementRequests.Step step,
+      Supplier<BackgroundScan> scan,
+      Function<Reply, Queried> answer,
+      boolean misfits) {
     var id = new CursorId(step.transaction(), step.number());
-    Cursor cursor = cursors.computeIfAbsent(id, _ -> new Cursor(scan.get(), misfits));
+    Cursor cursor =
+        cursors.computeIfAbsent(id, _ -> new Cursor(nextNumber(), scan.get(), answer, misfits));
     if (cursor.pageNumber > 0) {
       throw StatementRequests.snapshotLost(shard.shard());
     }
@@ -97,21 +114,34 @@ public final class Cursors {
       if (!(reply instanceof Reply.Page page && page.more())) {
         cursors.remove(id, cursor);
       }
-      return reply;
+      return cursor.answer.apply(reply).withCursor(cursor.number);
     });
+  }
+
+  /** The time only keeps a restarted replica from using its numbers again. */
+  private long nextNumber() {
+    lastNumber = Math.max(lastNumber + 1, shard.scheduler().nanos());
+    return lastNumber;
   }
 
   public CompletableFuture<Reply> fetch(Fetch fetch) {
     Cursor cursor = cursors.get(new CursorId(fetch.transaction(), fetch.step()));
-    if (cursor != null && fetch.page() == cursor.pageNumber + 1 && cursor.page.isDone()) {
+    if (cursor == null || cursor.number != fetch.cursor()) {
+      return lost();
+    }
+    if (fetch.page() == cursor.pageNumber + 1 && cursor.page.isDone()) {
       cursor.turnPage();
     }
-    if (cursor == null || fetch.page() != cursor.pageNumber) {
-      return CompletableFuture.completedFuture(
-          Reply.Failed.of(StatementRequests.snapshotLost(shard.shard())));
+    if (fetch.page() != cursor.pageNumber) {
+      return lost();
     }
     cursor.idleTicks = 0;
     return cursor.page;
+  }
+
+  private CompletableFuture<Reply> lost() {
+    return CompletableFuture.completedFuture(
+        Reply.Failed.of(StatementRequests.snapshotLost(shard.shard())));
   }
 
   public Done close(StatementRequests.CloseCursor close) {

@@ -135,9 +135,13 @@ public final class PastQueries {
     View view = reads.past().view(statement, source, at);
     long highest = reads.past().highestStamp(statement, source, at);
     try (Snapshot store = view.snapshot().get()) {
-      return queries
-          .firstPage(query, compiled, transaction, view, store)
-          .thenApply(reply -> new Queried(reply, at.stamp(), highest, false));
+      return queries.firstPage(
+          query,
+          compiled,
+          transaction,
+          view,
+          store,
+          reply -> new Queried(reply, at.stamp(), highest, false));
     }
   }
 }

@@ -16,6 +16,7 @@ import io.anabranch.shard.txn.Transactions;
 import io.anabranch.store.StoreReader;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Serves reads that take no locks, up to their first page. */
@@ -34,18 +35,16 @@ public final class Queries {
 
   /** Reads the newest rows. */
   public CompletableFuture<Queried> query(Query query) {
-
-    return term.confirm()
-        .thenCompose(_ -> run(query, false))
-        .thenApply(reply ->
-            new Queried(
-                reply,
-                term.stamps().current(),
-                term.stamps().current(),
-                term.shard().peers().isEmpty() || term.shard().disks().isShort()));
+    return term.confirm().thenCompose(_ -> run(query, false));
   }
 
-  private CompletableFuture<Reply> run(Query query, boolean waitedForPrepared) {
+  private Queried ofNewest(Reply reply) {
+    long stamp = term.stamps().current();
+    return new Queried(
+        reply, stamp, stamp, term.shard().peers().isEmpty() || term.shard().disks().isShort());
+  }
+
+  private CompletableFuture<Queried> run(Query query, boolean waitedForPrepared) {
     Statement statement = query.statement();
     ShardTransaction transaction =
         query.step().token() == 0 ? null : transactions.enter(query.step());
@@ -55,7 +54,7 @@ public final class Queries {
     }
     Database database = term.database(statement.database());
     if (database.schema().version() != statement.schemaVersion()) {
-      return CompletableFuture.completedFuture(new Reply.Stale(database.schema()));
+      return CompletableFuture.completedFuture(ofNewest(new Reply.Stale(database.schema())));
     }
     Compiler.OnTable compiled = compile(statement, database.schema());
     if (!waitedForPrepared) {
@@ -66,7 +65,12 @@ public final class Queries {
       }
     }
     return firstPage(
-        query, compiled, transaction, reads.present(statement.database()), term.shard().store());
+        query,
+        compiled,
+        transaction,
+        reads.present(statement.database()),
+        term.shard().store(),
+        this::ofNewest);
   }
 
   Compiler.OnTable compile(Statement statement, Schema schema) {
@@ -75,12 +79,13 @@ public final class Queries {
   }
 
   /** Starts to read a view, whose rows are those of the store for as long as this task runs. */
-  CompletableFuture<Reply> firstPage(
+  CompletableFuture<Queried> firstPage(
       Query query,
       Compiler.OnTable compiled,
       @Nullable ShardTransaction transaction,
       View view,
-      StoreReader store) {
+      StoreReader store,
+      Function<Reply, Queried> answer) {
     Statement statement = query.statement();
     Operation.Source source = compiled.plan().source();
     // The scan would find this out too, but by then other shards' rows may be with the client.
@@ -92,9 +97,9 @@ public final class Queries {
     Scan.Slice whole = reads.atOnce(view, store, statement, compiled, transaction);
     if (whole != null) {
       return CompletableFuture.completedFuture(
-          new Reply.Page(whole.results(), 0, List.of(), null, misfits));
+          answer.apply(new Reply.Page(whole.results(), 0, List.of(), null, misfits)));
     }
     return cursors.open(
-        query.step(), () -> reads.scan(view, statement, compiled, transaction), misfits);
+        query.step(), () -> reads.scan(view, statement, compiled, transaction), answer, misfits);
   }
 }

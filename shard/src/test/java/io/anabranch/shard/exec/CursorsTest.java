@@ -11,6 +11,7 @@ import io.anabranch.net.Transport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.StatementRequests.Fetch;
+import io.anabranch.protocol.sql.StatementRequests.Queried;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.protocol.sql.Tuple;
@@ -31,26 +32,31 @@ import org.junit.jupiter.api.Test;
 class CursorsTest implements Loop {
   private static final TransactionId ID = new TransactionId(new TransactionId.Slot(1, 0), 1);
 
+  private static final long FIRST_NUMBER = 7;
+
+  private long nanos = FIRST_NUMBER;
   private final Deque<Runnable> timers = new ArrayDeque<>();
   private final Deque<CompletableFuture<Scan.Slice>> slices = new ArrayDeque<>();
   private final LocalShard shard =
       fake(
           LocalShard.class,
           Map.of(
-              "loop", () -> this,
-              "role", CountingRole::new,
-              "transport", () -> fake(Transport.class, Map.of("self", () -> new NodeId("here"))),
-              "scheduler", () -> fake(Scheduler.class, Map.of("offload", this::newSlice))));
-  private final Cursors cursors = new Cursors(shard);
+              "shard",
+              () -> 0,
+              "loop",
+              () -> this,
+              "role",
+              CountingRole::new,
+              "transport",
+              () -> fake(Transport.class, Map.of("self", () -> new NodeId("here"))),
+              "scheduler",
+              () ->
+                  fake(Scheduler.class, Map.of("offload", this::newSlice, "nanos", () -> nanos))));
+  private Cursors cursors = new Cursors(shard);
 
   @Test
-  @SuppressWarnings("NullAway") // The scan itself never runs.
   void aReaderHearsOfASlowSliceAndStillGetsEachRowOnce() {
-    CompletableFuture<Reply> first =
-        cursors.open(
-            new Step(ID, 0, 1, 0),
-            () -> new BackgroundScan(new ScanQueue(shard), DatabaseId.PRODUCTION, null, null),
-            false);
+    CompletableFuture<Reply> first = open();
     passTwoSeconds();
     assertThat(rowsOf(first)).isEmpty();
     CompletableFuture<Reply> second = fetch(1);
@@ -66,8 +72,33 @@ class CursorsTest implements Loop {
     assertThat(rowsOf(next)).isEqualTo(rows("prompt"));
   }
 
+  @Test
+  void aReaderDoesNotGoOnWithTheScanOfALateCopyOfItsQuery() {
+    CompletableFuture<Reply> first = open();
+    slices.remove().complete(new Scan.Slice(rows("first"), true));
+    assertThat(rowsOf(first)).isEqualTo(rows("first"));
+    cursors = new Cursors(shard);
+    nanos++;
+    CompletableFuture<Reply> late = open();
+    slices.removeLast().complete(new Scan.Slice(rows("late"), true));
+    assertThat(rowsOf(late)).isEqualTo(rows("late"));
+
+    assertThat(fetch(1).getNow(late.join())).isInstanceOf(Reply.Failed.class);
+  }
+
+  @SuppressWarnings("NullAway") // The scan itself never runs.
+  private CompletableFuture<Reply> open() {
+    return cursors
+        .open(
+            new Step(ID, 0, 1, 0),
+            () -> new BackgroundScan(new ScanQueue(shard), DatabaseId.PRODUCTION, null, null),
+            reply -> new Queried(reply, 0),
+            false)
+        .thenApply(Queried::reply);
+  }
+
   private CompletableFuture<Reply> fetch(int page) {
-    return cursors.fetch(new Fetch(ID, 1, page));
+    return cursors.fetch(new Fetch(ID, 1, page, FIRST_NUMBER));
   }
 
   private static List<Tuple> rows(String text) {

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads queries, and the clauses that they share with other statements. */
@@ -54,6 +55,7 @@ final class QueryParser {
 
   private Query whole() {
     List<Common> with = in.accept("with") ? in.list(this::common) : List.of();
+    boolean parenthesized = in.at("(");
     Query first = simple();
     List<Union> unions = new ArrayList<>();
     while (in.accept("union")) {
@@ -64,20 +66,48 @@ final class QueryParser {
     Locking locking = locking();
     Term offset = offset();
     Term limit = limit();
+    offset = offset == null ? offset() : offset;
+    locking = locking == null ? locking() : locking;
+    // As in PostgreSQL, the clauses around a lone query in parentheses join its own.
+    Query inner =
+        parenthesized && unions.isEmpty() && first.from() instanceof FromQuery only
+            ? only.query()
+            : first;
+    unions.addAll(inner.unions());
+    requireOnce("WITH", !with.isEmpty(), !inner.with().isEmpty());
+    requireOnce("ORDER BY", !orderBy.isEmpty(), !inner.orderBy().isEmpty());
+    requireOnce("LIMIT", limit != null, inner.limit() != null);
+    requireOnce("OFFSET", offset != null, inner.offset() != null);
+    if (locking != null && !unions.isEmpty()) {
+      throw SqlException.unsupported("FOR UPDATE with UNION");
+    }
     return new Query(
-        with,
-        first.distinct(),
-        first.distinctOn(),
-        first.outputs(),
-        first.from(),
-        first.where(),
-        first.groupBy(),
-        first.having(),
+        with.isEmpty() ? inner.with() : with,
+        inner.distinct(),
+        inner.distinctOn(),
+        inner.outputs(),
+        inner.from(),
+        inner.where(),
+        inner.groupBy(),
+        inner.having(),
         List.copyOf(unions),
-        orderBy,
-        limit,
-        offset == null ? offset() : offset,
-        locking == null ? locking() : locking);
+        orderBy.isEmpty() ? inner.orderBy() : orderBy,
+        limit == null ? inner.limit() : limit,
+        offset == null ? inner.offset() : offset,
+        leastPatient(locking, inner.locking()));
+  }
+
+  private static @Nullable Locking leastPatient(@Nullable Locking one, @Nullable Locking other) {
+    return Stream.of(Locking.NOWAIT, Locking.SKIP_LOCKED, Locking.WAIT)
+        .filter(each -> each == one || each == other)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static void requireOnce(String clause, boolean outside, boolean inside) {
+    if (outside && inside) {
+      throw Tokens.syntaxError("multiple " + clause + " clauses not allowed");
+    }
   }
 
   private Common common() {

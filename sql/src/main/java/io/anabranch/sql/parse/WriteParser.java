@@ -25,7 +25,10 @@ final class WriteParser {
     in.expect("into");
     RelationName name = in.relation();
     var table = new Query.FromTable(name, in.accept("as") ? in.name() : name.name());
-    List<String> columns = in.at("(", "select") ? List.of() : in.optionalNames();
+    List<String> columns =
+        in.at("(", "select") || in.at("(", "values", "(") || in.at("(", "(")
+            ? List.of()
+            : in.optionalNames();
     return new Write.Insert(
         table,
         columns,
@@ -48,9 +51,13 @@ final class WriteParser {
     if (in.accept("default", "values")) {
       return new Write.Values(List.of(List.of()));
     }
-    return in.accept("values")
-        ? new Write.Values(queries.rows())
-        : new Write.Selected(queries.query());
+    if (in.accept("values")) {
+      return new Write.Values(queries.rows());
+    }
+    Query query = queries.query();
+    return query.from() instanceof Query.FromValues values && query.equals(Query.allOf(values))
+        ? new Write.Values(values.rows())
+        : new Write.Selected(query);
   }
 
   private Write.OnConflict onConflict() {

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.SqlState;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.protocol.Router;
 import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.StampRequests.ReadAt;
 import io.anabranch.protocol.sql.StampRequests.ReadStamp;
 import io.anabranch.protocol.sql.StatementRequests.Fetch;
 import io.anabranch.protocol.sql.StatementRequests.Query;
+import io.anabranch.protocol.sql.StatementRequests.Step;
+import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.raft.RaftStatus;
 import java.time.Duration;
 import java.util.HashMap;
@@ -163,6 +168,37 @@ class ReadPointTest extends ShardsTest {
     reader.get().clearCancel();
 
     assertThat(TestTable.text(open).size()).isEqualTo(2);
+  }
+
+  @Test
+  void aQueryThatIsSentAgainNamesTheStampOfItsRows() {
+    shards.alter("CREATE TABLE wide (k bigint, id bigint, body text, PRIMARY KEY (k, id))");
+    TestTable wide = shards.table("wide");
+    IntStream.range(0, 8).forEach(id -> wide.insert(0, id, "x".repeat(1 << 20)).count(session));
+    var sent = new AtomicReference<Query>();
+    ShardSession reader =
+        shards
+            .watchedGateway(
+                new NodeId("reader"),
+                request -> {
+                  if (request instanceof Query query) {
+                    sent.set(query);
+                  }
+                })
+            .database(Shards.DATABASE)
+            .session();
+    wide.scan(0).rows(reader);
+    var query =
+        new Query(
+            new Step(new TransactionId(new TransactionId.Slot(7, 0), 1), 0, 1, 0),
+            sent.get().statement(),
+            new ReadAt(ReadAt.NEWEST, true));
+    Router router = shards.router(new NodeId("repeater"), NodeKind.PRODUCTION_GATEWAY);
+
+    long first = router.ask(0, query).stamp();
+    wide.delete(0, 7).count(session);
+
+    assertThat(router.ask(0, query).stamp()).isEqualTo(first);
   }
 
   @Test
