@@ -87,7 +87,7 @@ public final class CopyIn {
 
   /** Takes whether it is all of its transaction, which it then commits. */
   public CopyIn(Session session, Copy.In statement, boolean alone) {
-    Schema schema = session.database().refreshSchema();
+    Schema schema = session.refreshSchema();
     this.session = session;
     this.options = statement.options();
     if (session.work().newTable(statement.table()).isPresent()) {

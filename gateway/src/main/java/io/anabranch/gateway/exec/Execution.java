@@ -244,7 +244,7 @@ public final class Execution implements AutoCloseable {
     if (reads != null) {
       session.isolation().requireSchema(Objects.requireNonNull(readPoint()), version);
     } else if (!askedShards) {
-      session.database().requireSchema(version);
+      session.isolation().requireSchema(version);
     }
   }
 

@@ -339,7 +339,7 @@ final class Conversation implements AutoCloseable {
 
   private void refreshFor(@Nullable SharedStatement shared) {
     if (shared != null && shared.isPlanned() && shared.plan(session).usesTables()) {
-      session.database().refreshSchema();
+      session.refreshSchema();
     }
   }
 

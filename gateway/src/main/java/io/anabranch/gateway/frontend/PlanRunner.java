@@ -114,7 +114,7 @@ final class PlanRunner {
   private boolean mayBeStale(SqlException error, Planned plan) {
     return isAboutValues(error)
         && plan.usesTables()
-        && session.database().refreshSchema().version() > plan.schemaVersion();
+        && session.refreshSchema().version() > plan.schemaVersion();
   }
 
   private Portal.Started attempt(

@@ -24,8 +24,7 @@ final class PortalBinder {
       check(portal, statement, plan);
     } catch (SqlException e) {
       // No shard has seen the statement, so none could say that its plan is stale.
-      if (!plan.usesTables()
-          || session.database().refreshSchema().version() <= plan.schemaVersion()) {
+      if (!plan.usesTables() || session.refreshSchema().version() <= plan.schemaVersion()) {
         throw e;
       }
       check(portal, statement, portal.typedStatement(session).plan(session));

@@ -212,7 +212,7 @@ final class PortalRunner {
     }
     // No shard sees an EXPLAIN, so none could say that its plan is stale.
     if (statement.statement() instanceof SessionStatement.Explain) {
-      session.database().refreshSchema();
+      session.refreshSchema();
     }
     return switch (statement.statement()) {
       case Copy.In copy -> copyIn(copy, alone);

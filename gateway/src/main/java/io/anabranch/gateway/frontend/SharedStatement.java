@@ -96,7 +96,7 @@ final class SharedStatement {
       Planned plan = planOn(cached, session);
       if (plan.namesEnums() && !plan.usesTables()) {
         // No shard will see the statement, so none can say that the type has changed.
-        session.database().refreshSchema();
+        session.refreshSchema();
         return planOn(session.schema(), session);
       }
       return plan;
@@ -104,7 +104,7 @@ final class SharedStatement {
       if (e.state() == SqlState.UNDEFINED_TABLE || e.state() == SqlState.UNDEFINED_COLUMN) {
         session.work().requireNoDdl();
       }
-      Schema newest = session.database().refreshSchema();
+      Schema newest = session.refreshSchema();
       if (newest.version() == cached.version() || session.isolation().transactionSchema() != null) {
         throw e;
       }

@@ -81,7 +81,7 @@ final class SetFunctions {
           new QueryPlan(
               POSITIONS,
               execution -> {
-                List<Long> positions = execution.session().database().positions();
+                List<Long> positions = execution.session().positions();
                 return RowSource.of(
                     IntStream.range(0, positions.size())
                         .mapToObj(shard -> List.<Object>of((long) shard, positions.get(shard)))

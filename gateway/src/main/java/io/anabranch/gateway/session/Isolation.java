@@ -68,6 +68,11 @@ public final class Isolation {
     shards.requireSchema(point, schemaVersion);
   }
 
+  /** Fails as stale if a switch from this version has finished. */
+  public void requireSchema(long schemaVersion) {
+    shards.requireSchema(schemaVersion);
+  }
+
   void requireWritable(String command) {
     if (isRepeatable()) {
       throw new SqlException(

@@ -138,11 +138,11 @@ final class PendingDdl {
    * Reading the schema takes as long as it is large, so only the first and a failing statement do.
    */
   private List<SqlNotice> check(Collected statement) {
-    Schema known = isEmpty() ? session.database().refreshSchema() : session.database().schema();
+    Schema known = isEmpty() ? session.refreshSchema() : session.database().schema();
     try {
       return run(statement, known);
     } catch (SqlException e) {
-      Schema newest = session.database().refreshSchema();
+      Schema newest = session.refreshSchema();
       if (newest.version() == known.version()) {
         throw e;
       }
@@ -192,13 +192,13 @@ final class PendingDdl {
 
   boolean hasNamespace(String name) {
     return isEmpty()
-        ? session.database().refreshSchema().namespaces().contains(name)
+        ? session.refreshSchema().namespaces().contains(name)
         : previewOn(session.database().schema()).editor().hasNamespace(name);
   }
 
   /** Returns the newest schema, as this DDL will leave it. */
   Schema preview() {
-    Schema schema = session.database().refreshSchema();
+    Schema schema = session.refreshSchema();
     return isEmpty() ? schema : previewOn(schema).editor().change().applyTo(schema);
   }
 

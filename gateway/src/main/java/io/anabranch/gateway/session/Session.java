@@ -6,6 +6,8 @@ import io.anabranch.gateway.wire.MessageWriter;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.DatabaseClient;
+import io.anabranch.protocol.client.ShardSession;
+import java.util.List;
 
 /**
  * One client's identity, settings and transaction. Only {@link #cancellation} may be used by
@@ -17,6 +19,7 @@ public final class Session {
   private final String user;
   private final String databaseName;
   private final DatabaseClient database;
+  private final ShardSession shards;
   private final MessageWriter client;
   private final Cancellation cancellation;
   private final Work work;
@@ -36,7 +39,7 @@ public final class Session {
     this.databaseName = databaseName;
     this.database = services.databases().open(databaseName);
     this.client = client;
-    var shards = database.session();
+    this.shards = database.session();
     this.cancellation = new Cancellation(shards, services.scheduler());
     this.advisoryLocks = new AdvisoryLocks(this, shards);
     this.isolation = new Isolation(this, shards);
@@ -61,6 +64,16 @@ public final class Session {
 
   public DatabaseId databaseId() {
     return database.id();
+  }
+
+  /** Returns a schema that includes every finished switch. A cancel ends the wait. */
+  public Schema refreshSchema() {
+    return shards.refreshSchema();
+  }
+
+  /** Returns, by shard, production's newest position or a branch's P. */
+  public List<Long> positions() {
+    return shards.positions();
   }
 
   public DatabaseClient database() {

@@ -78,7 +78,7 @@ final class LeaderRehearsal {
     if (rounds++ % CONTENDED_EVERY == 0) {
       statements.contend(stage, () -> {});
       statements.rollBack();
-      mirror.ask(0, new FeedRequests.ReadLog(database.positions().getFirst(), 0, 0));
+      mirror.ask(0, new FeedRequests.ReadLog(database.session().positions().getFirst(), 0, 0));
     }
   }
 

@@ -116,6 +116,10 @@ public final class ClusterClient {
 
   /** Returns the first answer of several shards, or the first error that one of them raises. */
   public <R> R askAny(Request<R> request) {
+    return askAny(request, this::await);
+  }
+
+  <R> R askAny(Request<R> request, Function<CompletableFuture<R>, R> waiting) {
     var first = new CompletableFuture<R>();
     var unanswered = new AtomicInteger(shardCount());
     var calls = new ArrayList<CompletableFuture<R>>();
@@ -135,7 +139,7 @@ public final class ClusterClient {
       });
     }
     try {
-      return await(first);
+      return waiting.apply(first);
     } finally {
       calls.forEach(call -> call.cancel(false));
     }

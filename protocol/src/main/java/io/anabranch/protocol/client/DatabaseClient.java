@@ -5,16 +5,14 @@ import io.anabranch.base.SqlException;
 import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
-import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests.Lease;
-import io.anabranch.protocol.ShardRequests.Position;
-import io.anabranch.protocol.ShardRequests.ReadPosition;
 import io.anabranch.protocol.ShardRequests.ReadSchema;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.Reply.Page;
-import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Production or one branch, with the newest schema that any of its shards has shown. */
@@ -65,26 +63,15 @@ public final class DatabaseClient {
 
   /** Returns a schema that includes every switch that had finished at the call. */
   public Schema refreshSchema() {
+    return refreshSchema(cluster::await);
+  }
+
+  Schema refreshSchema(Function<CompletableFuture<Schema>, Schema> waiting) {
     var request = new ReadSchema(id);
     return learn(
         onlyShard == null
-            ? cluster.askAny(request)
-            : cluster.await(cluster.router().call(onlyShard, request)));
-  }
-
-  /** Throws {@link StaleSchemaException} if a switch from this version has finished. */
-  public void requireSchema(long version) {
-    Schema newest = refreshSchema();
-    if (newest.version() > version) {
-      throw new StaleSchemaException(newest);
-    }
-  }
-
-  /** Returns, by shard, production's newest position or a branch's P. */
-  public List<Long> positions() {
-    return cluster.await(cluster.router().callAll(new ReadPosition(id), Router.PATIENCE)).stream()
-        .map(Position::value)
-        .toList();
+            ? cluster.askAny(request, waiting)
+            : waiting.apply(cluster.router().call(onlyShard, request)));
   }
 
   /** Returns the first of {@code count} numbers that nobody else gets, none below the floor. */

@@ -7,6 +7,8 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.net.CallException;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
+import io.anabranch.protocol.ShardRequests.Position;
+import io.anabranch.protocol.ShardRequests.ReadPosition;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Plan;
@@ -66,6 +68,28 @@ public final class ShardSession {
   /** Runs a statement on the given shards, and commits it on all or none. */
   public Result execute(Plan plan, Map<Integer, Arguments> shards) {
     return execute(plan, shards, null);
+  }
+
+  /** Like {@link DatabaseClient#refreshSchema()}, but a cancel ends the wait. */
+  public Schema refreshSchema() {
+    return database.refreshSchema(cancellation::await);
+  }
+
+  /** Throws {@link StaleSchemaException} if a switch from this version has finished. */
+  public void requireSchema(long version) {
+    Schema newest = refreshSchema();
+    if (newest.version() > version) {
+      throw new StaleSchemaException(newest);
+    }
+  }
+
+  /** Returns, by shard, production's newest position or a branch's P. */
+  public List<Long> positions() {
+    return cancellation
+        .await(cluster.router().callAll(new ReadPosition(database.id()), Router.PATIENCE))
+        .stream()
+        .map(Position::value)
+        .toList();
   }
 
   /** Like {@link #execute(Plan, Map)}, but it finds its rows as of the point, if there is one. */

@@ -128,6 +128,15 @@ class CommitProtocolTest extends ShardsTest {
   }
 
   @Test
+  void aCancelEndsTheWaitForTheSchemaOrThePositions() {
+    shards.isolate(Shards.GATEWAY);
+    session.cancel();
+
+    assertThat(stateOf(session::refreshSchema)).isEqualTo(SqlState.QUERY_CANCELED);
+    assertThat(stateOf(session::positions)).isEqualTo(SqlState.QUERY_CANCELED);
+  }
+
+  @Test
   void anInsertThatWaitsOnOneShardHoldsNoKeyOnALaterOne() {
     Transaction first = session.begin();
     t.insert(0, 3, 30).count(first);
