@@ -93,7 +93,7 @@ final class LossRecovery {
     }
     // No revert survives, so one more change frees what the shards keep for reverts.
     Schema next = Hidden.strip(from).withVersion(from.version() + 1);
-    if (next.equals(recorded) && state.windows().isEmpty()) {
+    if (next.equals(recorded) && state.standsAtLoss()) {
       var kept = from.tables().stream().<TableChange>map(TableChange.Altered::none).toList();
       return switchAlone(oldest, from, new KeptMerge(new SchemaChange(kept)).finish());
     }

@@ -61,6 +61,12 @@ final class RevertDriver implements SwitchDriver.Owner {
   /** Plans the switch or ends the task, and returns false if another task must end first. */
   private boolean plan(Draft draft, long seed) {
     CatalogState state = draft.state();
+    if (command instanceof Task.RevertMerge && state.mayBeLost(command.mergeId())) {
+      throw new Stopped(
+          Failure.refused(
+              "production has lost changes of its schema since the merge of %s, so that cannot be reverted, and an earlier revert may be lost too; see: anabranch schema"
+                  .formatted(task.databaseName())));
+    }
     SwitchPlan plan =
         switch (command) {
           case Task.RevertMerge revert

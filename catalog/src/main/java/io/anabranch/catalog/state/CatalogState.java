@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param soleSwitches by database, in the state file of a release that ran one at a time
  * @param switchesByTask null in such a file, until it is {@linkplain #upgraded upgraded}
  * @param usersVersion rises with each change to the users
+ * @param loss the last time that it gave up changes which all shards had lost, if it has
  */
 public record CatalogState(
     long lastNumber,
@@ -38,7 +39,11 @@ public record CatalogState(
     @Nullable SequencedMap<String, Switch> switchesByTask,
     @Nullable SequencedMap<Long, RevertWindow> revertWindows,
     @Nullable SequencedMap<String, Receipt> requestReceipts,
-    @Nullable SequencedMap<String, Integer> requestAttempts) {
+    @Nullable SequencedMap<String, Integer> requestAttempts,
+    @Nullable Loss loss) {
+  /** The catalog's last number then, and the version of the schema that it took. */
+  public record Loss(long lastNumber, long schemaVersion) {}
+
   public static final String PRODUCTION_NAME = "production";
   public static final int MAX_BRANCHES = 500;
 
@@ -60,7 +65,18 @@ public record CatalogState(
           empty(),
           empty(),
           empty(),
-          empty());
+          empty(),
+          null);
+
+  /** Returns whether a merge, or its revert, may be among the changes that were given up. */
+  public boolean mayBeLost(long mergeId) {
+    return loss != null && mergeId <= loss.lastNumber();
+  }
+
+  /** Returns whether production's schema is the one that it took after a loss. */
+  public boolean standsAtLoss() {
+    return loss != null && loss.schemaVersion() == production.current().version();
+  }
 
   public Optional<Branch> findBranch(String name) {
     return branches.values().stream().filter(branch -> branch.name().equals(name)).findFirst();

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Applies edits to a state, giving a new one. It is the same on every replica. */
 final class Replay {
@@ -37,6 +38,7 @@ final class Replay {
   private SequencedMap<String, Receipt> receipts;
   private SequencedMap<String, Integer> attempts;
   private long usersVersion;
+  private CatalogState.@Nullable Loss loss;
   private SequencedMap<String, User> users;
   private SequencedMap<Long, AuditLog.Entry> audit;
 
@@ -52,6 +54,7 @@ final class Replay {
     receipts = from.receipts();
     attempts = from.attempts();
     usersVersion = from.usersVersion();
+    loss = from.loss();
     users = from.users();
     audit = from.audit();
   }
@@ -71,7 +74,8 @@ final class Replay {
         switches,
         windows,
         receipts,
-        attempts);
+        attempts,
+        loss);
   }
 
   void apply(Edit edit) {
@@ -79,8 +83,10 @@ final class Replay {
       case Edit.Count(long number) -> lastNumber = number;
       case Edit.ChangeProduction(SchemaChange change) ->
           production = trimmed(production.then(change));
-      case Edit.ReplaceProduction(Schema schema) ->
-          production = new ProductionHistory(schema, List.of(), schema);
+      case Edit.ReplaceProduction(Schema schema) -> {
+        production = new ProductionHistory(schema, List.of(), schema);
+        loss = new CatalogState.Loss(lastNumber, schema.version());
+      }
       case Edit.PutBranch(Branch branch) -> branches = with(branches, branch.id(), branch);
       case Edit.RemoveBranch(DatabaseId id) -> branches = without(branches, id);
       case Edit.PutMerge(Merge merge) -> putMerge(merge);
