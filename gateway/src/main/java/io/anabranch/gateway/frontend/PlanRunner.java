@@ -23,8 +23,8 @@ import java.util.function.UnaryOperator;
 
 /**
  * Starts a planned statement, and starts it again where the client need never know: on a newer
- * schema, at a newer instant, after a row has moved away from it, or when a transaction of its own
- * was lost.
+ * schema, at a newer instant, after a row has moved away from it, or when its scan or a transaction
+ * of its own was lost.
  */
 final class PlanRunner {
   private static final int TRIES = 8;
@@ -77,7 +77,10 @@ final class PlanRunner {
       } catch (StaleSchemaException e) {
         session.cancellation().check();
       } catch (SqlException e) {
-        boolean lost = alone && e.state() == SqlState.SERIALIZATION_FAILURE;
+        boolean lost =
+            alone
+                ? e.state() == SqlState.SERIALIZATION_FAILURE
+                : plan.effect() == Planned.Effect.READS && StatementRequests.isSnapshotLost(e);
         boolean again =
             StatementRequests.isRowMoved(e)
                 ? tries < TRIES_FOR_MOVED_ROWS
