@@ -1,6 +1,7 @@
 package io.anabranch.gateway.exec;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.KeyRange;
@@ -115,7 +116,15 @@ public final class Access {
               .allMatch(key -> key.readsOnlyParameters(execution.parameterCount()))) {
         return null;
       }
-      shards.addAll(shardsOf(span, execution));
+      try {
+        shards.addAll(shardsOf(span, execution));
+      } catch (SqlException e) {
+        // A bad key is an error only if the read turns out to be needed.
+        if (e.state().blamesValues()) {
+          return null;
+        }
+        throw e;
+      }
     }
     shards.retainAll(execution.session().database().shards());
     return shards;

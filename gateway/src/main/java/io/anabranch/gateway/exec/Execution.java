@@ -22,7 +22,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a planned statement: the values of its {@link Slots}, and what it must free. */
@@ -108,9 +107,9 @@ public final class Execution implements AutoCloseable {
   }
 
   /** Starts the plan's work afresh, at the same instant. */
-  void beginPass(Rehearsal of, RandomGenerator random) {
+  void beginPass(Rehearsal of) {
     rehearsal = of;
-    frame.drawFrom(random);
+    frame.drawFrom(of::draw);
     memory.releaseAll();
     longestRow = SHORT_ROW_BYTES;
     if (remembered != null) {

@@ -1,14 +1,16 @@
 package io.anabranch.gateway.exec;
 
+import com.google.common.collect.LinkedListMultimap;
 import io.anabranch.base.Bytes;
 import io.anabranch.gateway.session.Work;
+import io.anabranch.model.expr.Draws;
 import io.anabranch.model.type.Type;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.SplittableRandom;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,10 @@ public final class Rehearsal {
   private final Execution execution;
   private final int newTablesAt;
   private final IdentityHashMap<Object, Recording> recordings = new IdentityHashMap<>();
+  private final LinkedListMultimap<Effect, Optional<Object>> effects = LinkedListMultimap.create();
   private @Nullable Integer endedAt;
+
+  private record Effect(Object caller, List<Object> arguments) {}
 
   private Rehearsal(Execution execution) {
     this.execution = execution;
@@ -38,13 +43,12 @@ public final class Rehearsal {
   public static Outcome play(
       Execution execution, Function<Execution, Outcome> query, UnaryOperator<RowSource> check) {
     var rehearsal = new Rehearsal(execution);
-    long seed = ThreadLocalRandom.current().nextLong();
-    execution.beginPass(rehearsal, new SplittableRandom(seed));
+    execution.beginPass(rehearsal);
     Outcome first = query.apply(execution);
     check.apply(first.rows()).drain(_ -> execution.checkCancelled());
     rehearsal.recordings.values().forEach(Recording::rewind);
     rehearsal.endedAt = execution.session().work().mark();
-    execution.beginPass(rehearsal, new SplittableRandom(seed));
+    execution.beginPass(rehearsal);
     return new Outcome(
         first.command(),
         first.count(),
@@ -66,6 +70,30 @@ public final class Rehearsal {
     }
     Recording recording = recordings.get(asker);
     return recording == null ? ask.get() : recording.replay(request, ask);
+  }
+
+  /** Makes a call that changes something, unless the first pass has made it, in whatever order. */
+  public @Nullable Object callOnce(
+      Object caller, List<Object> arguments, Supplier<Optional<Object>> call) {
+    List<Optional<Object>> results = effects.get(new Effect(caller, arguments));
+    if (endedAt != null) {
+      return (results.isEmpty() ? call.get() : results.removeFirst()).orElse(null);
+    }
+    execution.hold(arguments, "a cursor's calls of functions");
+    Optional<Object> result = call.get();
+    results.add(result);
+    return result.orElse(null);
+  }
+
+  long draw(Draws.Kind kind, LongSupplier fresh) {
+    RowSource drawn =
+        answer(
+            kind,
+            Bytes.EMPTY,
+            List.of(Type.BIGINT),
+            true,
+            () -> RowSource.of(List.of(List.of(fresh.getAsLong()))));
+    return (Long) Objects.requireNonNull(drawn.next()).getFirst();
   }
 
   /** Returns the step as of which the cursor reads the tables that its transaction creates. */

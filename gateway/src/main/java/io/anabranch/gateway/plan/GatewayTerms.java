@@ -241,7 +241,10 @@ final class GatewayTerms {
                   type.isInteger() ? asOid(argument) : argument, type, call.name());
             })
             .toList();
-    Expr.Parameter result = slots.computed(function.result(), new SystemCall(function, bound));
+    Expr.Parameter result =
+        slots.computed(
+            function.result(),
+            new SystemCall(function, SystemFunctions.hasEffect(call.name()), bound));
     slots.holding(SystemFunctions.isVoid(call.name()) ? CatalogType.Scalar.VOID : null, result);
     return SystemFunctions.hasEffect(call.name()) || bound.stream().anyMatch(slots::hasEffect)
         ? slots.withEffect(result)

@@ -13,15 +13,18 @@ import io.anabranch.protocol.sql.Tuple;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One mention of a system function. A {@link Rehearsal} does not repeat its effects. */
 final class SystemCall implements Slots.Computation {
   private final SystemFunction function;
+  private final boolean hasEffect;
   private final List<Formula> arguments;
   private final List<Type> types;
 
-  SystemCall(SystemFunction function, List<Expr> arguments) {
+  SystemCall(SystemFunction function, boolean hasEffect, List<Expr> arguments) {
+    this.hasEffect = hasEffect;
     this.function = function;
     this.arguments = Formula.all(arguments);
     this.types = arguments.stream().map(Expr::type).toList();
@@ -33,6 +36,10 @@ final class SystemCall implements Slots.Computation {
     Rehearsal rehearsal = execution.rehearsal();
     if (rehearsal == null) {
       return function.apply(execution, values);
+    }
+    if (hasEffect) {
+      return rehearsal.callOnce(
+          this, values, () -> Optional.ofNullable(function.apply(execution, values)));
     }
     RowSource answer =
         rehearsal.answer(

@@ -120,7 +120,7 @@ final class Arguments {
   }
 
   long clock() {
-    return frame.environment.clock();
+    return frame.clock();
   }
 
   Zone zone() {

@@ -20,7 +20,7 @@ public final class Frame {
   private Zone zone = Zone.UTC;
   Environment environment;
   @Nullable RandomGenerator seeded;
-  private @Nullable RandomGenerator given;
+  private @Nullable Draws draws;
   boolean wasNull;
   private @Nullable Steps steps;
 
@@ -46,9 +46,9 @@ public final class Frame {
     return this;
   }
 
-  /** Makes random() take its values from this generator. */
-  public void drawFrom(RandomGenerator generator) {
-    given = generator;
+  /** Makes the functions that give another value each time ask there. */
+  public void drawFrom(Draws source) {
+    draws = source;
   }
 
   /** Returns whether the present row has been counted, and was costly. */
@@ -172,11 +172,20 @@ public final class Frame {
   }
 
   RandomGenerator random() {
-    return seeded != null ? seeded : given != null ? given : ThreadLocalRandom.current();
+    return seeded != null ? seeded : drawn(Draws.Kind.RANDOM, ThreadLocalRandom.current());
   }
 
   /** Returns numbers that do not follow from earlier ones, as keys and tokens need. */
   RandomGenerator secureRandom() {
-    return seeded != null ? seeded : SECURE;
+    return seeded != null ? seeded : drawn(Draws.Kind.SECURE_RANDOM, SECURE);
+  }
+
+  long clock() {
+    return draws == null ? environment.clock() : draws.next(Draws.Kind.CLOCK, environment::clock);
+  }
+
+  private RandomGenerator drawn(Draws.Kind kind, RandomGenerator fresh) {
+    Draws source = draws;
+    return source == null ? fresh : () -> source.next(kind, fresh::nextLong);
   }
 }

@@ -1,0 +1,80 @@
+"""Promise (Q1, T7; transactions: Locks): FOR UPDATE locks the rows that it returns, and a function takes effect once for a row.
+
+Trigger: a cursor that locks, in which the gateway computes gen_random_uuid() or clock_timestamp(). No write and no fault.
+Right: a pick of 3 rows from a random key locks 3, and each advisory lock is taken once.
+Here 6 rows are locked, and advisory locks are taken twice, so that they stay held after their unlock.
+Cause: `Rehearsal` repeats only random() in its second pass. A new UUID or time makes other requests, and `Recording.replay`
+uses up all its entries on one that it does not find, so that every later one is asked again too.
+With `control` the queries use random().
+
+Status: fixed, checked
+"""
+
+import os
+import socket
+import struct
+
+import psycopg2
+
+from lib import CONTROL, Cluster, expect, run
+
+KEY = "md5(random()::text)" if CONTROL else "gen_random_uuid()::text"
+
+
+def message(kind, body):
+    return kind + struct.pack("!i", len(body) + 4) + body
+
+
+def main():
+    cluster = Cluster(memory="512MB")
+    cluster.sql(
+        "production",
+        "CREATE TABLE t (id int PRIMARY KEY, k text)",
+        "INSERT INTO t SELECT g, md5(g::text) FROM generate_series(1, 2000) g",
+    )
+    connection = psycopg2.connect(cluster.url(), sslmode="disable", connect_timeout=30)
+    wire = socket.socket(fileno=os.dup(connection.fileno()))
+    wire.settimeout(60)
+    replies = wire.makefile("rb")
+
+    def ask(request):
+        wire.sendall(request)
+        found = []
+        while True:
+            kind, length = struct.unpack("!ci", replies.read(5))
+            body = replies.read(length - 4)
+            if kind == b"E":
+                raise RuntimeError(body)
+            if kind == b"D":
+                found.append(body[6:])
+            if kind == b"Z":
+                return found
+
+    def query(text):
+        return ask(message(b"Q", text.encode() + b"\0"))
+
+    def cursor(text):
+        query("BEGIN")
+        found = ask(
+            message(b"P", b"\0" + text.encode() + b"\0\0\0")
+            + message(b"B", b"cursor\0\0" + struct.pack("!hhh", 0, 0, 0))
+            + message(b"E", b"cursor\0" + struct.pack("!i", 100))
+            + message(b"S", b"")
+        )
+        return found
+
+    picked = cursor(f"SELECT id FROM t WHERE k > (SELECT {KEY}) ORDER BY k LIMIT 3 FOR UPDATE SKIP LOCKED")
+    locked = 2000 - len(cluster.sql("production", "SELECT id FROM t FOR UPDATE SKIP LOCKED"))
+    query("COMMIT")
+    cursor(
+        "SELECT pg_try_advisory_lock(id) FROM"
+        f" (SELECT id FROM (SELECT id FROM t WHERE id <= 10 FOR UPDATE) jobs ORDER BY {KEY}) shuffled"
+    )
+    query("COMMIT")
+    unlock = "SELECT pg_advisory_unlock(g) FROM generate_series(1, 10) g"
+    query(unlock)
+    held = query(unlock).count(b"t")
+    expect((locked, held), (len(picked), 0), "the rows locked, and the advisory locks held after their unlock")
+
+
+run(main)
