@@ -34,12 +34,16 @@ The slowest write in ms, on one shard of three replicas and 8 cores that nothing
 
 With 3,000 new tables, the wait at the begin fell from 170 to 210 ms to 50 to 110. The wait at their swap did not fall, and is now the longer one.
 
+The rest of the wait at the swap was on the gateway, which [decoded the schema once for each statement under way](small-merge-among-many-tables-holds-writes.md).
+With 32 clients, one replica and 12,000 new tables, alternating runs gave **1,618, 1,747 and 1,462 ms** at `3419548c`, and **327, 335 and 407** with that fixed.
+
 ## What is left
 
-The loop still hands the records to RocksDB, copies the plan into the switch's record, and walks all the trees for each report to the catalog. The profile of the leader explains only a part of the wait at the swap, and we did not trace the rest.
+The loop still hands the records to RocksDB, copies the plan into the switch's record, and walks all the trees for each report to the catalog. With 6,000 tables, that holds writes for about 105 ms at the begin. At the swap they wait about 60 ms for the shard, and then about 100 for the gateway's one decoding.
+Splitting the shard's steps into several entries was not tried.
 Followers prepare nothing, so one that is handed the lead just then holds writes for longer.
 
-No attempt is aborted for being slow. Once the swap is decided it cannot be. Refusing to vote while the draft is stale was considered, but any other build on the shard makes it stale, and could starve the merge.
+An attempt is [aborted if its vote is slow](slow-swap-is-not-aborted.md), but the vote does little of this work. Once the swap is decided it cannot be. Refusing to vote while the draft is stale was considered, but any other build on the shard makes it stale, and could starve the merge.
 
 ## Test
 
