@@ -43,6 +43,7 @@ public final class Execution implements AutoCloseable {
   private @Nullable ReadSet onlyRead;
   private @Nullable ReadPoint readPoint;
   private boolean askedShards;
+  private boolean schemaIsSure;
   private @Nullable Rehearsal rehearsal;
 
   /** What {@link #once} has computed from rows, which another pass must compute again. */
@@ -242,9 +243,15 @@ public final class Execution implements AutoCloseable {
     }
     if (reads != null) {
       session.isolation().requireSchema(Objects.requireNonNull(readPoint()), version);
+      schemaIsSure = true;
     } else if (!askedShards) {
       session.isolation().requireSchema(version);
     }
+  }
+
+  /** Returns whether it has its first row, and an instant for the reads that are still to come. */
+  boolean isSchemaSure() {
+    return schemaIsSure;
   }
 
   /** Returns the instant to read as of, or null if the statement's only read may choose one. */

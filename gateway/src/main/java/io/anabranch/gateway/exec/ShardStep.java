@@ -95,10 +95,15 @@ public final class ShardStep {
     ReadPoint point = plan.operation() instanceof Operation.Insert ? null : execution.readPoint();
     Work work = execution.session().work();
     Rehearsal rehearsal = execution.rehearsal();
-    Result result =
-        rehearsal == null || !rehearsal.isOver() || plan.operation().locks()
-            ? work.execute(plan, arguments, point)
-            : work.queryAsOf(rehearsal.endedAt(), table, plan, arguments, point);
+    boolean reads = !plan.operation().locks();
+    Result result;
+    if (reads && execution.isSchemaSure() && !work.hasWritten(table.id())) {
+      result = work.queryCommitted(plan, arguments, point);
+    } else if (reads && rehearsal != null && rehearsal.isOver()) {
+      result = work.queryAsOf(rehearsal.endedAt(), table, plan, arguments, point);
+    } else {
+      result = work.execute(plan, arguments, point);
+    }
     execution.noteResult(result, table);
     return result;
   }

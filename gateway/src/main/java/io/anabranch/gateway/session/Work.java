@@ -190,6 +190,13 @@ public final class Work {
         : transaction.execute(plan, arguments, point);
   }
 
+  /** Runs a query outside the transaction, whose schema a swap may have changed since the point. */
+  public Result queryCommitted(
+      Plan plan, Map<Integer, Arguments> arguments, @Nullable ReadPoint point) {
+    requireUnchanged(plan.operation().table());
+    return shards.execute(plan, arguments, point);
+  }
+
   /** Runs a query that must see none of the transaction's writes after a {@link #mark}. */
   public Result queryAsOf(
       int mark,
