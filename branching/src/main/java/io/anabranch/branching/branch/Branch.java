@@ -146,6 +146,12 @@ public record Branch(
     return new HoldTree(overlay.hidden(table), freeze());
   }
 
+  /** Returns whether a table's hidden keys may move when production's key changes. */
+  public boolean holdsFollowProduction(TableId table) {
+    RowIdentity identity = overlay.identity(table, base().tables().get(table));
+    return !identity.isOwnKey() || identity.version() != null;
+  }
+
   /** Counts the rows that it has written or deleted. */
   public long ownRows(StoreReader store) {
     return ownRowsByTable(store).values().stream().mapToLong(Long::longValue).sum();
