@@ -73,7 +73,11 @@ public final class TableAccess {
   private @Nullable Long presentNaming() {
     Database database = term.database(transaction.database());
     transaction.found().requireSameNames(database);
-    return database.sourceNaming(table);
+    Long present = database.sourceNaming(table);
+    if (present != null) {
+      transactions.writesUnder(transaction.database(), table, present);
+    }
+    return present;
   }
 
   private @Nullable StagedRows stagedRows() {

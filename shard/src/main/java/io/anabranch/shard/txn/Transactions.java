@@ -32,6 +32,7 @@ import io.anabranch.shard.state.Translation;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.ShardTransaction.Stage;
 import io.anabranch.store.PackedEntries;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,9 +51,16 @@ public final class Transactions {
   public static final int EXPIRY_TICKS = 50;
 
   private static final int MAX_OPEN = 20_000;
+
+  /** A naming that is forgotten costs one more look at the open transactions. */
+  private static final int MOST_NAMINGS = 10_000;
+
   private static final CompletableFuture<Void> NOTHING = CompletableFuture.completedFuture(null);
 
+  private record BranchTable(DatabaseId database, TableId table) {}
+
   private final Term term;
+  private final Map<BranchTable, Long> lastNamings = new HashMap<>();
   private final LockTable locks;
   private final EarlyReleases earlyReleases;
   private final Saves saves;
@@ -239,6 +247,25 @@ public final class Transactions {
     checkFoundRows(transaction);
     transaction.requireAlive();
     return transaction;
+  }
+
+  /**
+   * Fails those who found rows under another naming, before anybody locks one under this. A revert
+   * may bring theirs back, and they could then not tell that their locks had lapsed.
+   */
+  void writesUnder(DatabaseId database, TableId table, Long naming) {
+    if (lastNamings.size() >= MOST_NAMINGS) {
+      lastNamings.clear();
+    }
+    if (naming.equals(lastNamings.put(new BranchTable(database, table), naming))) {
+      return;
+    }
+    for (ShardTransaction transaction : all()) {
+      if (transaction.database().equals(database)
+          && (transaction.stage() == Stage.OPEN || transaction.stage() == Stage.COMMITTING)) {
+        checkFoundRows(transaction);
+      }
+    }
   }
 
   /** The feed takes no locks, so a transaction learns only now that its rows have other names. */
