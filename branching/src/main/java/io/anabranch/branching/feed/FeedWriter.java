@@ -138,7 +138,8 @@ final class FeedWriter {
         new MirrorCommand.ApplyEvent(entry.bytes()),
         switch (entry.event()) {
           case LogEvent.Marker(long cutId) -> () -> !pausesAt(cutId) || awaitSecured();
-          case LogEvent.Swapped swapped -> () -> awaitSecured() && rekeyWait.isOver(swapped) && takeBuiltShadows(swapped);
+          case LogEvent.Swapped swapped ->
+              () -> awaitSecured() && rekeyWait.isOver(swapped) && takeBuiltShadows(swapped);
           case LogEvent.LargeBegun _ -> this::mayHoldBranches;
           case LogEvent.LargeEnded _ -> this::beginTurn;
           default -> () -> true;

@@ -6,11 +6,11 @@ import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.placement.ProductionTables;
-import io.anabranch.shard.state.Trees;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.BranchRequests.Feeding;
+import io.anabranch.shard.state.Trees;
 import java.time.Duration;
 import java.util.List;
 
