@@ -19,6 +19,8 @@ import shutil
 import signal
 import time
 
+import psycopg2
+
 from lib import CONTROL, Cluster, expect, rows, run, until
 
 
@@ -43,7 +45,14 @@ def main():
     shutil.rmtree(cluster.data("production-1"))
     for node in ("production-3", "production-1"):
         cluster.must("start-node", node, "--accept-data-loss", "0")
-    rows(connection, "INSERT INTO t VALUES (0)")
+    # The gateway has seen the lost writes, so it ends its connections. It does so once.
+    try:
+        rows(connection, "INSERT INTO t VALUES (0)")
+    except psycopg2.Error:
+        if not connection.closed:
+            raise
+        connection = cluster.connect()
+        rows(connection, "INSERT INTO t VALUES (0)")
     cluster.send("production-2", signal.SIGCONT)
     time.sleep(5)
     until(lambda: production_is_up() and cluster.leader() == "production-1", 90, "production is not up again")

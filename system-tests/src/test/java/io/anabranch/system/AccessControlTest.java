@@ -1,4 +1,5 @@
 package io.anabranch.system;
+import java.util.concurrent.FutureTask;
 
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -59,6 +60,20 @@ class AccessControlTest {
         assertThat(Files.readString(log))
             .doesNotContain(developer, application, onBranch.getUserInfo().split(":")[1]);
       }
+    }
+  }
+
+  @Test
+  void aRunningStatementIsToldWhyItsConnectionEnds() throws Exception {
+    String token = addUser("sleeper", "application");
+    URI url = URI.create(as(token, "url", PRODUCTION).output().strip());
+    try (var session = TestCluster.connect(url); var statement = session.createStatement()) {
+      var asleep = new FutureTask<>(() -> statement.execute("SELECT pg_sleep(120)"));
+      Thread.ofVirtual().start(asleep);
+      cluster.ok("user", "remove", "sleeper");
+
+      assertThatThrownBy(asleep::get).cause()
+          .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("57P01"));
     }
   }
 

@@ -153,7 +153,10 @@ final class Connection {
    */
   void dismiss(SqlException reason) {
     dismissal = reason;
-    cancel(secret);
+    Login current = login;
+    if (current != null) {
+      current.session().cancellation().dismiss(reason);
+    }
     try {
       socket.shutdownInput();
     } catch (IOException alreadyClosed) {

@@ -1,4 +1,5 @@
 package io.anabranch.gateway.session;
+import io.anabranch.gateway.wire.FatalException;
 
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
@@ -22,6 +23,7 @@ public final class Cancellation {
   private @Nullable CompletableFuture<Void> timeout;
   private @Nullable CompletableFuture<?> pause;
   private volatile @Nullable String reason;
+  private volatile @Nullable SqlException dismissal;
 
   Cancellation(ShardSession shards, Scheduler scheduler) {
     this.shards = shards;
@@ -56,6 +58,12 @@ public final class Cancellation {
     request("user request");
   }
 
+  /** Stops the statement because its connection ends, for the given reason. */
+  public void dismiss(SqlException why) {
+    dismissal = why;
+    request();
+  }
+
   public boolean requested() {
     return reason != null;
   }
@@ -82,8 +90,14 @@ public final class Cancellation {
 
   /**
    * Returns the error, or if it is a shard's report of this cancellation, one that gives the cause.
+   *
+   * @throws FatalException if the cause is the end of the connection
    */
   public SqlException explain(SqlException error) {
+    SqlException ending = dismissal;
+    if (ending != null && error.state() == SqlState.QUERY_CANCELED) {
+      throw new FatalException(ending);
+    }
     return error.state() == SqlState.QUERY_CANCELED && requested() ? error() : error;
   }
 
