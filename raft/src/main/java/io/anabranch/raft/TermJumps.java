@@ -13,6 +13,8 @@ public final class TermJumps {
   /** More than the elections and cold starts of a group while one of its replicas is away. */
   private static final long OVERRIDE_GAP = 1L << 24;
 
+  private static final long FEW_ELECTIONS = 16;
+
   private TermJumps() {}
 
   /**
@@ -31,6 +33,11 @@ public final class TermJumps {
     return Math.max(
             highestKnown + OVERRIDE_GAP, TimeUnit.MILLISECONDS.toMicros(scheduler.epochMillis()))
         + scheduler.random().nextLong(SPREAD);
+  }
+
+  /** Tells a jump from a few elections, but for one cold start in 70,000. */
+  public static boolean jumpMayLieBetween(long earlierTerm, long laterTerm) {
+    return laterTerm - earlierTerm > FEW_ELECTIONS;
   }
 
   public static boolean overrideLiesBetween(long earlierTerm, long laterTerm) {

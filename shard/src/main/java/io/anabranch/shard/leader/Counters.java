@@ -29,11 +29,11 @@ import java.util.stream.IntStream;
 final class Counters {
   private static final Duration BEFORE_RETRY = Duration.ofSeconds(1);
 
-  /** How long a new leader's leases wait for silent shards, unless writes are known to be lost. */
-  private static final Duration PATIENCE = Duration.ofMillis(200);
-
-  /** A lone replica cannot tell an older folder from its own, and leads anew only as it starts. */
-  private static final Duration PATIENCE_ALONE = Duration.ofSeconds(5);
+  /**
+   * After a cold start the folders may be older copies, so leases wait for the other shards. As
+   * they seldom are, one that stays down does not stop inserts on the rest for longer than this.
+   */
+  private static final Duration PATIENCE_AFTER_COLD_START = Duration.ofSeconds(15);
 
   private final Term term;
   private final List<Copy> copies;
@@ -88,15 +88,17 @@ final class Counters {
 
   private CompletableFuture<?> compareAll() {
     copies.forEach(copy -> term.later(copy::compare));
-    var compared =
-        CompletableFuture.allOf(
-            copies.stream().map(copy -> copy.compared).toArray(CompletableFuture<?>[]::new));
-    if (TermJumps.overrideLiesBetween(term.state().countersComparedInTerm(), term.number())) {
-      return compared.thenRun(
-          () -> term.propose(new ShardCommand.RaiseCounters(Map.of(), term.number())));
+    long comparedIn = term.state().countersComparedInTerm();
+    if (!TermJumps.jumpMayLieBetween(comparedIn, term.number())) {
+      return CompletableFuture.completedFuture(null);
     }
-    return CompletableFuture.anyOf(
-        compared, term.after(term.shard().peers().isEmpty() ? PATIENCE_ALONE : PATIENCE));
+    CompletableFuture<Void> compared =
+        CompletableFuture.allOf(
+                copies.stream().map(copy -> copy.compared).toArray(CompletableFuture<?>[]::new))
+            .thenRun(() -> term.propose(new ShardCommand.RaiseCounters(Map.of(), term.number())));
+    return TermJumps.overrideLiesBetween(comparedIn, term.number())
+        ? compared
+        : CompletableFuture.anyOf(compared, term.after(PATIENCE_AFTER_COLD_START));
   }
 
   /** Another shard's copy. One message is under way at a time, with all that has gathered. */

@@ -44,6 +44,22 @@ class CountersTest extends ShardsTest {
   }
 
   @Test
+  void afterAColdStartALeaseWaitsForAShardThatIsLate() {
+    assertThat(lease("before")).isZero();
+    shards.replicas(0).forEach(shards::stop);
+    shards.lose((from, to) -> between(0, 1, from, to));
+    shards.replicas(0).forEach(shards::start);
+    shards.leader(0);
+
+    var lease = shards.spawn(() -> lease("after"));
+    shards.scheduler.sleep(Duration.ofSeconds(1));
+    assertThat(lease).isNotDone();
+    shards.heal();
+
+    assertThat(lease.join()).isEqualTo(32);
+  }
+
+  @Test
   void aNewLeaderLeasesWithoutAShardThatIsDown() {
     assertThat(lease("before")).isZero();
     shards.replicas(1).forEach(shards::stop);
