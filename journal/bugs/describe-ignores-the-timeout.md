@@ -4,6 +4,8 @@
 
 **How it shows.** With the shards silent, Parse and Describe take 20 s under a `statement_timeout` of 1 s. A Bind with a malformed parameter waits too.
 
-**Cause.** By the tester's reading, `Conversation` starts the timer only for Parse and Execute.
+**Cause.** `Conversation` started the timer only for Parse and Execute.
 
-**Open.** Starting it for Describe and Bind too should fix it. There was no time to try that.
+**Fix.** It starts for Describe and Bind too, as in PostgreSQL.
+
+**Test.** The script, which failed before. `./check` runs it.

@@ -5,7 +5,7 @@ Right: an answer or 57014 after the timeout of 1 s. Here it waits for 20 s. So d
 Cause: `Conversation` starts the timer only for Parse and Execute, but `refreshFor` and `PortalBinder.check` wait for the schema too.
 With `control` the client sends Bind and Execute in the place of Describe.
 
-Status: open
+Status: fixed, checked
 """
 
 import os

@@ -1,5 +1,4 @@
 package io.anabranch.system;
-import java.util.concurrent.FutureTask;
 
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -67,13 +67,16 @@ class AccessControlTest {
   void aRunningStatementIsToldWhyItsConnectionEnds() throws Exception {
     String token = addUser("sleeper", "application");
     URI url = URI.create(as(token, "url", PRODUCTION).output().strip());
-    try (var session = TestCluster.connect(url); var statement = session.createStatement()) {
+    try (var session = TestCluster.connect(url);
+        var statement = session.createStatement()) {
       var asleep = new FutureTask<>(() -> statement.execute("SELECT pg_sleep(120)"));
       Thread.ofVirtual().start(asleep);
       cluster.ok("user", "remove", "sleeper");
 
-      assertThatThrownBy(asleep::get).cause()
-          .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("57P01"));
+      assertThatThrownBy(asleep::get)
+          .cause()
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("57P01"));
     }
   }
 

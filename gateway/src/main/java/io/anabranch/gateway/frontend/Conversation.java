@@ -34,6 +34,9 @@ import org.slf4j.LoggerFactory;
  * Answers an authenticated client's messages, one after another, on the connection's own thread.
  */
 final class Conversation implements AutoCloseable {
+  /** Parse, Bind, Describe and Execute. A simple query times each of its statements. */
+  private static final String TIMED_MESSAGES = "PBDE";
+
   private static final Logger LOG = LoggerFactory.getLogger(Conversation.class);
 
   private final Session session;
@@ -86,7 +89,10 @@ final class Conversation implements AutoCloseable {
     }
     session
         .cancellation()
-        .start(type == 'E' || type == 'P' ? session.settings().statementTimeout() : Duration.ZERO);
+        .start(
+            TIMED_MESSAGES.indexOf(type) >= 0
+                ? session.settings().statementTimeout()
+                : Duration.ZERO);
     try {
       dispatch(message);
     } catch (FatalException | UncheckedIOException e) {

@@ -53,7 +53,6 @@ final class PortalBinder {
         && query.from() == null
         && query.unions().isEmpty()
         && plan.slots().areAllPlainParameters()) {
-      session.cancellation().start(session.settings().statementTimeout());
       try (Execution execution = new Execution(session, plan.slots(), values);
           RowSource rows = plan.command().run(execution).rows()) {
         rows.next();

@@ -1,9 +1,9 @@
 package io.anabranch.gateway.session;
-import io.anabranch.gateway.wire.FatalException;
 
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.wire.FatalException;
 import io.anabranch.protocol.client.ShardSession;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
