@@ -113,8 +113,8 @@ final class BranchCommand extends Subcommand {
     if (!client.schema(name).sql().contains(MigrationTables.FLYWAY)) {
       return;
     }
-    try (Connection production = connect(client.url("production").url());
-        Connection branch = connect(client.url(name).url())) {
+    try (Connection production = connectImpatiently(client.url("production").url());
+        Connection branch = connectImpatiently(client.url(name).url())) {
       new HistoryCopy(production, branch, List.of(), () -> {}).listHiddenRanks();
     } catch (ApiException | SQLException e) {
       System.err.println(

@@ -157,7 +157,7 @@ public final class HistoryCopy {
 
   /** Lists on a rebased branch the migrations of Flyway's that its own rows hide. */
   public void listHiddenRanks() throws SQLException {
-    execute(branch, List.of("SET lock_timeout = '1min'"));
+    execute(branch, List.of("SET lock_timeout = '10s'"));
     for (HistoryTable table : tables.values()) {
       if (table.isRanked()) {
         execute(
