@@ -92,13 +92,15 @@ final class Counters {
     if (!TermJumps.jumpMayLieBetween(comparedIn, term.number())) {
       return CompletableFuture.completedFuture(null);
     }
-    CompletableFuture<Void> compared =
+    CompletableFuture<?> compared =
         CompletableFuture.allOf(
-                copies.stream().map(copy -> copy.compared).toArray(CompletableFuture<?>[]::new))
-            .thenRun(() -> term.propose(new ShardCommand.RaiseCounters(Map.of(), term.number())));
-    return TermJumps.overrideLiesBetween(comparedIn, term.number())
-        ? compared
-        : CompletableFuture.anyOf(compared, term.after(PATIENCE_AFTER_COLD_START));
+            copies.stream().map(copy -> copy.compared).toArray(CompletableFuture<?>[]::new));
+    if (!TermJumps.overrideLiesBetween(comparedIn, term.number())) {
+      compared = CompletableFuture.anyOf(compared, term.after(PATIENCE_AFTER_COLD_START));
+    }
+    // A wait that ran out is noted too, or cold starts would add up to look like an override.
+    return compared.thenRun(
+        () -> term.propose(new ShardCommand.RaiseCounters(Map.of(), term.number())));
   }
 
   /** Another shard's copy. One message is under way at a time, with all that has gathered. */

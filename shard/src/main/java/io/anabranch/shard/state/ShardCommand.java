@@ -96,7 +96,7 @@ public sealed interface ShardCommand {
   /**
    * Takes other shards' values for the counters that are lower here.
    *
-   * @param comparedInTerm the term in which every shard's counters were heard, or 0
+   * @param comparedInTerm the term whose wait for the other shards' counters has ended, or 0
    */
   @WireTag(0x5c07e1)
   record RaiseCounters(Map<ShardState.CounterKey, Long> values, long comparedInTerm)

@@ -148,7 +148,7 @@ public final class ShardState {
     return Objects.requireNonNullElse(counters.get(key), 0L);
   }
 
-  /** Returns a term in which the counters were at least as high as every shard's copy. */
+  /** Returns the latest term whose wait for the other shards' counters has ended. */
   public long countersComparedInTerm() {
     return Objects.requireNonNullElse(countersCompared.get(Only.VALUE), 0L);
   }

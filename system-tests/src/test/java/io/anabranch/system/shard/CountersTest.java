@@ -60,6 +60,22 @@ class CountersTest extends ShardsTest {
   }
 
   @Test
+  void aShardThatStaysDownIsWaitedForOnlyOnce() {
+    assertThat(lease("before")).isZero();
+    shards.replicas(1).forEach(shards::stop);
+    shards.replicas(0).forEach(shards::stop);
+    shards.replicas(0).forEach(shards::start);
+    shards.leader(0);
+    shards.scheduler.sleep(Duration.ofSeconds(10));
+    assertThat(lease("after")).isEqualTo(32);
+
+    shards.changeLeader(0);
+    assertThat(shards.spawn(() -> lease("later")))
+        .succeedsWithin(Duration.ofSeconds(12))
+        .isEqualTo(64L);
+  }
+
+  @Test
   void aNewLeaderLeasesWithoutAShardThatIsDown() {
     assertThat(lease("before")).isZero();
     shards.replicas(1).forEach(shards::stop);
