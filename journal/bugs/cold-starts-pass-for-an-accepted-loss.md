@@ -6,6 +6,6 @@
 
 **Cause.** A leader knows an override by the gap since the term that its log notes. Only an override made such a note, and the smaller jumps of cold starts added up to that gap.
 
-**Fix.** The end of every wait for the other shards is noted, also of one that ran out.
+**Fix.** Every term is noted, also when its wait for the other shards ran out. A second reader saw that seventeen ordinary elections would have passed for a cold start in the same way.
 
 **Test.** `CountersTest.aShardThatStaysDownIsWaitedForOnlyOnce`, which holds the note. The 32 restarts were not run again.

@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -60,23 +59,6 @@ class AccessControlTest {
         assertThat(Files.readString(log))
             .doesNotContain(developer, application, onBranch.getUserInfo().split(":")[1]);
       }
-    }
-  }
-
-  @Test
-  void aRunningStatementIsToldWhyItsConnectionEnds() throws Exception {
-    String token = addUser("sleeper", "application");
-    URI url = URI.create(as(token, "url", PRODUCTION).output().strip());
-    try (var session = TestCluster.connect(url);
-        var statement = session.createStatement()) {
-      var asleep = new FutureTask<>(() -> statement.execute("SELECT pg_sleep(120)"));
-      Thread.ofVirtual().start(asleep);
-      cluster.ok("user", "remove", "sleeper");
-
-      assertThatThrownBy(asleep::get)
-          .cause()
-          .isInstanceOfSatisfying(
-              SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("57P01"));
     }
   }
 

@@ -86,21 +86,25 @@ final class Counters {
         : term.propose(new ShardCommand.RaiseCounters(higher, 0)).thenApply(_ -> Done.DONE);
   }
 
+  /** Every term is noted, or elections and cold starts would add up to look like a larger jump. */
   private CompletableFuture<?> compareAll() {
     copies.forEach(copy -> term.later(copy::compare));
+    return heardEnough()
+        .thenRun(() -> term.propose(new ShardCommand.RaiseCounters(Map.of(), term.number())));
+  }
+
+  private CompletableFuture<?> heardEnough() {
     long comparedIn = term.state().countersComparedInTerm();
-    if (!TermJumps.jumpMayLieBetween(comparedIn, term.number())) {
-      return CompletableFuture.completedFuture(null);
-    }
-    CompletableFuture<?> compared =
+    CompletableFuture<?> all =
         CompletableFuture.allOf(
             copies.stream().map(copy -> copy.compared).toArray(CompletableFuture<?>[]::new));
-    if (!TermJumps.overrideLiesBetween(comparedIn, term.number())) {
-      compared = CompletableFuture.anyOf(compared, term.after(PATIENCE_AFTER_COLD_START));
+    if (TermJumps.overrideLiesBetween(comparedIn, term.number())) {
+      return all;
     }
-    // A wait that ran out is noted too, or cold starts would add up to look like an override.
-    return compared.thenRun(
-        () -> term.propose(new ShardCommand.RaiseCounters(Map.of(), term.number())));
+    // An ordinary election loses nothing.
+    boolean coldStart = TermJumps.jumpMayLieBetween(comparedIn, term.number());
+    return CompletableFuture.anyOf(
+        all, term.after(coldStart ? PATIENCE_AFTER_COLD_START : Duration.ZERO));
   }
 
   /** Another shard's copy. One message is under way at a time, with all that has gathered. */

@@ -58,9 +58,6 @@ final class Shards implements AutoCloseable {
   static final NodeId GATEWAY = new NodeId("gateway");
   static final DatabaseId DATABASE = DatabaseId.PRODUCTION;
 
-  private static final Duration VOTE_LIMIT = Duration.ofMillis(300);
-  private static final int MOST_ATTEMPTS = 3;
-
   final Scheduler scheduler = new SystemScheduler();
   final Router catalog;
   final ClusterClient client;
@@ -230,21 +227,10 @@ final class Shards implements AutoCloseable {
     }
   }
 
-  /** Runs a whole switch. Only an attempt whose votes were too slow for a swap may be refused. */
+  /** Runs a whole switch. */
   void alter(String ddl) {
     build(ddl);
-    for (long attempt = 1; ; attempt++) {
-      long start = System.nanoTime();
-      List<Phase> votes = arm(attempt);
-      boolean slow = System.nanoTime() - start > VOTE_LIMIT.toNanos();
-      if (!slow || attempt == MOST_ATTEMPTS || votes.stream().allMatch(Phase.ARMED::equals)) {
-        commit(attempt, votes);
-        return;
-      }
-      assertThat(decide(attempt, Outcome.ABORT)).isEqualTo(Outcome.ABORT);
-      all(new SwitchRequests.Finish(DATABASE, switchId, attempt, Outcome.ABORT));
-      awaitReady();
-    }
+    swap(1);
   }
 
   /** Begins a switch, and waits until every shard is ready. */
@@ -283,11 +269,7 @@ final class Shards implements AutoCloseable {
   }
 
   void swap(long attempt) {
-    commit(attempt, arm(attempt));
-  }
-
-  private void commit(long attempt, List<Phase> votes) {
-    assertThat(votes).containsOnly(Phase.ARMED);
+    assertThat(arm(attempt)).containsOnly(Phase.ARMED);
     assertThat(decide(attempt, Outcome.COMMIT)).isEqualTo(Outcome.COMMIT);
     for (int shard = 0; shard < COUNT; shard++) {
       assertThat(finish(shard, attempt, Outcome.COMMIT).phase()).isEqualTo(Phase.SWAPPED);
