@@ -6,4 +6,4 @@
 
 **Cause.** The swap has translated the transaction's writes, and the cursor's plan is of the old schema.
 
-**Open.** Reading past the transaction would miss its writes. The shard would have to keep them in the old schema too. There was no time to try that.
+**Open.** Reading past the transaction would miss its writes. The shard would have to keep them in the old schema too. That is not tried.

@@ -8,4 +8,4 @@
 
 **Fix.** The cancellation carries the reason, which the statement gets as a fatal error. One whose outcome is unknown still gets `40003` first.
 
-**Test.** `AccessControlTest.aRunningStatementIsToldWhyItsConnectionEnds`, which fails without the fix. The script `returning-replica-acknowledges-entries-it-does-not-store` was older than the gateway's fresh start, and now connects again once.
+**Test.** `LoginTest.aRemovedUserLosesARunningSession`, which had expected the wrong code. The script `returning-replica-acknowledges-entries-it-does-not-store` was older than the gateway's fresh start, and now connects again once.

@@ -6,6 +6,6 @@ A lead from the project's own records, repeated on 3419548c.
 
 **Cause.** `BranchRoom` weighed a hold by the tables that production shows. The mirror keeps dropped ones until the merge is finished, and a revert shows them again without asking.
 
-**Fix.** A hold is weighed with all that a revert could bring back, so that case now admits 24 branches. The lead was to have the revert ask. That would refuse a revert which is promised, and come too late for holds made before it.
+**Fix.** A hold is weighed with all that a revert could bring back, so that case now admits 24 branches. The first idea was to have the revert ask. That would refuse a revert which is promised, and come too late for holds made before it.
 
 **Tests.** `BranchTest.tablesThatARevertCanBringBackTakeTheBranchesRoom`, and the script.

@@ -65,8 +65,11 @@ def main():
     cluster.must("user", "remove", "ana")
     time.sleep(5)
     found = [f"{user} logs in" for user, url in urls.items() if is_let_in(url)]
-    for branch in cluster.must("branch", "list")["branches"]:
-        cluster.must("branch", "drop", branch["name"])
+    listed = [branch["name"] for branch in cluster.must("branch", "list")["branches"]]
+    if not CONTROL and "later" not in listed:
+        found.append("the later branch is not listed")
+    for name in listed:
+        cluster.must("branch", "drop", name)
     code, answer = cluster.cli("branch", "create", "later", timeout=90)
     if code:
         found.append(f"with no branch listed, branch create says: {answer['message']}")

@@ -92,7 +92,11 @@ def main():
         problem = until(misfits, 60, "status does not give the reason")
         readable()  # The gateway now has a plan for the later schema.
         mend(cluster, problem, own)
-    expect(until(readable, 150, "the shard stays behind"), [(i, i) for i in range(1, 21)], "production's rows")
+    expect(
+        until(readable, 60 if CONTROL else 150, "the shard stays behind"),
+        [(i, i) for i in range(1, 21)],
+        "production's rows",
+    )
     cluster.all_up()
     cluster.sql("production", "CREATE TABLE u (id int PRIMARY KEY)")
 

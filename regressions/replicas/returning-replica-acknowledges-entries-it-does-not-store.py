@@ -48,8 +48,8 @@ def main():
     # The gateway has seen the lost writes, so it ends its connections. It does so once.
     try:
         rows(connection, "INSERT INTO t VALUES (0)")
-    except psycopg2.Error:
-        if not connection.closed:
+    except psycopg2.Error as error:
+        if "a shard has lost writes" not in str(error):
             raise
         connection = cluster.connect()
         rows(connection, "INSERT INTO t VALUES (0)")

@@ -212,7 +212,9 @@ class LoginTest {
     try (Connection connection = connect("production", "ada", "secret")) {
       allow("grace");
       assertRefused(
-          "57014", "canceling", () -> connection.createStatement().execute("SELECT pg_sleep(50)"));
+          "57P01",
+          "credentials were revoked",
+          () -> connection.createStatement().execute("SELECT pg_sleep(50)"));
       assertThat(connection.isValid(10)).isFalse();
     }
   }

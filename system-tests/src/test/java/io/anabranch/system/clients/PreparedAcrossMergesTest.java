@@ -152,13 +152,14 @@ class PreparedAcrossMergesTest {
     try (var client = new RawClient(cluster.url(PRODUCTION))) {
       prepare(client, "read", "SELECT * FROM accounts");
       prepare(client, "inner", "SELECT * FROM (SELECT * FROM accounts) a");
+      prepare(client, "union", "SELECT * FROM accounts UNION ALL SELECT * FROM accounts");
       prepare(client, "write", "UPDATE accounts SET balance = 110 RETURNING *");
       prepare(client, "named", "SELECT balance FROM accounts");
       merge(
           "balances",
           "ALTER TABLE accounts RENAME balance TO old_balance",
           "ALTER TABLE accounts ADD balance bigint USING old_balance + 1");
-      for (String star : List.of("read", "inner", "write")) {
+      for (String star : List.of("read", "inner", "union", "write")) {
         assertThat(run(client, star)).as(star).isEqualTo("E 0A000");
       }
       assertThat(run(client, "named")).isEqualTo("101");

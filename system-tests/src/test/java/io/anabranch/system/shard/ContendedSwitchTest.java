@@ -52,7 +52,7 @@ class ContendedSwitchTest extends ShardsTest {
               .map(row -> row.substring(row.indexOf('|')))
               .doesNotHaveDuplicates();
         }
-        shards.alter("DROP INDEX one_v");
+        shards.alterBesideWrites("DROP INDEX one_v");
       }
     } finally {
       stop.set(true);

@@ -58,6 +58,9 @@ final class Shards implements AutoCloseable {
   static final NodeId GATEWAY = new NodeId("gateway");
   static final DatabaseId DATABASE = DatabaseId.PRODUCTION;
 
+  private static final Duration VOTE_LIMIT = Duration.ofMillis(300);
+  private static final int MOST_ATTEMPTS = 3;
+
   final Scheduler scheduler = new SystemScheduler();
   final Router catalog;
   final ClusterClient client;
@@ -233,6 +236,23 @@ final class Shards implements AutoCloseable {
     swap(1);
   }
 
+  /** Like {@link #alter}, beside commits, where an attempt whose vote is slow must be refused. */
+  void alterBesideWrites(String ddl) {
+    build(ddl);
+    for (long attempt = 1; ; attempt++) {
+      long start = System.nanoTime();
+      List<Phase> votes = arm(attempt);
+      boolean slow = System.nanoTime() - start > VOTE_LIMIT.toNanos();
+      if (!slow || attempt == MOST_ATTEMPTS || votes.stream().allMatch(Phase.ARMED::equals)) {
+        commit(attempt, votes);
+        return;
+      }
+      assertThat(decide(attempt, Outcome.ABORT)).isEqualTo(Outcome.ABORT);
+      all(new SwitchRequests.Finish(DATABASE, switchId, attempt, Outcome.ABORT));
+      awaitReady();
+    }
+  }
+
   /** Begins a switch, and waits until every shard is ready. */
   void build(String ddl) {
     begin(ddl, null);
@@ -269,7 +289,11 @@ final class Shards implements AutoCloseable {
   }
 
   void swap(long attempt) {
-    assertThat(arm(attempt)).containsOnly(Phase.ARMED);
+    commit(attempt, arm(attempt));
+  }
+
+  private void commit(long attempt, List<Phase> votes) {
+    assertThat(votes).containsOnly(Phase.ARMED);
     assertThat(decide(attempt, Outcome.COMMIT)).isEqualTo(Outcome.COMMIT);
     for (int shard = 0; shard < COUNT; shard++) {
       assertThat(finish(shard, attempt, Outcome.COMMIT).phase()).isEqualTo(Phase.SWAPPED);

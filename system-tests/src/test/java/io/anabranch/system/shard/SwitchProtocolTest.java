@@ -270,7 +270,7 @@ class SwitchProtocolTest extends ShardsTest {
                 }))
             .toList();
     for (int i = 0; i < 6; i++) {
-      shards.alter(
+      shards.alterBesideWrites(
           "ALTER TABLE t ALTER v TYPE "
               + (i % 2 == 0 ? "bigint" : "integer")
               + "; CREATE INDEX ON t (v)");
