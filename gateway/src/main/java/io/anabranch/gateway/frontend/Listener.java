@@ -158,7 +158,7 @@ public final class Listener implements AutoCloseable {
     for (int count = 0; !server.isClosed(); count++) {
       try {
         Socket socket = server.accept();
-        int id = count & Integer.MAX_VALUE;
+        int id = 1 + Math.floorMod(count, Integer.MAX_VALUE);
         if (connections.size() < Limits.CONNECTIONS + SPARE_SOCKETS) {
           background("sql-session", () -> serve(socket, id));
         } else {

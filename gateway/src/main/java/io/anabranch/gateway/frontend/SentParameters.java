@@ -2,6 +2,7 @@ package io.anabranch.gateway.frontend;
 
 import com.google.common.collect.Maps;
 import io.anabranch.base.SqlException;
+import io.anabranch.gateway.plan.ParameterUses.Use;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.wire.OutdatedStatement;
@@ -11,7 +12,6 @@ import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Texts;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Zone;
-import io.anabranch.sql.bind.Parameters.Use;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -57,12 +57,16 @@ final class SentParameters {
 
   /**
    * Returns the types to declare, if the plan would read a value as another than the client meant.
+   * One that would lose its meaning in a column of text is left out, so that it is refused.
    */
   Optional<List<@Nullable Type>> typesToKeep(Planned plan, List<@Nullable Type> declared) {
     List<@Nullable Type> types = null;
     for (int i = 0; i < encoded.size(); i++) {
       Type sent = sentTypes.get(i).element();
-      if (!sent.equals(plan.parameterTypes().get(i)) && isMeantAsSent(plan, i)) {
+      Type wanted = plan.parameterTypes().get(i);
+      if (!sent.equals(wanted)
+          && isMeantAsSent(plan, i)
+          && !losesMeaning(sent, wanted, plan.parameterUses().get(i))) {
         types = types == null ? new ArrayList<>(declared) : types;
         types.set(i, sent);
       }
@@ -182,7 +186,7 @@ final class SentParameters {
       return asSent(raw, binary, parameter);
     }
     boolean converts = !sent.isText() && isMeantAsSent(raw, binary, parameter);
-    if ((converts || sent.isEnum()) && wanted.isText() && !worksAsText(sent, use)) {
+    if ((converts || sent.isEnum()) && losesMeaning(sent, wanted, use)) {
       throw outdated(parameter, "as a text it would give another answer");
     }
     // The binary form of a text or an enum is its text.
@@ -204,15 +208,18 @@ final class SentParameters {
   }
 
   /** Texts have another order, and equal values such as 1.5 and 1.50 have unequal texts. */
-  private static boolean worksAsText(Type type, Use use) {
+  private static boolean losesMeaning(Type sent, Type wanted, Use use) {
+    if (sent.isText() || !wanted.isText()) {
+      return false;
+    }
     return switch (use) {
-      case PASSED_ON -> true;
+      case PASSED_ON -> false;
       case TESTED_FOR_EQUALITY ->
-          switch (type.kind()) {
-            case BOOLEAN, SMALLINT, INTEGER, BIGINT, UUID, BYTEA, DATE, TIMESTAMP, ENUM -> true;
-            default -> false;
+          switch (sent.kind()) {
+            case BOOLEAN, SMALLINT, INTEGER, BIGINT, UUID, BYTEA, DATE, TIMESTAMP, ENUM -> false;
+            default -> true;
           };
-      case ORDERED_OR_COMPUTED -> false;
+      case OTHER -> true;
     };
   }
 

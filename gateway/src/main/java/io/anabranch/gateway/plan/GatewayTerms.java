@@ -142,12 +142,26 @@ final class GatewayTerms {
   private Expr withPath(List<Term> terms, Function<List<Expr>, Expr> combine) {
     List<Expr> operands =
         IntStream.range(0, terms.size())
-            .mapToObj(i ->
-                i == 1
-                    ? textOfArray(Expansions.elements(terms.get(i)))
-                    : binder.bindOpen(terms.get(i)))
+            .mapToObj(i -> i == 1 ? path(terms.get(i)) : binder.bindOpen(terms.get(i)))
             .toList();
     return names.planning.parameters.learn(combine.apply(operands));
+  }
+
+  private Expr path(Term array) {
+    List<Expr> keys = new ArrayList<>();
+    for (Expr key :
+        Typing.elements(Expansions.elements(array).stream().map(binder::bindOpen).toList())) {
+      if (!key.type().isText() && !key.type().equals(Type.UNKNOWN)) {
+        throw new SqlException(
+            SqlState.UNDEFINED_FUNCTION,
+            "a path or a list of keys in jsonb must be text[], not %s[]"
+                .formatted(key.type().unlimited().sqlName()),
+            null,
+            "Cast the array to text[].");
+      }
+      keys.add(names.planning.parameters.learn(Typing.cast(key, Type.TEXT)));
+    }
+    return textOfArray(keys);
   }
 
   private static boolean isEquality(Term.Operator operator) {
@@ -330,11 +344,11 @@ final class GatewayTerms {
 
   private Expr array(List<Term> terms) {
     requireCatalogs(names);
-    return textOfArray(terms);
+    return textOfArray(terms.stream().map(binder::bind).toList());
   }
 
-  private Expr textOfArray(List<Term> terms) {
-    List<Formula> elements = terms.stream().map(term -> new Formula(binder.bind(term))).toList();
+  private Expr textOfArray(List<Expr> values) {
+    List<Formula> elements = Formula.all(values);
     return slots.computed(
         Type.TEXT,
         execution ->

@@ -5,7 +5,6 @@ import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.Slots;
 import io.anabranch.model.type.Type;
-import io.anabranch.sql.bind.Parameters;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record Planned(
     long schemaVersion,
     List<Type> parameterTypes,
-    List<Parameters.Use> parameterUses,
+    List<ParameterUses.Use> parameterUses,
     Set<Integer> arrayParameters,
     Slots slots,
     @Nullable List<ResultColumn> columns,

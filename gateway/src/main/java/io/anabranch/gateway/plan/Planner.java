@@ -44,15 +44,21 @@ public final class Planner {
     return switch (statement) {
       case Query query ->
           reading(
+              statement,
               planning,
               "SELECT",
               Outcome.ROWS_SENT,
               QueryPlanner.plan(query, new Names(planning), List.of()));
-      case Write write -> writing(planning, write(planning, write));
+      case Write write -> writing(statement, planning, write(planning, write));
       case SessionStatement.Show show ->
-          reading(planning, "SHOW", Outcome.NO_COUNT, show(show.name()));
+          reading(statement, planning, "SHOW", Outcome.NO_COUNT, show(show.name()));
       case SessionStatement.Explain explain ->
-          reading(planning, "EXPLAIN", Outcome.NO_COUNT, explain(explain.statement(), planning));
+          reading(
+              statement,
+              planning,
+              "EXPLAIN",
+              Outcome.NO_COUNT,
+              explain(explain.statement(), planning));
       default ->
           throw SqlException.unsupported(
               "EXPLAIN of anything but SELECT, INSERT, UPDATE and DELETE");
@@ -73,11 +79,12 @@ public final class Planner {
                     SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
   }
 
-  private static Planned reading(Planning planning, String command, long count, QueryPlan plan) {
+  private static Planned reading(
+      Statement statement, Planning planning, String command, long count, QueryPlan plan) {
     return new Planned(
         planning.schema.version(),
         planning.parameters.types(),
-        planning.parameters.uses(),
+        planning.parameterUses(statement),
         planning.arrays.used(),
         planning.slots,
         plan.columns(),
@@ -91,11 +98,11 @@ public final class Planner {
         planning.heapBytes(plan.columns()));
   }
 
-  private static Planned writing(Planning planning, WritePlan plan) {
+  private static Planned writing(Statement statement, Planning planning, WritePlan plan) {
     return new Planned(
         planning.schema.version(),
         planning.parameters.types(),
-        planning.parameters.uses(),
+        planning.parameterUses(statement),
         planning.arrays.used(),
         planning.slots,
         plan.returning().isEmpty() ? null : plan.returning(),

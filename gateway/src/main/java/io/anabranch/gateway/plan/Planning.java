@@ -18,6 +18,7 @@ import io.anabranch.sql.bind.Parameters;
 import io.anabranch.sql.bind.Scope;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.Statement;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.TypeName;
 import java.util.ArrayList;
@@ -132,6 +133,13 @@ final class Planning {
     Table table = Planner.table(schema, name);
     tableColumns += table.columns().size();
     return table;
+  }
+
+  List<ParameterUses.Use> parameterUses(Statement planned) {
+    return ParameterUses.of(
+        planned,
+        parameters.types().size(),
+        name -> newTables.apply(name).orElseGet(() -> Planner.table(schema, name)));
   }
 
   /** Estimates the parts of the plan that its statement does not spell out. */

@@ -144,6 +144,59 @@ class PreparedAcrossMergesTest {
   }
 
   @Test
+  void aParameterThatHasBecomeTextIsTakenOnlyWhereItKeepsItsMeaning() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE rates (id int, step numeric, code numeric, PRIMARY KEY (id, step))",
+        "CREATE UNIQUE INDEX ON rates (id, code)",
+        "CREATE TABLE lots (id int PRIMARY KEY, n numeric, qty int)",
+        "INSERT INTO rates VALUES (1, 1.50, 1.50)",
+        "INSERT INTO lots VALUES (1, 1.50, 10)");
+    String upsert = "INSERT INTO lots (id, n) VALUES (1, $1) ON CONFLICT (id) DO UPDATE SET ";
+    List<String> outdated =
+        List.of(
+            "SELECT count(*) FROM lots WHERE n = (SELECT coalesce($1, n) FROM lots)",
+            "SELECT count(*) FROM (SELECT n FROM lots UNION SELECT $1) s",
+            "SELECT count(*) FROM (SELECT n, coalesce($1, n) x FROM lots) s WHERE n = x",
+            "WITH s AS (SELECT coalesce(n, $1) x FROM lots) SELECT count(DISTINCT x) FROM s",
+            "SELECT DISTINCT coalesce(n, $1) FROM lots",
+            "SELECT id, coalesce(n, $1) x FROM lots ORDER BY x",
+            "SELECT coalesce(n, $1) FROM lots GROUP BY 1",
+            "SELECT id FROM lots ORDER BY coalesce(n, $1)",
+            "SELECT max(coalesce(n, $1)) FROM lots",
+            "SELECT row_number() OVER (ORDER BY coalesce(n, $1)) FROM (SELECT n FROM lots) s",
+            upsert + "qty = lots.qty WHERE lots.n = excluded.n RETURNING id",
+            "INSERT INTO rates VALUES (1, $1) ON CONFLICT (id, step) DO UPDATE SET id = 1 RETURNING id",
+            "INSERT INTO rates SELECT 1, 2, $1 ON CONFLICT DO NOTHING RETURNING id",
+            "UPDATE rates SET code = $1 RETURNING id");
+    List<String> kept =
+        List.of(
+            upsert + "n = excluded.n RETURNING id",
+            "INSERT INTO lots SELECT 2, $1 RETURNING id - 1",
+            "DELETE FROM lots WHERE id = 2 RETURNING id - 1, coalesce(n, $1)",
+            "UPDATE lots SET n = CASE WHEN id = 1 THEN $1 ELSE n END RETURNING id",
+            "SELECT id, coalesce(n, $1) FROM lots ORDER BY id",
+            "SELECT count(*) FROM (SELECT id FROM lots WHERE (id, qty) = (1, $1)) s",
+            "SELECT count(*) FROM lots WHERE qty = coalesce($1, qty) OR $1 IS NULL",
+            "SELECT count(*) FROM (SELECT $1 IN (SELECT qty FROM lots) found) s WHERE found");
+    List<String> all = Stream.concat(outdated.stream(), kept.stream()).toList();
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      for (int i = 0; i < all.size(); i++) {
+        prepare(client, "s" + i, all.get(i));
+      }
+      merge(
+          "labels",
+          "ALTER TABLE rates ALTER step TYPE text, ALTER code TYPE text",
+          "ALTER TABLE lots ALTER n TYPE text, ALTER qty TYPE text");
+      for (int i = 0; i < all.size(); i++) {
+        assertThat(run(client, "s" + i + (i < outdated.size() ? " 1.5" : " 10")))
+            .as(all.get(i))
+            .isIn(i < outdated.size() ? List.of("E 0A000") : List.of("1", "1|10"));
+      }
+    }
+  }
+
+  @Test
   void aColumnIsNotShownUnderAnotherColumnsName() throws Exception {
     cluster.execute(
         PRODUCTION,
