@@ -12,4 +12,4 @@
 
 **Along the way.** The frozen rows would miss a change of the new key's column between the two merges. A second freeze at the swap would spare the others the wait, but a hold has room for one.
 
-**Left.** The feed does not wait beyond an hour, for a failed build, or for a branch with a switch under way, which may be waiting for the feed.
+**Left.** The feed does not wait beyond an hour, for a failed build, or for a branch with a switch under way, which may be waiting for the feed. [It now waits for most of these](deleted-row-returns-if-a-rebuilding-branch-has-ddl.md).

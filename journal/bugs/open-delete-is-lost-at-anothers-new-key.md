@@ -12,4 +12,4 @@ It holds the row that has its key on the branch, if that row had the former key 
 **Tests.** That bug's, and `OwnWriteHoldsTest.aCommitThatIsLoggedBehindProductionsNewKeyHidesTheRowThatItFound`.
 
 **Left.** Such a late commit still misses its row if production has changed the row's values of both keys, the branch's and the new one. Until it is applied, a writer that finds the row under another key does not wait for it.
-Finding the row would take a scan of the table inside one log entry. One try to show it, with a swap during the drain of 300,000 deletes, gave right rows.
+Finding the row would take a scan of the table inside one log entry. One try to show it, with a swap during the drain of 300,000 deletes, gave right rows. It was [shown and fixed later](prepared-delete-is-lost-at-anothers-new-key.md).

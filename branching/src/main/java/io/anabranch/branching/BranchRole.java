@@ -105,7 +105,8 @@ public final class BranchRole implements ShardRole {
   }
 
   private MirrorMachine machine() {
-    return new MirrorMachine(data(), leadership == null ? null : leadership.deletes());
+    return new MirrorMachine(
+        data(), host.shard()::isCommitting, leadership == null ? null : leadership.deletes());
   }
 
   @Override
@@ -304,6 +305,21 @@ public final class BranchRole implements ShardRole {
       return copier.securedElsewhere();
     }
     return trees;
+  }
+
+  @Override
+  public boolean mayRename(Bytes bytes) {
+    return switch (decode(bytes)) {
+      case MirrorCommand.ApplyCommits _, MirrorCommand.ApplyPart _, MirrorCommand.Spool _ -> false;
+      case MirrorCommand.MoveKeys(DatabaseId id) -> isAboutToRename(id);
+      default -> true;
+    };
+  }
+
+  @Override
+  public boolean isAboutToRename(DatabaseId id) {
+    Branch branch = data().branch(id);
+    return branch != null && !branch.tablesWithMovedKeys().isEmpty();
   }
 
   @Override

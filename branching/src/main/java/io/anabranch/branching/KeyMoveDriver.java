@@ -5,6 +5,7 @@ import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.feed.MirrorHost;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
+import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
 
 /**
@@ -29,7 +30,7 @@ final class KeyMoveDriver {
     busy = true;
     Loop loop = host.shard().loop();
     host.data().entries().stream()
-        .filter(entry -> entry.branch() != null && isDue(entry.branch()))
+        .filter(entry -> entry.branch() != null && isDue(entry.id(), entry.branch()))
         .findFirst()
         .ifPresentOrElse(
             entry -> {
@@ -56,11 +57,13 @@ final class KeyMoveDriver {
   }
 
   /** A key is right for the moment at which it moves, so that comes last, just before the swap. */
-  private boolean isDue(Branch branch) {
+  private boolean isDue(DatabaseId id, Branch branch) {
     MirrorData data = host.data();
     return movesKeys(branch)
         && !data.lost().mirror()
         && data.isWhole()
+        && branch.tablesWithMovedKeys().stream()
+            .noneMatch(table -> host.shard().isCommitting(id, table))
         && branch.switchTrees().stream().allMatch(data.store()::isComplete);
   }
 }

@@ -5,6 +5,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.branching.mirror.MirrorCommand;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchPlan;
@@ -41,6 +42,7 @@ final class LoneShard implements ShardHost, AutoCloseable {
   private final Store store;
   final ShardRole role;
   volatile boolean inGroup = true;
+  volatile boolean committing;
   private volatile boolean withholding;
   private volatile boolean upgraded;
   private volatile boolean watching;
@@ -237,6 +239,11 @@ final class LoneShard implements ShardHost, AutoCloseable {
   @Override
   public boolean switching() {
     return false;
+  }
+
+  @Override
+  public boolean isCommitting(DatabaseId database, TableId table) {
+    return committing;
   }
 
   @Override

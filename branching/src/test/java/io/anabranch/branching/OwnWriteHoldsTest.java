@@ -354,6 +354,28 @@ class OwnWriteHoldsTest {
     assertShows("1,2,20,p", "1,3,30,p");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdsMoveOnlyOnceAPreparedCommitHasConcluded(boolean paused) {
+    pair.ddl(branch, BY_CODE);
+    RowChange delete = pair.deleteLater(branch, "1,1,10,p");
+    pair.put(PRODUCTION, "1,1,11,changed");
+    pair.await(branch);
+    if (paused) {
+      pair.pause(branch);
+    }
+    pair.branches.committing = true;
+    pair.alterProduction("ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a, id, v)");
+    pair.awaitMirror();
+    pair.resume(branch);
+    pair.until(() ->
+        pair.feeding(branch) == Feeding.LIVE
+            || pair.branches.get(() -> pair.branches.role.isAboutToRename(branch)));
+    pair.commit(branch, List.of(delete));
+    pair.branches.committing = false;
+    assertShows("1,2,20,p", "1,3,30,p");
+  }
+
   @Test
   void anInsertUnderAWiderKeyHidesNothing() {
     pair.ddl(branch, WIDER);

@@ -7,9 +7,11 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Transport;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.raft.RaftConfig;
@@ -440,7 +442,12 @@ final class Replica implements ShardHost, LocalShard {
 
   @Override
   public CompletableFuture<Void> propose(Bytes command) {
-    return asLeader(present -> present.term().propose(new ShardCommand.ForRole(command)));
+    return asLeader(present -> present.term().proposeForRole(command));
+  }
+
+  @Override
+  public boolean isCommitting(DatabaseId database, TableId table) {
+    return state.isCommitting(database, table);
   }
 
   @Override

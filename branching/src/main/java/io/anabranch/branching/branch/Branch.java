@@ -190,6 +190,11 @@ public record Branch(
     return hold != null && hold.moves() != null;
   }
 
+  /** Returns the tables whose keys it was held for, once all have moved and the hold can end. */
+  public Set<TableId> tablesWithMovedKeys() {
+    return isHeldForKeys() && !movesKeys() ? moves().keySet() : Set.of();
+  }
+
   private Branch withMoves(Map<TableId, Rekeying> moves) {
     if (moves.equals(moves())) {
       return this;

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * trees that can, and is fed again when they are complete; if its schema cannot be derived from
  * production's at all, it stays held until a rebase.
  *
- * <p>A hold also lasts while many hidden keys move to a key that production has taken.
+ * <p>A hold also lasts while many hidden keys move to a key that production has taken, and while a
+ * commit that names its rows by the former key is under way.
  *
  * <p>Every branch is also held while the mirror has only part of a transaction. No hold ends in
  * that time, and no switch swaps to trees that follow the mirror.
@@ -44,6 +46,7 @@ import org.jspecify.annotations.Nullable;
 public final class BranchDraft {
   private final ChangeContext context;
   private final Branch original;
+  private final Predicate<TableId> committing;
   private final Identities identities;
   private long startPosition;
   private long cutId;
@@ -55,8 +58,9 @@ public final class BranchDraft {
   private @Nullable Hold hold;
   private Branch.@Nullable Pending pending;
 
-  public BranchDraft(ChangeContext context, Branch branch) {
+  public BranchDraft(ChangeContext context, Branch branch, Predicate<TableId> committing) {
     this.context = context;
+    this.committing = committing;
     original = branch;
     identities = new Identities(context.history(), context.store());
     startPosition = branch.startPosition();
@@ -218,7 +222,7 @@ public final class BranchDraft {
         planned.flatMap(
             wanted -> withoutBuilding(base, wanted, change, old.treesOf(swapped), mirror));
     if (next.isPresent() && pendingCanFollow(mirror)) {
-      if (context.rules() == Rules.CURRENT && identities.movesInSlices(original, next.get())) {
+      if (context.rules() == Rules.CURRENT && keysMustWait(next.get())) {
         holdUnlessHeld(before, old.current());
       }
       fed = next.get();
@@ -231,6 +235,13 @@ public final class BranchDraft {
               new Hold.Swap(
                   mirror.schema().version(), identities.rekeyedBy(original, planned.get())));
     }
+  }
+
+  /** Returns whether the hidden keys cannot move to these rows within this command. */
+  private boolean keysMustWait(Base next) {
+    return identities.movesInSlices(original, next)
+        || (original.base().productionVersion() != next.productionVersion()
+            && identities.rekeyedBy(original, next).stream().anyMatch(committing));
   }
 
   private Optional<Base> planLive(Tables mirror, Map<TableId, BaseTable> kept) {
@@ -368,14 +379,16 @@ public final class BranchDraft {
     boolean waits =
         context.rules() == Rules.CURRENT
             && overlay.rows().equals(original.overlay().rows())
-            && (original.isHeldForKeys() || identities.movesInSlices(original, next));
+            && (original.isHeldForKeys() || keysMustWait(next));
     if (waits && pending != null) {
       // The switch moves them.
       return held.withMoves(Map.of());
     }
     Map<TableId, Rekeying> moves =
         waits ? identities.planFeeding(context.draft(), original.with(held), next) : Map.of();
-    return whole && moves.values().stream().allMatch(Rekeying::isDone)
+    return whole
+            && moves.values().stream().allMatch(Rekeying::isDone)
+            && moves.keySet().stream().noneMatch(committing)
         ? null
         : held.withMoves(moves);
   }

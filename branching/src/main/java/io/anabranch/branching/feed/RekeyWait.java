@@ -9,8 +9,6 @@ import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.schema.TableId;
-import io.anabranch.protocol.BranchRequests.Feeding;
-import io.anabranch.shard.state.Trees;
 import java.time.Duration;
 import java.util.List;
 
@@ -66,10 +64,16 @@ final class RekeyWait {
         .toList();
   }
 
-  /** A pending switch may itself be waiting for the feed. */
-  private boolean willCatchUp(Branch branch) {
-    return branch.feeding() == Feeding.CATCHING_UP
-        && branch.pending() == null
-        && Trees.failure(host.data().store(), branch.trees()).isEmpty();
+  /**
+   * A build needs nothing of the feed, and starts again if it fails. A hold that is left to a
+   * switch ends with that, unless the switch is itself waiting for the feed.
+   */
+  private static boolean willCatchUp(Branch branch) {
+    Branch.Pending pending = branch.pending();
+    return switch (branch.feeding()) {
+      case CATCHING_UP -> true;
+      case LIVE -> branch.hold() != null && pending != null && pending.base() != null;
+      default -> false;
+    };
   }
 }

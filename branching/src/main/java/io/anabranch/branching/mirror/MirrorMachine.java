@@ -14,6 +14,7 @@ import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.txn.FeedDeletes;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,11 +36,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MirrorMachine {
   private final MirrorData data;
+  private final BiPredicate<DatabaseId, TableId> committing;
   private final @Nullable FeedDeletes deletes;
 
-  /** Takes a list that it keeps up to date and never reads, if this replica wants one. */
-  public MirrorMachine(MirrorData data, @Nullable FeedDeletes deletes) {
+  /**
+   * Makes one.
+   *
+   * @param committing whether the log has a commit under way in a branch's table
+   * @param deletes a list that it keeps up to date and never reads, if this replica wants one
+   */
+  public MirrorMachine(
+      MirrorData data, BiPredicate<DatabaseId, TableId> committing, @Nullable FeedDeletes deletes) {
     this.data = data;
+    this.committing = committing;
     this.deletes = deletes;
   }
 
@@ -145,7 +155,7 @@ public final class MirrorMachine {
   }
 
   private void reshape(Batch batch, Consumer<Reshaping> change) {
-    Reshaping reshaping = new Reshaping(data, batch);
+    Reshaping reshaping = new Reshaping(data, committing, batch);
     change.accept(reshaping);
     reshaping.finish();
   }

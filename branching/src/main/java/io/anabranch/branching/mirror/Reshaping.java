@@ -7,6 +7,8 @@ import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.placement.Tables;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.store.Batch;
 import io.anabranch.store.FreezeId;
 import io.anabranch.store.TreeId;
@@ -16,19 +18,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One command that changes which trees a branch shard wants. {@link #finish} ends it. */
 final class Reshaping {
   private final MirrorData data;
+  private final BiPredicate<DatabaseId, TableId> committing;
   private final Batch batch;
   private final ChangeContext context;
   private @Nullable ProductionTables tables;
   private MirrorState.@Nullable Seed seed;
 
-  Reshaping(MirrorData data, Batch batch) {
+  Reshaping(MirrorData data, BiPredicate<DatabaseId, TableId> committing, Batch batch) {
     this.data = data;
+    this.committing = committing;
     this.batch = batch;
     tables = data.mirror().tables();
     seed = data.mirror().seed();
@@ -73,7 +78,8 @@ final class Reshaping {
       data.put(batch, entry);
       return;
     }
-    BranchDraft next = new BranchDraft(context, branch);
+    BranchDraft next =
+        new BranchDraft(context, branch, table -> committing.test(entry.id(), table));
     change.accept(next);
     Branch changed = next.finish(Objects.requireNonNull(tables).current(), data.isWhole(tables));
     data.put(batch, entry.with(changed));

@@ -212,6 +212,9 @@ public final class Committer {
     if (unsettled == null) {
       unsettled = transactions.stager().moveRest(transaction);
     }
+    if (unsettled == null) {
+      unsettled = transaction.found().obstacle(term, transaction.database(), votes);
+    }
     if (unsettled != null) {
       return unsettled;
     }

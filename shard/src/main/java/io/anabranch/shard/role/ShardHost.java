@@ -3,6 +3,8 @@ package io.anabranch.shard.role;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
 import java.nio.file.Path;
@@ -48,6 +50,12 @@ public interface ShardHost {
 
   /** Returns whether a switch is armed, or being armed, for any database. */
   boolean switching();
+
+  /**
+   * Returns whether writes to a table can no longer fail, and are yet to reach the role. Replicas
+   * agree on that at each entry of the log.
+   */
+  boolean isCommitting(DatabaseId database, TableId table);
 
   /** Looks again at a command that was waiting for trees, and at the role's unfinished work. */
   void retryApply();

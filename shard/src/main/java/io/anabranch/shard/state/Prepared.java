@@ -54,6 +54,11 @@ public record Prepared(
     return rider != null && !rider.swapped();
   }
 
+  boolean writes(TableId table) {
+    return (staged != null && staged.touches(table))
+        || changes.stream().anyMatch(change -> change.table().equals(table));
+  }
+
   /** Returns this transaction after a swap, which commits it if it rides that switch. */
   Prepared after(long switchId, Translation translation) {
     Prepared translated = affectedBy(translation) ? translate(translation) : this;

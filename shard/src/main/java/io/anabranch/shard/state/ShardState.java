@@ -1,6 +1,7 @@
 package io.anabranch.shard.state;
 
 import io.anabranch.base.WireTag;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests.Notice;
 import io.anabranch.protocol.sql.Reply;
@@ -101,6 +102,15 @@ public final class ShardState {
 
   public MetaTable<TransactionId, StagedWrites> staged() {
     return staged;
+  }
+
+  /** Returns whether writes to a table are prepared, or committed and not yet in it. */
+  public boolean isCommitting(DatabaseId id, TableId table) {
+    return prepared.all().values().stream()
+            .anyMatch(record -> record.database().equals(id) && record.writes(table))
+        || staged.all().values().stream()
+            .anyMatch(writes ->
+                writes.committed() && writes.database().equals(id) && writes.touches(table));
   }
 
   /** Returns a database with the rows of the large commits that are not yet in its tables. */

@@ -2,9 +2,12 @@ package io.anabranch.shard.txn;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.role.Database;
+import io.anabranch.shard.term.Term;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FoundRows {
   private final Map<TableId, Long> namings = new HashMap<>(0);
+  private boolean gaveWay;
 
   static SqlException renamed() {
     return Transactions.overtaken(
@@ -39,6 +43,23 @@ public final class FoundRows {
     if (areRenamedIn(database)) {
       throw renamed();
     }
+  }
+
+  /**
+   * Returns what a commit must wait for before it can tell that its names will last, or null.
+   *
+   * @param votes whether it may stay prepared. Such ones give way once, or a stream of them could
+   *     put off a new naming for ever.
+   */
+  public @Nullable CompletableFuture<Void> obstacle(Term term, DatabaseId database, boolean votes) {
+    if (!any()) {
+      return null;
+    }
+    if (votes && !gaveWay && term.shard().role().isAboutToRename(database)) {
+      gaveWay = true;
+      return term.after(Term.TICK);
+    }
+    return term.renaming();
   }
 
   @Nullable Map<TableId, Long> saved() {
