@@ -5,7 +5,7 @@ Trigger: branch x is dropped and made again after a copy of the branch cluster, 
 Cause: BranchClusterCheck.listAsForgotten renames it only in the catalog; BranchService.resolve goes by the shards' own names.
 The control gives the second branch another name.
 
-Status: open
+Status: fixed
 """
 
 import shutil

@@ -86,6 +86,10 @@ final class BranchService {
     handlers.serve(
         BranchRequests.Open.class, CATALOG, open -> log(new MirrorCommand.Open(open.branch())));
     handlers.serve(
+        BranchRequests.Rename.class,
+        CATALOG,
+        rename -> log(new MirrorCommand.Rename(rename.names())));
+    handlers.serve(
         BranchRequests.PauseAt.class,
         CATALOG,
         pause ->

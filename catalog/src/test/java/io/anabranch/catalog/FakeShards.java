@@ -108,6 +108,15 @@ final class FakeShards {
         .collect(Collectors.toSet());
   }
 
+  /** Returns the names under which any shard has a branch. */
+  synchronized Set<String> names(DatabaseId branch) {
+    return shards.stream().map(shard -> shard.names.get(branch)).collect(Collectors.toSet());
+  }
+
+  synchronized void setName(int shard, DatabaseId branch, String name) {
+    shards.get(shard).names.put(branch, name);
+  }
+
   synchronized void loseBranches() {
     shards.forEach(shard -> shard.branches.clear());
   }
@@ -376,6 +385,7 @@ final class FakeShards {
                   pause.branch(),
                   pause.step(),
                   () -> branches.put(pause.branch(), new BranchOnShard(pause.cutId(), true))));
+      serve(BranchRequests.Rename.class, rename -> done(true, () -> names.putAll(rename.names())));
       serve(BranchRequests.Open.class, open -> done(true, () -> opened.add(open.branch())));
       serve(
           BranchRequests.Resume.class,

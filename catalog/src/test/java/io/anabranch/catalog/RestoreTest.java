@@ -11,6 +11,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.control.HealthRequests;
 import java.time.Duration;
 import java.util.List;
@@ -111,6 +112,34 @@ class RestoreTest extends CatalogFixture {
     catalog.await(() -> !admin.branches().branches().isEmpty());
     admin.await(admin.dropBranch("gone"), _ -> {});
     assertThat(catalog.branches.branches()).isEmpty();
+  }
+
+  @Test
+  void theShardsLearnTheNameOfAReturnedBranchWhoseOwnIsTaken() {
+    catalog.createBranch(admin, "x");
+    DatabaseId first = catalog.branches.branches().iterator().next();
+    Runnable restore = catalog.branches.backUpBranches();
+    admin.await(admin.dropBranch("x"), _ -> {});
+    catalog.createBranch(admin, "x");
+    DatabaseId second = catalog.branches.branches().iterator().next();
+    restore.run();
+
+    String name = "forgotten-" + first.value();
+    catalog.await(() -> admin.branches().branches().size() == 2);
+    assertThat(admin.branchStatus(name).problem()).contains("branch drop " + name);
+    assertThat(catalog.branches.names(first)).containsExactly(name);
+    assertThat(catalog.branches.names(second)).containsExactly("x");
+
+    catalog.branches.setName(1, first, "x");
+    catalog.await(() -> catalog.branches.names(first).equals(Set.of(name)));
+  }
+
+  @Test
+  void aBranchThatTheCatalogKnowsAgainGetsItsNameBack() {
+    catalog.createBranch(admin, "x");
+    DatabaseId id = catalog.branches.branches().iterator().next();
+    catalog.branches.setName(1, id, "forgotten-" + id.value());
+    catalog.await(() -> catalog.branches.names(id).equals(Set.of("x")));
   }
 
   @Test

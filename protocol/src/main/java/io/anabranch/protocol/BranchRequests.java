@@ -5,6 +5,7 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,9 @@ public final class BranchRequests {
 
   /** Feeds a paused branch again. */
   public record Resume(DatabaseId branch, long step) implements Request<Done> {}
+
+  /** Gives these names to those of the branches that the shard has. */
+  public record Rename(Map<DatabaseId, String> names) implements Request<Done> {}
 
   /** Removes the branch, and whatever only it used. */
   public record Drop(DatabaseId branch, long step) implements Request<Done> {}

@@ -39,6 +39,10 @@ public record BranchEntry(
     return at(step, null);
   }
 
+  BranchEntry named(String nextName) {
+    return new BranchEntry(id, nextName, step, order, branch, closed);
+  }
+
   BranchEntry opened() {
     return new BranchEntry(id, name, step, order, branch, null);
   }

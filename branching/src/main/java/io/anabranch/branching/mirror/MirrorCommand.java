@@ -13,6 +13,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.store.TreeId;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,10 @@ public sealed interface MirrorCommand {
   /** Lets clients find a branch that has started. */
   @WireTag(0x3e91d4)
   record Open(DatabaseId branch) implements MirrorCommand {}
+
+  /** Changes the names by which clients find branches. */
+  @WireTag(0x72c5e8)
+  record Rename(Map<DatabaseId, String> names) implements MirrorCommand {}
 
   /** Moves the next slice of the hidden keys that a branch's pending switch changes. */
   @WireTag(0x83f1c9)

@@ -109,6 +109,8 @@ public final class MirrorMachine {
           data.put(batch, entry.opened());
         }
       }
+      case MirrorCommand.Rename rename ->
+          rename.names().forEach((id, name) -> rename(batch, id, name));
       case MirrorCommand.Resume(DatabaseId id, long step) ->
           step(batch, data.entry(id), step, null, BranchDraft::resume);
       case MirrorCommand.MoveKeys(DatabaseId id) -> moveKeys(batch, id);
@@ -129,6 +131,13 @@ public final class MirrorMachine {
       if (!next.equals(branch)) {
         data.put(batch, entry.with(next));
       }
+    }
+  }
+
+  private void rename(Batch batch, DatabaseId id, String name) {
+    BranchEntry entry = data.entry(id);
+    if (entry != null) {
+      data.put(batch, entry.named(name));
     }
   }
 

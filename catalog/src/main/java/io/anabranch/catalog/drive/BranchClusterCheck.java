@@ -9,13 +9,16 @@ import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.protocol.BranchRequests.BranchReport;
 import io.anabranch.protocol.BranchRequests.Inspect;
+import io.anabranch.protocol.BranchRequests.Rename;
 import io.anabranch.protocol.BranchRequests.ShardReport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests.CatalogMarks;
 import io.anabranch.protocol.ShardRequests.Notice;
 import io.anabranch.protocol.ShardRequests.ReadCatalogMarks;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -50,6 +53,7 @@ final class BranchClusterCheck {
       return false;
     }
     term.confirm();
+    correctNames(before, shards, patience);
     term.update(draft -> {
       long lastNumber = draft.state().lastNumber();
       Notice users = UserPublisher.forBranches(leader).notice(draft.state());
@@ -66,18 +70,63 @@ final class BranchClusterCheck {
   void lookForStrays(Duration patience) {
     CatalogState before = term.state();
     List<CatalogMarks> shards = leader.branches().askWhoever(new ReadCatalogMarks(), patience);
+    correctNames(before, shards, patience);
     term.update(draft ->
         shards.forEach(marks -> listStrays(draft, before, draft.state().lastNumber(), marks)));
   }
 
+  /**
+   * Gateways ask the shards for a name, so those learn a stray's before it is listed. A shard that
+   * misses this still reports the wrong name at the next look.
+   */
+  private void correctNames(CatalogState before, List<CatalogMarks> shards, Duration patience) {
+    CatalogState state = term.state();
+    Map<DatabaseId, String> names = new HashMap<>();
+    for (CatalogMarks marks : shards) {
+      marks
+          .branches()
+          .forEach((id, name) -> {
+            Branch listed = state.branches().get(id);
+            String wanted =
+                listed != null
+                    ? listed.name()
+                    : isStray(before, state.lastNumber(), id) ? strayName(state, id, name) : name;
+            // A catalog that gets its later folders back knows the branch by its first name again.
+            if (!wanted.equals(name) && List.of(wanted, name).contains(forgottenName(id))) {
+              names.put(id, wanted);
+            }
+          });
+    }
+    if (!names.isEmpty()) {
+      term.confirm();
+      leader.branches().askWhoever(new Rename(names), patience);
+    }
+  }
+
   /** A branch that was made or dropped while the shards were asked is no stray. */
+  private static boolean isStray(CatalogState before, long lastNumberAfter, DatabaseId id) {
+    boolean isNew = id.value() > before.lastNumber() && id.value() <= lastNumberAfter;
+    return !isNew && !before.branches().containsKey(id);
+  }
+
+  private static String strayName(CatalogState state, DatabaseId id, String name) {
+    boolean free =
+        CatalogState.NAME.matcher(name).matches()
+            && !name.equalsIgnoreCase(CatalogState.PRODUCTION_NAME)
+            && state.findBranch(name).isEmpty();
+    return free ? name : forgottenName(id);
+  }
+
+  private static String forgottenName(DatabaseId id) {
+    return "forgotten-" + id.value();
+  }
+
   private static void listStrays(
       Draft draft, CatalogState before, long lastNumberAfter, CatalogMarks marks) {
     marks
         .branches()
         .forEach((id, name) -> {
-          boolean isNew = id.value() > before.lastNumber() && id.value() <= lastNumberAfter;
-          if (!isNew && !before.branches().containsKey(id)) {
+          if (isStray(before, lastNumberAfter, id)) {
             listAsForgotten(draft, id, name);
           }
         });
@@ -108,14 +157,10 @@ final class BranchClusterCheck {
         || state.branches().size() >= 2 * CatalogState.MAX_BRANCHES) {
       return;
     }
-    boolean free =
-        CatalogState.NAME.matcher(name).matches()
-            && !name.equalsIgnoreCase(CatalogState.PRODUCTION_NAME)
-            && state.findBranch(name).isEmpty();
     var branch =
         new Branch(
             id,
-            free ? name : "forgotten-" + id.value(),
+            strayName(state, id, name),
             new Act(FINDER, draft.now()),
             null,
             Branch.Phase.LIVE,
