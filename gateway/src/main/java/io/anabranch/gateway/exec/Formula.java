@@ -74,10 +74,21 @@ public final class Formula {
   }
 
   public @Nullable Object evaluate(Execution execution) {
-    return evaluator.evaluate(execution.frame());
+    Rehearsal rehearsal = execution.rehearsal();
+    if (rehearsal == null) {
+      return evaluator.evaluate(execution.frame());
+    }
+    Formula outer = rehearsal.drawFor(this);
+    try {
+      return evaluator.evaluate(execution.frame());
+    } finally {
+      rehearsal.drawFor(outer);
+    }
   }
 
   public boolean holds(Execution execution) {
-    return evaluator.test(execution.frame());
+    return execution.rehearsal() == null
+        ? evaluator.test(execution.frame())
+        : Boolean.TRUE.equals(evaluate(execution));
   }
 }

@@ -1,14 +1,18 @@
 package io.anabranch.gateway.exec;
 
-import com.google.common.collect.LinkedListMultimap;
 import io.anabranch.base.Bytes;
 import io.anabranch.gateway.session.Work;
 import io.anabranch.model.expr.Draws;
 import io.anabranch.model.type.Type;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -25,8 +29,18 @@ public final class Rehearsal {
   private final Execution execution;
   private final int newTablesAt;
   private final IdentityHashMap<Object, Recording> recordings = new IdentityHashMap<>();
-  private final LinkedListMultimap<Effect, Optional<Object>> effects = LinkedListMultimap.create();
+  private final Map<Drawer, Drawer> drawers = new HashMap<>();
+
+  /** The results that the second pass has yet to use, numbered in the order of all the calls. */
+  private final Map<Effect, NavigableMap<Long, Optional<Object>>> effects = new HashMap<>();
+
+  private long latestEffect;
+  private boolean latestEffectIsNew;
+  private @Nullable Formula evaluating;
   private @Nullable Integer endedAt;
+
+  /** Each has a record of its own, so that the draws of a skipped row go to no other formula. */
+  private record Drawer(@Nullable Formula formula, Draws.Kind kind) {}
 
   private record Effect(Object caller, List<Object> arguments) {}
 
@@ -47,6 +61,7 @@ public final class Rehearsal {
     Outcome first = query.apply(execution);
     check.apply(first.rows()).drain(_ -> execution.checkCancelled());
     rehearsal.recordings.values().forEach(Recording::rewind);
+    rehearsal.latestEffect = 0;
     rehearsal.endedAt = execution.session().work().mark();
     execution.beginPass(rehearsal);
     return new Outcome(
@@ -75,20 +90,54 @@ public final class Rehearsal {
   /** Makes a call that changes something, unless the first pass has made it, in whatever order. */
   public @Nullable Object callOnce(
       Object caller, List<Object> arguments, Supplier<Optional<Object>> call) {
-    List<Optional<Object>> results = effects.get(new Effect(caller, arguments));
-    if (endedAt != null) {
-      return (results.isEmpty() ? call.get() : results.removeFirst()).orElse(null);
+    var effect = new Effect(caller, arguments);
+    if (endedAt == null) {
+      execution.hold(arguments, "a cursor's calls of functions");
+      Optional<Object> result = call.get();
+      effects.computeIfAbsent(effect, _ -> new TreeMap<>()).put(++latestEffect, result);
+      return result.orElse(null);
     }
-    execution.hold(arguments, "a cursor's calls of functions");
-    Optional<Object> result = call.get();
-    results.add(result);
-    return result.orElse(null);
+    NavigableMap<Long, Optional<Object>> results = effects.get(effect);
+    if (results == null || results.isEmpty()) {
+      latestEffectIsNew = true;
+      return call.get().orElse(null);
+    }
+    latestEffectIsNew = false;
+    latestEffect = Objects.requireNonNullElse(results.higherKey(latestEffect), results.firstKey());
+    return Objects.requireNonNull(results.remove(latestEffect)).orElse(null);
+  }
+
+  /**
+   * Makes a call that changes nothing, but may show what {@link #callOnce} has changed. The second
+   * pass leaves out the results from before its latest change: they were for rows that it skipped.
+   */
+  public @Nullable Object observe(
+      Object caller, Bytes arguments, Type type, Supplier<Optional<Object>> call) {
+    if (latestEffectIsNew) {
+      return call.get().orElse(null);
+    }
+    Supplier<RowSource> ask =
+        () -> RowSource.of(List.of(Arrays.asList(call.get().orElse(null), latestEffect)));
+    while (true) {
+      RowSource answer = answer(caller, arguments, List.of(type, Type.BIGINT), true, ask);
+      List<Object> made = Objects.requireNonNull(answer.next());
+      if ((Long) made.getLast() >= latestEffect) {
+        return made.getFirst();
+      }
+    }
+  }
+
+  /** Makes the draws from now on this formula's, and returns whose they were. */
+  @Nullable Formula drawFor(@Nullable Formula formula) {
+    Formula earlier = evaluating;
+    evaluating = formula;
+    return earlier;
   }
 
   long draw(Draws.Kind kind, LongSupplier fresh) {
     RowSource drawn =
         answer(
-            kind,
+            drawers.computeIfAbsent(new Drawer(evaluating, kind), Function.identity()),
             Bytes.EMPTY,
             List.of(Type.BIGINT),
             true,

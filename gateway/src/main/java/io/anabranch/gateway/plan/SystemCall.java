@@ -4,15 +4,12 @@ import io.anabranch.base.Wire;
 import io.anabranch.gateway.exec.Execution;
 import io.anabranch.gateway.exec.Formula;
 import io.anabranch.gateway.exec.Rehearsal;
-import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.exec.Slots;
 import io.anabranch.gateway.introspect.SystemFunction;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.sql.Tuple;
-import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -41,15 +38,10 @@ final class SystemCall implements Slots.Computation {
       return rehearsal.callOnce(
           this, values, () -> Optional.ofNullable(function.apply(execution, values)));
     }
-    RowSource answer =
-        rehearsal.answer(
-            this,
-            Wire.encode(Tuple.class, Tuple.of(types, values)),
-            List.of(function.result()),
-            true,
-            () ->
-                RowSource.of(
-                    List.of(Collections.singletonList(function.apply(execution, values)))));
-    return Objects.requireNonNull(answer.next()).getFirst();
+    return rehearsal.observe(
+        this,
+        Wire.encode(Tuple.class, Tuple.of(types, values)),
+        function.result(),
+        () -> Optional.ofNullable(function.apply(execution, values)));
   }
 }
