@@ -49,17 +49,14 @@ public final class FoundRows {
    * Returns what a commit must wait for before it can tell that its names will last, or null.
    *
    * @param votes whether it may stay prepared. Such ones give way once, or a stream of them could
-   *     put off a new naming for ever.
+   *     put off a new naming for ever. That includes inserts, which have found no row.
    */
   public @Nullable CompletableFuture<Void> obstacle(Term term, DatabaseId database, boolean votes) {
-    if (!any()) {
-      return null;
-    }
     if (votes && !gaveWay && term.shard().role().isAboutToRename(database)) {
       gaveWay = true;
       return term.after(Term.TICK);
     }
-    return term.renaming();
+    return any() ? term.renaming() : null;
   }
 
   @Nullable Map<TableId, Long> saved() {

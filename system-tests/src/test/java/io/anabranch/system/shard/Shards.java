@@ -236,7 +236,7 @@ final class Shards implements AutoCloseable {
     swap(1);
   }
 
-  /** Like {@link #alter}, beside commits, where an attempt whose vote is slow must be refused. */
+  /** Like {@link #alter}, beside commits, where an attempt whose vote is slow may be refused. */
   void alterBesideWrites(String ddl) {
     build(ddl);
     for (long attempt = 1; ; attempt++) {
