@@ -13,4 +13,4 @@
 | `HashMachine` | After any accepted loss, no replica's snapshot had to be as new as its state | Only a replica whose own state was lost is excused |
 | The `bulk` lane | No longer narrows a key under its `COPY` | Restored, once [its bug](bugs/lone-copy-fails-at-a-change-of-key.md) was fixed. A first try narrowed the shard key, which is refused. Then every rule held under 17 faults, with times not judged |
 | `Shards.alter` | Any refused attempt was tried again if arming had taken 300 ms, once [slow votes were aborted](../docs/merging.md#a-slow-swap) | Restored, as a second reader asked. Only the two tests with writers beside the swap try again |
-| `returning-replica-acknowledges-entries-it-does-not-store` | Broke when a gateway began to end its connections after a loss | Connects again once, and only after that error, as a second reader asked |
+| `returning-replica-acknowledges-entries-it-does-not-store` | Broke when a gateway began to end its connections after a loss | Connects again once, and only if the gateway's log shows one fresh start. A second reader asked for the error's text, which psycopg2 drops if the connection was idle |

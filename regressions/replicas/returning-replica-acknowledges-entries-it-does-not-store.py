@@ -18,6 +18,7 @@ import os
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import psycopg2
 
@@ -48,8 +49,10 @@ def main():
     # The gateway has seen the lost writes, so it ends its connections. It does so once.
     try:
         rows(connection, "INSERT INTO t VALUES (0)")
-    except psycopg2.Error as error:
-        if "a shard has lost writes" not in str(error):
+    except psycopg2.Error:
+        # psycopg2 does not show why an idle connection was ended, not even by PostgreSQL.
+        log = Path(f"{cluster.dir}/logs/production-gateway-1.log").read_text()
+        if not connection.closed or log.count("starting afresh") != 1:
             raise
         connection = cluster.connect()
         rows(connection, "INSERT INTO t VALUES (0)")
