@@ -1,4 +1,6 @@
 package io.anabranch.protocol.client;
+import io.anabranch.protocol.sql.StatementRequests.Translated;
+import io.anabranch.protocol.sql.StatementRequests.AwaitTranslation;
 
 import com.google.common.collect.Range;
 import io.anabranch.base.Bytes;
@@ -376,13 +378,29 @@ public final class Transaction {
   }
 
   private void commit(SortedMap<Integer, Step> participants) {
+    List<Integer> large =
+        participants.keySet().stream().filter(shard -> join(shard).large).toList();
+    awaitTranslation(large, participants);
     session.committed(
         new Coordinator(cluster, id, participants).commit(hottest(participants.keySet())));
 
-    List<Integer> large =
-        participants.keySet().stream().filter(shard -> join(shard).large).toList();
     participants.keySet().forEach(this::leave);
     large.forEach(shard -> cluster.awaitDrain(shard, id));
+  }
+
+  /** Translating may take far longer than a vote may, and nothing is in doubt until one is asked. */
+  private void awaitTranslation(List<Integer> shards, Map<Integer, Step> steps) {
+    var busy = new TreeMap<>(steps);
+    busy.keySet().retainAll(shards);
+    while (!busy.isEmpty()) {
+      var calls = new TreeMap<Integer, CompletableFuture<Translated>>();
+      busy.forEach((shard, step) -> calls.put(shard, cluster.router().call(shard, new AwaitTranslation(step))));
+      calls.forEach((shard, call) -> {
+        if (session.cancellation().await(call).done()) {
+          busy.remove(shard);
+        }
+      });
+    }
   }
 
   private void end(boolean outcomeKnown) {

@@ -282,6 +282,11 @@ public final class StatementRequests {
 
   public record Drained(boolean done) {}
 
+  /** Waits a while for an open transaction's writes to be brought through the swaps that it met. */
+  public record AwaitTranslation(Step step) implements Request<Translated> {}
+
+  public record Translated(boolean done) {}
+
   /** Rolls a transaction back, unless it is already committing. */
   public record Rollback(TransactionId transaction) implements Request<Done> {}
 

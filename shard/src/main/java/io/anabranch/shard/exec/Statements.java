@@ -164,6 +164,18 @@ public final class Statements {
         .thenApply(StatementRequests.Drained::new);
   }
 
+  /** Says whether its writes are translated, once they are or the gateway should hear something. */
+  public CompletableFuture<StatementRequests.Translated> awaitTranslation(
+      StatementRequests.AwaitTranslation request) {
+    CompletableFuture<Void> work = transactions.unsettled(transactions.enter(request.step()));
+    if (work == null) {
+      return CompletableFuture.completedFuture(new StatementRequests.Translated(true));
+    }
+    // The gateway asks again, since another swap may have come meanwhile.
+    return CompletableFuture.anyOf(work, term.after(Term.TICK.multipliedBy(CALLER_TICKS)))
+        .thenApply(_ -> new StatementRequests.Translated(false));
+  }
+
   public Done interrupt(StatementRequests.Interrupt request) {
     ShardTransaction transaction = transactions.find(request.transaction());
     if (transaction != null) {

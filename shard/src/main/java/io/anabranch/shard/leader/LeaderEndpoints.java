@@ -110,6 +110,10 @@ public final class LeaderEndpoints {
         gateways,
         (leader, request) -> leader.statements.awaitEarlierWriters(request));
     serve(
+        StatementRequests.AwaitTranslation.class,
+        gateways,
+        (leader, request) -> leader.statements.awaitTranslation(request));
+    serve(
         StatementRequests.AwaitDrain.class,
         gateways,
         (leader, request) -> leader.statements.awaitDrain(request));

@@ -1,4 +1,6 @@
 package io.anabranch.system.shard;
+import io.anabranch.protocol.sql.CommitRequests.Commit;
+import io.anabranch.net.NodeId;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -133,6 +135,31 @@ class LongWorkAcrossSwapsTest extends ShardsTest {
 
     assertThat(stateOf(() -> shards.table("t").insert(0, 1, 11).count(transaction)))
         .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
+  void aLargeTransactionIsTranslatedBeforeItsVoteIsAskedFor() {
+    var pieces = new AtomicInteger();
+    var piecesAtTheVote = new AtomicInteger(-1);
+    Transaction transaction =
+        shards
+            .watchedGateway(
+                new NodeId("watched"),
+                request -> {
+                  if (request instanceof Commit) {
+                    piecesAtTheVote.compareAndSet(-1, pieces.get());
+                  }
+                })
+            .database(Shards.DATABASE)
+            .session()
+            .begin();
+    t.insertAll(0, rows(3, _ -> 1)).count(transaction);
+    shards.alter("ALTER TABLE t ALTER v TYPE bigint USING v * 10");
+    Failpoints.listen(point -> pieces.addAndGet(point.equals("commit.staged") ? 1 : 0));
+    transaction.commit();
+
+    assertThat(piecesAtTheVote.get()).isPositive();
+    assertThat(shards.table("t").get(0, 3).rows(session)).containsExactly("3|10");
   }
 
   @Test
