@@ -117,6 +117,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [simulation](simulation.md) | The simulation runs the real classes |
 | [modelling-branches](modelling-branches.md) | Two models of a branch |
 | [bugs-found-by-faults](bugs-found-by-faults.md) | The outside checker, and what it found |
+| [last-check-of-the-promises](last-check-of-the-promises.md) | An independent record of clients under faults, after the fixes of 0.3.0 |
 | [earlier-fault-runs](earlier-fault-runs.md) | Its runs on earlier code |
 | [baseline](baseline.md) | The commit that later versions are measured against |
 | [earlier-measurements](earlier-measurements.md) | Runs on one machine, by commit |

@@ -8,7 +8,7 @@ An independent reading listed them. Where the product could be brought to the st
 | `40001` from a merge, outside a transaction | [Fixed](bugs/lone-copy-fails-at-a-change-of-key.md) for `COPY`. The other case needs a node to fail. |
 | A prepared statement's errors | One that names a dropped column cannot keep working. The `0A000` is the one on which drivers prepare again. |
 | A merge waits for no transaction | For no open one. Commits under way must end, and that wait [now has a bound](bugs/recurring-large-commits-starve-a-swap.md). |
-| No error from a failover or restart | Fixed for `COPY` in. [A known issue](bugs/streaming-query-fails-when-its-node-crashes.md) for a query that streams. |
+| No error from a failover or restart | Fixed for `COPY` in. [Fixed later](bugs/streaming-query-fails-when-its-node-crashes.md) for a query that streams. |
 | The size of an idle transaction that survives | [Fixed](bugs/idle-transaction-of-many-rows-is-lost-with-its-leader.md) |
 | `0A000` for all that is unsupported | An unknown name gets PostgreSQL's error, since a typing mistake looks the same. |
 | `COMMENT ON` in production, and unique indexes without the shard key | sql.md is right: it allows more, and harms no row. |

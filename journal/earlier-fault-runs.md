@@ -2,6 +2,61 @@
 
 [The guarantees](../docs/guarantees.md#results) give the newest run. These came before it, on other code.
 
+## Release 0.2.0
+
+Under 236 faults on `2e1cbbe4`, no write was lost, no row was wrong and every node recovered. **Three rules were broken: two requests got an error
+that they should not, 27 writes took over 300 ms, and five of seven clean restarts held a write for over 100 ms.**
+
+| Lane | Shards | Faults | Acknowledged writes | Merges | Rules broken |
+| --- | --- | --- | --- | --- | --- |
+| `tls` | 2 | 42 | 175,388 | 24 | None |
+| `plain`, damaged, old and replaced disks | 2 | 15 | 46,351 | 12 | None |
+| `plain`, overloads | 2 | 6 | 12,229 | 2 | None |
+| `uneven` | 2 | 32 | 154,976 | 31 | None |
+| `large` | 1 | 12 | 157,382 | 14 | None |
+| `everyday` | 2 | 43 | 107,243 | 18 | **`ONLY_ALLOWED_ERRORS`**, **`RESTART_IS_BRIEF`** |
+| `bulk` | 2 | 54 | 127,371 | 8 | **`NO_WRITE_BLOCKED`**, **`RESTART_IS_BRIEF`** |
+| `reverts` | 2 | 20 | 111,646 | 18 | **`NO_WRITE_BLOCKED`**, **`RESTART_IS_BRIEF`** |
+| `peak`, at 833 writes/s a shard | 2 | 12 | 486,466 | 4 | **`NO_WRITE_BLOCKED`**, **`RESTART_IS_BRIEF`** |
+
+| Lane | Also made |
+| --- | --- |
+| `everyday` | 77 merges of side tables, 40 reverts, 12 pauses, 50,189 writes to side tables and 73,831 to the hot row |
+| `bulk` | 282 large commits, 2,944 reads of their table, 14,403 sums, 89 schema changes with rows and 81 resets |
+| `reverts` | 13 reverts, 10 of them struck; 9 blocked ones; 19,903 writes to the orders; 22 commits of 200,000 rows, 36 large `COPY`s and 3 rolling restarts |
+
+| Longest statement of a write | With no fault in production | Loss of a production leader | Clean restart in production | Longest block that a merge reported |
+| --- | --- | --- | --- | --- |
+| Goal | 300 ms | 1 s | 100 ms | 300 ms |
+| `tls` | 168 ms, of 107,845 | | 74 and 94 ms | 38 ms |
+| `plain`, both runs | 91 ms, of 46,226 | | | 19 ms |
+| `uneven` | 170 ms, of 108,789 | 374 to 532 ms, 4 times | | 27 ms |
+| `large` | 219 ms, of 111,430 | 412 and 445 ms | | 9 ms |
+| `everyday` | 235 ms, of 51,924 | 352 and 496 ms | **237 ms** | 33 ms |
+| `bulk` | **388 ms**, of 55,333 | 356 to 465 ms, 3 times | **166 ms** | 24 ms |
+| `reverts` | **513 ms**, of 69,035 | | **383 ms**, all three in turn | |
+| `peak` | **338 ms**, of 257,072 | 375 to 553 ms, 4 times | **135 and 387 ms** | 47 ms |
+
+| Miss | What happened |
+| --- | --- |
+| **A `COPY` failed with `40001`**, though no merge touched its table | It spanned the swaps of two other tables, and a change of leader. No row was left. Fixed in `16f159ca`. |
+| **A `merge apply` was refused**: "the schema of branch ... is being changed" | Another merge's rewrite had just begun to [rebase that branch](../docs/branches.md#when-another-branch-merges). Since `c9244850` the command waits, for up to 12 s. |
+| **27 writes took over 300 ms**: 18 in `reverts`, 8 in `bulk` and 1 in `peak` | At those that were looked at, 16 to 62 threads were ready to run on 8 cores. The first two lanes have large commits throughout, and `peak` had 8 of its 16 cores. The cause was not traced further. |
+| **Clean restarts held writes for 135 to 387 ms** | The same, with 25 to 53 threads. |
+
+Each lane ran once, with seed 1, alone on a virtual machine of 8 EPYC cores, with its disk images in memory. The median write with no fault took 5 to 12 ms.
+
+```sh
+sudo scripts/faults /dev/shm/tls tls --minutes 15   # also everyday and bulk; 14 for reverts, 13 for large, 5 for peak
+sudo scripts/faults /dev/shm/uneven plain,uneven --lane 1 --minutes 15
+sudo scripts/faults /dev/shm/disks plain --only '(damaged|one bad|replace|old disk|empty disk).*' --minutes 4
+sudo scripts/faults /dev/shm/overload plain --only 'overload.*' --count 6
+```
+
+`everyday` ran again on `c9244850`, but was stopped after 39 faults, before its final reads, so it is not a pass. No request got a forbidden error, and a clean restart held a write for **134 ms**.
+
+**These runs played only a part of the list of faults**, and none used separate machines. `large` drew no resumed copy. Six more faults played those: four builds and two seeds each kept 97% or more of their bytes, and every rule held.
+
 ## While the lane for reverts was tried
 
 Each ran alone on a virtual machine of 8 cores. No rule on data or errors was broken.

@@ -1,6 +1,4 @@
 package io.anabranch.protocol.client;
-import io.anabranch.protocol.sql.StatementRequests.Translated;
-import io.anabranch.protocol.sql.StatementRequests.AwaitTranslation;
 
 import com.google.common.collect.Range;
 import io.anabranch.base.Bytes;
@@ -20,6 +18,7 @@ import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.Reply.Page;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.Answer;
+import io.anabranch.protocol.sql.StatementRequests.AwaitTranslation;
 import io.anabranch.protocol.sql.StatementRequests.Execute;
 import io.anabranch.protocol.sql.StatementRequests.GiveWay;
 import io.anabranch.protocol.sql.StatementRequests.Origin;
@@ -30,6 +29,7 @@ import io.anabranch.protocol.sql.StatementRequests.Rollback;
 import io.anabranch.protocol.sql.StatementRequests.Seen;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.protocol.sql.StatementRequests.Step;
+import io.anabranch.protocol.sql.StatementRequests.Translated;
 import io.anabranch.protocol.sql.TransactionId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -388,13 +388,16 @@ public final class Transaction {
     large.forEach(shard -> cluster.awaitDrain(shard, id));
   }
 
-  /** Translating may take far longer than a vote may, and nothing is in doubt until one is asked. */
+  /**
+   * Translating may take far longer than a vote may, and nothing is in doubt until one is asked.
+   */
   private void awaitTranslation(List<Integer> shards, Map<Integer, Step> steps) {
     var busy = new TreeMap<>(steps);
     busy.keySet().retainAll(shards);
     while (!busy.isEmpty()) {
       var calls = new TreeMap<Integer, CompletableFuture<Translated>>();
-      busy.forEach((shard, step) -> calls.put(shard, cluster.router().call(shard, new AwaitTranslation(step))));
+      busy.forEach((shard, step) ->
+          calls.put(shard, cluster.router().call(shard, new AwaitTranslation(step))));
       calls.forEach((shard, call) -> {
         if (session.cancellation().await(call).done()) {
           busy.remove(shard);

@@ -1,15 +1,15 @@
 package io.anabranch.system.shard;
-import io.anabranch.protocol.sql.CommitRequests.Commit;
-import io.anabranch.net.NodeId;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlState;
+import io.anabranch.net.NodeId;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.protocol.client.Transaction;
+import io.anabranch.protocol.sql.CommitRequests.Commit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
