@@ -32,7 +32,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "anabranch",
     description = "Branch a live, sharded database, change its schema, and merge it back.",
-    version = "Anabranch 0.3.0",
+    version = "Anabranch 0.4.0",
     synopsisSubcommandLabel = "COMMAND",
     sortOptions = false,
     exitCodeListHeading = "%nExit codes:%n",

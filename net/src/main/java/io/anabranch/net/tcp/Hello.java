@@ -13,5 +13,5 @@ import java.util.Map;
  */
 record Hello(
     long layout, Lane lane, String host, int port, Map<NodeId, AddressBook.Entry> replacements) {
-  static final int PROTOCOL_VERSION = 4;
+  static final int PROTOCOL_VERSION = 5;
 }
