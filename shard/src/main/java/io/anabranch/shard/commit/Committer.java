@@ -121,7 +121,7 @@ public final class Committer {
                               && transaction.writes().find(new TableId(key.object()), key.value())
                                   == null))
                   .toList();
-          transactions.notePrepared(transaction, rider);
+          transactions.prepared().add(transaction, rider);
           long stamp = term.stamps().ofNextEntry();
           StagedWrites staged = transaction.staging().writes();
           var prepared =

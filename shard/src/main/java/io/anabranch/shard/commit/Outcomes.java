@@ -91,7 +91,7 @@ public final class Outcomes {
   }
 
   public void tick() {
-    for (ShardTransaction transaction : transactions.prepared()) {
+    for (ShardTransaction transaction : transactions.prepared().all()) {
       Prepared record = term.state().prepared().get(transaction.id());
       if (record != null
           && record.rider() == null
@@ -133,7 +133,7 @@ public final class Outcomes {
   private CompletableFuture<Void> settle(DatabaseId database, Predicate<Verdict> comesLater) {
     long deadlineNanos = term.nanos() + SETTLING_LIMIT.toNanos();
     var settled = new ArrayList<CompletableFuture<Void>>();
-    for (ShardTransaction transaction : transactions.prepared()) {
+    for (ShardTransaction transaction : transactions.prepared().all()) {
       Prepared record = term.state().prepared().get(transaction.id());
       // A rider has no votes to ask for, and its switch concludes it.
       if (record != null && record.rider() == null && record.database().equals(database)) {
@@ -202,7 +202,7 @@ public final class Outcomes {
   }
 
   private void conclude(ShardTransaction transaction, Conclude outcome) {
-    if (transactions.isPrepared(transaction)) {
+    if (transactions.prepared().contains(transaction)) {
       Failpoints.reach("commit.recovering");
       participation.conclude(outcome);
     }

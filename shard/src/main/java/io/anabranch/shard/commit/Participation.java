@@ -73,7 +73,7 @@ public final class Participation {
     TransactionId id = request.transaction();
     ShardTransaction transaction = transactions.find(id);
     CompletableFuture<Void> applied;
-    if (transaction != null && transactions.isPrepared(transaction)) {
+    if (transaction != null && transactions.prepared().contains(transaction)) {
       applied = transaction.answers().concludeOnce(() -> conclude(transaction, request));
     } else {
       if (transaction != null

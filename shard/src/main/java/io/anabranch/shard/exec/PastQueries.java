@@ -82,7 +82,7 @@ public final class PastQueries {
     Statement statement = query.statement();
     // A view shows the other prepared transactions. Another shard may have shown a rider's rows.
     return onSchema(statement.database(), statement.schemaVersion())
-        .thenCompose(_ -> transactions.ridersIn(statement.database()))
+        .thenCompose(_ -> transactions.prepared().awaitRiders(statement.database()))
         .thenCompose(_ -> {
           // The fence and the confirmation travel together, so the read takes one Raft round.
           var chosen = new ReadAt(term.stamps().current(), at.oneShard());
@@ -101,9 +101,11 @@ public final class PastQueries {
     Statement only = request.only();
     Schema schema = term.database(request.database()).schema();
     if (only != null && only.schemaVersion() == schema.version()) {
-      return transactions.preparedWrites(only, queries.compile(only, schema).plan().source());
+      return transactions
+          .prepared()
+          .awaitWriters(only, queries.compile(only, schema).plan().source());
     }
-    return transactions.preparedIn(request.database());
+    return transactions.prepared().awaitAll(request.database());
   }
 
   private CompletableFuture<Queried> run(Query query, ReadAt at) {

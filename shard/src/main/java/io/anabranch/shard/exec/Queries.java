@@ -59,7 +59,7 @@ public final class Queries {
     Compiler.OnTable compiled = compile(statement, database.schema());
     if (!waitedForPrepared) {
       CompletableFuture<Void> prepared =
-          transactions.preparedWrites(statement, compiled.plan().source());
+          transactions.prepared().awaitWriters(statement, compiled.plan().source());
       if (!prepared.isDone()) {
         return prepared.thenCompose(_ -> run(query, true));
       }

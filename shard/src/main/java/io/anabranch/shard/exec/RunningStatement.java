@@ -199,10 +199,10 @@ final class RunningStatement implements ShardTransaction.Running {
       after(term.stamps().fence(at.stamp()), _ -> findInPast(compiled, at));
     } else if (namesOneRow(compiled)) {
       found = arguments.keys().stream().map(key -> new Candidate(key, null)).toList();
-      after(transactions.preparedWritesFinal(statement, source), _ -> goOn());
+      after(transactions.prepared().awaitFinalRows(statement, source), _ -> goOn());
     } else {
       after(
-          transactions.preparedWrites(statement, source),
+          transactions.prepared().awaitWriters(statement, source),
           _ -> find(compiled, reads.present(statement.database())));
     }
   }
@@ -336,7 +336,7 @@ final class RunningStatement implements ShardTransaction.Running {
       }
     } catch (LockTable.Busy busy) {
       CompletableFuture<Void> concluded =
-          rows.waitsForLocks() ? null : transactions.preparedHolder(busy.key());
+          rows.waitsForLocks() ? null : transactions.prepared().awaitHolder(busy.key());
       if (concluded != null) {
         after(concluded, _ -> workOnItems());
         return false;
@@ -375,7 +375,7 @@ final class RunningStatement implements ShardTransaction.Running {
       return;
     }
     CompletableFuture<Void> concluded =
-        obstacle == null ? null : transactions.preparedHolder(obstacle.key());
+        obstacle == null ? null : transactions.prepared().awaitHolder(obstacle.key());
     if (concluded == null) {
       finish(new Reply.Page(List.of(), keys.taken(), List.of(), null, false));
     } else {

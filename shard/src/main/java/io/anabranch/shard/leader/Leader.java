@@ -78,7 +78,7 @@ public final class Leader {
 
   public Leader(long termNumber, LocalShard shard, ScanQueue scans, Cursors cursors) {
     term = new Term(termNumber, shard);
-    transactions = new Transactions(term);
+    transactions = Transactions.inherit(term);
     gates = new Gates(term, transactions);
     cuts = new Cuts(term);
     writeTimes = new WriteTimes(term);

@@ -14,6 +14,7 @@ import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.SwitchRecord;
 import io.anabranch.shard.state.Trees;
 import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.Carryover;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import java.time.Duration;
@@ -175,7 +176,8 @@ final class Attempt {
   /** A reset cannot carry a prepared transaction over, since its other parts may be discarded. */
   private CompletableFuture<Void> preparedEnded() {
     return transactions
-        .preparedIn(database)
+        .prepared()
+        .awaitAll(database)
         .acceptEither(
             term.after(ARMED_LIMIT),
             _ -> {
@@ -197,7 +199,7 @@ final class Attempt {
     metWrites = true;
     if (resets && !transaction.autocommit()) {
       // It may be prepared on a shard that is waiting for it to end, so it cannot wait here.
-      throw Transactions.overtakenByReset();
+      throw Carryover.overtakenByReset();
     }
     if (resets || stage == Stage.SWAPPING) {
       return blockUntil(over);
@@ -224,7 +226,7 @@ final class Attempt {
             () -> {
               if (stage == Stage.ARMED) {
                 released.completeExceptionally(
-                    Transactions.overtaken(
+                    Carryover.overtaken(
                         "The write does not fit a schema that is being switched to, and the shard that decides the switch is out of reach."));
               }
             });
@@ -317,7 +319,7 @@ final class Attempt {
         .thenRun(() -> {
           if (term.shard().role().database(database) != null
               && term.state().switchesOf(database).history().switchId() == switchId) {
-            transactions.swapped(database, plan.change());
+            new Carryover(term, transactions).swapped(database, plan.change());
             Failpoints.reach("switch.swapped");
           }
           end();
@@ -341,7 +343,7 @@ final class Attempt {
   }
 
   private List<ShardTransaction> prepared() {
-    return transactions.prepared().stream()
+    return transactions.prepared().all().stream()
         .filter(transaction -> transaction.database().equals(database))
         .toList();
   }

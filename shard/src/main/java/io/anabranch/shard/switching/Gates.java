@@ -6,6 +6,7 @@ import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.shard.commit.CommitGate;
 import io.anabranch.shard.state.SwitchRecord;
 import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.Carryover;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import io.micrometer.core.instrument.Metrics;
@@ -105,7 +106,7 @@ public final class Gates implements CommitGate {
   public CompletableFuture<Void> swapOnProof(DatabaseId database) {
     Attempt attempt = attempts.get(database);
     if (attempt == null) {
-      throw Transactions.overtaken(
+      throw Carryover.overtaken(
           "Shard "
               + term.shard().shard()
               + " does not know the schema that the statement was planned on.");

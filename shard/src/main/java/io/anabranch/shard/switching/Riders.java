@@ -18,6 +18,7 @@ import io.anabranch.shard.commit.Participation;
 import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.SwitchRecord;
 import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.Carryover;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import java.util.ArrayList;
@@ -142,7 +143,7 @@ public final class Riders {
   private SwitchRecord requireUnderWay(Ride request) {
     term.database(request.database());
     if (!isUnderWay(request.database(), request.switchId())) {
-      throw Transactions.overtaken("Its own schema change was given up.");
+      throw Carryover.overtaken("Its own schema change was given up.");
     }
     return term.state().switchOf(request.database(), request.switchId());
   }

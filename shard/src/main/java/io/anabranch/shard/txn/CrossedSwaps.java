@@ -49,7 +49,7 @@ public final class CrossedSwaps {
   public void requireSameMeaning(DatabaseId database, Table table, long firstVersion) {
     if (firstVersion
         < term.state().switchesOf(database).history().rewrittenAt().getOrDefault(table.id(), 0L)) {
-      throw Transactions.overtaken(
+      throw Carryover.overtaken(
           "The values of table \""
               + table.name()
               + "\" were rewritten after the transaction first used a table.");
@@ -90,14 +90,14 @@ public final class CrossedSwaps {
     Schema schema = term.database(database).schema();
     // A table that a merge has dropped may live on, hidden, for the sake of a revert.
     if (schema.findTable(table).filter(found -> !Hidden.is(found)).isEmpty()) {
-      throw Transactions.overtaken("The table was dropped while the rows were being sent.");
+      throw Carryover.overtaken("The table was dropped while the rows were being sent.");
     }
     List<Translation> swaps =
         term.state()
             .pastSwaps()
             .since(term.shard().store(), database, version, table)
             .orElseThrow(() ->
-                Transactions.overtaken(
+                Carryover.overtaken(
                     "The schema changed too often while the rows were being sent."));
     if (swaps.isEmpty()) {
       return UnaryOperator.identity();
@@ -126,6 +126,6 @@ public final class CrossedSwaps {
   }
 
   static SqlException doesNotFit(@Nullable String reason) {
-    return Transactions.overtaken("Its writes do not fit the new schema: " + reason + ".");
+    return Carryover.overtaken("Its writes do not fit the new schema: " + reason + ".");
   }
 }

@@ -19,7 +19,7 @@ public final class FoundRows {
   private boolean gaveWay;
 
   static SqlException renamed() {
-    return Transactions.overtaken(
+    return Carryover.overtaken(
         "Production changed the primary key of a table in which it has locked rows.");
   }
 

@@ -1,51 +1,26 @@
 package io.anabranch.shard.txn;
 
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.model.change.SchemaChange;
-import io.anabranch.model.row.RowChange;
-import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
-import io.anabranch.protocol.SwitchPlan;
-import io.anabranch.protocol.SwitchRequests;
-import io.anabranch.protocol.sql.Arguments;
-import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.StatementRequests;
-import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.query.Compiler;
-import io.anabranch.shard.query.OwnRows;
-import io.anabranch.shard.query.TableRules;
-import io.anabranch.shard.query.TableRules.UniqueValue;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.staging.StagedWrites;
-import io.anabranch.shard.state.LockKey;
-import io.anabranch.shard.state.Prepared;
-import io.anabranch.shard.state.SavedTransaction;
-import io.anabranch.shard.state.ShardCommand;
-import io.anabranch.shard.state.Translation;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.ShardTransaction.Stage;
-import io.anabranch.store.PackedEntries;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The transactions of one term: how they begin, take steps, survive a swap, and end. */
+/** The transactions of one term: how they begin, take steps, and end. */
 public final class Transactions {
   /** Five missed keep-alives: the gateway is dead or cut off. */
   public static final int EXPIRY_TICKS = 50;
@@ -54,8 +29,6 @@ public final class Transactions {
 
   /** A naming that is forgotten costs one more look at the open transactions. */
   private static final int MOST_NAMINGS = 10_000;
-
-  private static final CompletableFuture<Void> NOTHING = CompletableFuture.completedFuture(null);
 
   private record BranchTable(DatabaseId database, TableId table) {}
 
@@ -69,7 +42,7 @@ public final class Transactions {
   private final UnappliedRows unapplied = new UnappliedRows();
   private final Compiler compiler = new Compiler();
   private final Map<TransactionId, ShardTransaction> all = new LinkedHashMap<>();
-  private final Set<ShardTransaction> prepared = new LinkedHashSet<>();
+  private final PreparedTransactions prepared;
   private final Refusals refusals = new Refusals();
   private final MoveHistory moveHistory;
   private final Finished finished;
@@ -77,11 +50,12 @@ public final class Transactions {
   private Runnable onLargeCommitEnded = () -> {};
   private long lastToken;
 
-  public Transactions(Term term) {
+  private Transactions(Term term) {
     this.term = term;
     this.stagedLocks = new StagedLocks(term.shard()::store);
     this.locks =
         new LockTable(term::laterBrief, stagedLocks, term.shard().scheduler().random().nextLong());
+    this.prepared = new PreparedTransactions(term, locks);
     this.stager = new Stager(term, locks, stagedLocks, compiler);
     this.earlyReleases = new EarlyReleases(term, locks, stranded -> doom(stranded, stranded()));
     this.saves = new Saves(term, earlyReleases);
@@ -90,35 +64,17 @@ public final class Transactions {
     this.finished = new Finished(term.state());
     this.crossedSwaps = new CrossedSwaps(term, compiler);
     this.lastToken = term.shard().scheduler().random().nextLong(Long.MAX_VALUE / 2);
-    term.state()
-        .prepared()
-        .all()
-        .forEach((id, record) -> {
-          ShardTransaction transaction = add(id, record.database(), false);
-          transaction.logged();
-          transaction.moves().inherit();
-          notePrepared(transaction, record.rider());
-          stagedLocks.update(transaction, record.staged());
-          restore(transaction, record);
-        });
-    new TreeMap<>(term.state().saved().all()).forEach(this::takeUp);
-    new TreeMap<>(term.state().staged().all()).forEach(this::takeUpStaged);
+  }
+
+  /** Begins a term with the transactions that earlier leaders left. */
+  public static Transactions inherit(Term term) {
+    var transactions = new Transactions(term);
+    new Inheritance(term, transactions, transactions.stagedLocks).takeUpAll();
+    return transactions;
   }
 
   public static SqlException lost() {
     return StatementRequests.transactionLost();
-  }
-
-  public static SqlException overtakenByReset() {
-    return overtaken("The branch was reset.");
-  }
-
-  public static SqlException overtaken(String detail) {
-    return new SqlException(
-        SqlState.SERIALIZATION_FAILURE,
-        "could not serialize access due to a concurrent schema change",
-        detail,
-        "Run the transaction again.");
   }
 
   private static SqlException stranded() {
@@ -191,18 +147,8 @@ public final class Transactions {
     return List.copyOf(all.values());
   }
 
-  /** Returns those whose prepare is proposed, and whose conclusion is not yet applied. */
-  public List<ShardTransaction> prepared() {
-    return List.copyOf(prepared);
-  }
-
-  public boolean isPrepared(ShardTransaction transaction) {
-    return prepared.contains(transaction);
-  }
-
-  public void notePrepared(ShardTransaction transaction, Prepared.@Nullable Rider rider) {
-    transaction.prepared(rider);
-    prepared.add(transaction);
+  public PreparedTransactions prepared() {
+    return prepared;
   }
 
   public ShardTransaction begin(TransactionId id, DatabaseId database, boolean autocommit) {
@@ -382,136 +328,6 @@ public final class Transactions {
     transaction.ended().complete(null);
   }
 
-  /**
-   * Completes once the prepared transactions that wrote what a statement reads have ended. One may
-   * be visible on another shard already, and must not seem to come undone here.
-   */
-  public CompletableFuture<Void> preparedWrites(Statement statement, Operation.Source source) {
-    return awaitPrepared(mayBeMetBy(statement, source), ShardTransaction::ended);
-  }
-
-  /**
-   * Like {@link #preparedWrites}, for a statement that also finds rows that are not yet applied.
-   */
-  public CompletableFuture<Void> preparedWritesFinal(Statement statement, Operation.Source source) {
-    return awaitPrepared(mayBeMetBy(statement, source), ShardTransaction::rowsFinal);
-  }
-
-  /**
-   * Returns the end of a lock's holder if that is prepared, and otherwise null. Its commit may be
-   * visible elsewhere, so not even a statement that waits for no lock may report this one.
-   */
-  public @Nullable CompletableFuture<Void> preparedHolder(LockKey key) {
-    ShardTransaction holder = locks.holder(key);
-    Prepared record = holder == null ? null : term.state().prepared().get(holder.id());
-    // Riders and large transactions may keep their locks for long, so those are reported.
-    return holder != null && record != null && record.rider() == null && record.staged() == null
-        ? term.onLoop(holder.ended())
-        : null;
-  }
-
-  private static Predicate<ShardTransaction> mayBeMetBy(
-      Statement statement, Operation.Source source) {
-    return transaction ->
-        transaction.database().equals(statement.database())
-            && mayMeet(transaction, source, statement.arguments());
-  }
-
-  private static boolean mayMeet(
-      ShardTransaction transaction, Operation.Source source, Arguments arguments) {
-    StagedWrites staged = transaction.staging().writes();
-    return staged != null
-        ? staged.mayMeet(source, arguments)
-        : OwnRows.meets(transaction.writes().of(source.table()), source, arguments);
-  }
-
-  /** Completes once the transactions that are now prepared in a database have ended. */
-  public CompletableFuture<Void> preparedIn(DatabaseId database) {
-    return awaitPrepared(
-        transaction -> transaction.database().equals(database), ShardTransaction::ended);
-  }
-
-  /** Like {@link #preparedIn}, for those whose rows show with a swap. */
-  public CompletableFuture<Void> ridersIn(DatabaseId database) {
-    return awaitPrepared(
-        transaction -> transaction.database().equals(database) && transaction.rides() != null,
-        ShardTransaction::ended);
-  }
-
-  private CompletableFuture<Void> awaitPrepared(
-      Predicate<ShardTransaction> which,
-      Function<ShardTransaction, CompletableFuture<Void>> event) {
-    if (prepared.isEmpty()) {
-      return NOTHING;
-    }
-    CompletableFuture<Void> all =
-        CompletableFuture.allOf(
-            prepared.stream()
-                .filter(which)
-                .map(transaction -> ifMaybeVisible(transaction, event))
-                .toArray(CompletableFuture<?>[]::new));
-    return all.isDone() ? NOTHING : term.onLoop(all);
-  }
-
-  /**
-   * Returns a prepared transaction's event, or nothing once no shard can have shown its commit. A
-   * rider shows only with its swap, for which this shard must be armed, and the catalog that would
-   * arm it may be down.
-   */
-  private CompletableFuture<Void> ifMaybeVisible(
-      ShardTransaction transaction, Function<ShardTransaction, CompletableFuture<Void>> event) {
-    CompletableFuture<Void> awaited = event.apply(transaction);
-    Long switchId = transaction.rides();
-    Prepared record = term.state().prepared().get(transaction.id());
-    if (switchId == null || awaited.isDone() || (record != null && !record.awaitsSwap())) {
-      return awaited;
-    }
-    if (term.state().switchOf(transaction.database(), switchId).phase()
-        != SwitchRequests.Phase.ARMED) {
-      return NOTHING;
-    }
-    return awaited
-        .acceptEither(term.after(Term.TICK), _ -> {})
-        .thenCompose(_ -> ifMaybeVisible(transaction, event));
-  }
-
-  /** Carries the transactions of a database over a swap that has just been applied. */
-  public void swapped(DatabaseId database, SchemaChange change) {
-    Schema schema = term.database(database).schema();
-    var translation = new Translation(change);
-
-    for (ShardTransaction transaction : all()) {
-      if (transaction.database().equals(database)
-          && (transaction.stage() == Stage.OPEN || transaction.stage() == Stage.COMMITTING)) {
-        rideThrough(transaction, translation, schema);
-      }
-    }
-    List<ShardTransaction> translated =
-        prepared.stream()
-            .filter(transaction ->
-                transaction.database().equals(database)
-                    && (transaction.tables().stream().anyMatch(translation::affects)
-                        || transaction.rides() != null))
-            .toList();
-    // Locks in the old schema's terms could pass for locks in the new one's.
-    translated.forEach(transaction ->
-        locks.release(
-            transaction,
-            held ->
-                held.key().kind() == LockKey.Kind.ROW
-                    && !translation.keepsKeys(new TableId(held.key().object()))));
-    for (ShardTransaction transaction : translated) {
-      Prepared record = term.state().prepared().get(transaction.id());
-      if (!transaction.moves().isEmpty()) {
-        // Its list may be in keys of the old schema, and a rider has no stamp to order it by.
-        transaction.moves().inherit();
-      }
-      if (record != null) {
-        restore(transaction, record);
-      }
-    }
-  }
-
   public void close() {
     stagedLocks.close();
     moveHistory.close();
@@ -525,70 +341,8 @@ public final class Transactions {
     }
   }
 
-  private void rideThrough(ShardTransaction transaction, Translation translation, Schema schema) {
-    SwitchPlan swap = term.state().switchesOf(transaction.database()).history().plan();
-    boolean resets = swap != null && swap.resets();
-    if (!resets && transaction.tables().stream().noneMatch(translation::affects)) {
-      return;
-    }
-    ShardTransaction.Running statement = transaction.statement();
-    if (statement != null && statement.schemaVersion() < schema.version()) {
-      statement.stop(new Reply.Stale(schema));
-    }
-    if (resets && transaction.holdsLocks()) {
-      doom(transaction, overtakenByReset());
-    } else if (!transaction.holdsLocks()) {
-      transaction.forgetTables();
-    } else if (!transaction.tables().stream().allMatch(translation::keepsKeys)) {
-      doom(transaction, overtaken("A table that it uses was dropped, or its primary key changed."));
-    } else if (transaction.tables().stream()
-        .anyMatch(table -> translation.alteration(table) != null)) {
-      transaction.miss(translation);
-    }
-  }
-
-  /** Takes up an open transaction that an earlier leader saved, at most one swap ago. */
-  private void takeUp(TransactionId id, SavedTransaction saved) {
-    ShardTransaction transaction = add(id, saved.database(), false);
-    try {
-      saves.restore(transaction, saved, locks);
-      if (saved.scratch() != null) {
-        StagedWrites staged = term.state().staged().get(id);
-        if (staged == null || staged.scratch() != saved.scratch()) {
-          throw lost();
-        }
-        stagedLocks.update(transaction, staged);
-        stager.undoAfter(transaction, saved.step());
-      }
-      Schema schema = term.database(saved.database()).schema();
-      SwitchPlan swap = term.state().switchesOf(saved.database()).history().plan();
-      if (swap != null
-          && swap.fromVersion() == saved.schemaVersion()
-          && schema.version() == saved.schemaVersion() + 1) {
-        rideThrough(transaction, new Translation(swap.change()), schema);
-      } else if (schema.version() != saved.schemaVersion()) {
-        end(transaction);
-      }
-    } catch (LockTable.Busy | SqlException e) {
-      end(transaction);
-    }
-  }
-
-  /** Goes on with a drain, and drops what no prepared or saved transaction has claimed. */
-  private void takeUpStaged(TransactionId id, StagedWrites staged) {
-    ShardTransaction owner = all.get(id);
-    if (staged.committed()) {
-      var transaction = new ShardTransaction(id, staged.database(), ++lastToken, false);
-      transaction.markEnded();
-      stagedLocks.update(transaction, staged);
-      drain(transaction);
-    } else if (owner == null || owner.staging().writes() == null) {
-      term.propose(new ShardCommand.Stage(id, null, PackedEntries.NONE));
-    }
-  }
-
   /** A large transaction that has committed keeps its locks until its rows are in their tables. */
-  private void drain(ShardTransaction transaction) {
+  void drain(ShardTransaction transaction) {
     stager
         .drains()
         .start(
@@ -598,47 +352,6 @@ public final class Transactions {
               free(transaction);
               term.later(onLargeCommitEnded);
             });
-  }
-
-  /** Gives a prepared transaction the writes and locks of its record. */
-  private void restore(ShardTransaction transaction, Prepared record) {
-    Database database = term.shard().role().database(record.database());
-    transaction.writes().clear();
-    if (database == null) {
-      return;
-    }
-    for (LockKey key : record.locks()) {
-      seize(transaction, key);
-      if (key.kind() == LockKey.Kind.ROW) {
-        transaction.use(new TableId(key.object()));
-      }
-    }
-    for (RowChange change : record.changes()) {
-      transaction.writes().restore(change);
-      transaction.use(change.table());
-      seize(transaction, LockKey.row(record.database(), change.table(), change.key()));
-      TableRules rules = compiler.rules(record.database(), database.schema(), change.table());
-      // A value that it gives up is locked too, or an insert would fail where it should wait.
-      for (UniqueValue value :
-          Sets.symmetricDifference(
-              ImmutableSet.copyOf(rules.uniqueValues(change.before())),
-              ImmutableSet.copyOf(rules.uniqueValues(change.after())))) {
-        seize(transaction, LockKey.unique(record.database(), value.index(), value.value()));
-      }
-    }
-  }
-
-  /** A prepared transaction is never failed, so one that is still open gives way to it. */
-  private void seize(ShardTransaction transaction, LockKey key) {
-    while (!locks.tryAcquire(transaction, key, 0)) {
-      ShardTransaction holder = Objects.requireNonNull(locks.holder(key));
-      if (holder.stage().compareTo(Stage.LOGGED) >= 0) {
-        return;
-      }
-      doom(
-          holder,
-          overtaken("Under the new schema it conflicts with a transaction that is committing."));
-    }
   }
 
   private void free(ShardTransaction transaction) {
@@ -657,8 +370,12 @@ public final class Transactions {
     saves.freed(transaction);
   }
 
-  private ShardTransaction add(TransactionId id, DatabaseId database, boolean autocommit) {
-    var transaction = new ShardTransaction(id, database, ++lastToken, autocommit);
+  long nextToken() {
+    return ++lastToken;
+  }
+
+  ShardTransaction add(TransactionId id, DatabaseId database, boolean autocommit) {
+    var transaction = new ShardTransaction(id, database, nextToken(), autocommit);
     all.put(id, transaction);
     return transaction;
   }

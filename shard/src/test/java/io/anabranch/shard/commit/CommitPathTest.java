@@ -342,7 +342,7 @@ class CommitPathTest {
 
   private void lead(long number) {
     term = new Term(number, shard);
-    transactions = new Transactions(term);
+    transactions = Transactions.inherit(term);
     var cuts = new Cuts(term);
     var noSwitch =
         new CommitGate() {

@@ -67,7 +67,7 @@ class LoadTest {
                     : method.invoke(scheduler, arguments));
     shard = FakeShard.of(loop, stillClock, storage.open(folder.resolve("store"), loop), router);
     term = new Term(1, shard);
-    transactions = get(() -> new Transactions(term));
+    transactions = get(() -> Transactions.inherit(term));
     // The shard has been quiet for long.
     nanos.set(Duration.ofMinutes(1).toNanos());
   }

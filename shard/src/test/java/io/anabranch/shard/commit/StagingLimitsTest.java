@@ -51,7 +51,7 @@ class StagingLimitsTest {
             network.join(here, NodeKind.PRODUCTION_SHARD), scheduler, List.of(List.of(here)));
     shard = FakeShard.of(loop, scheduler, storage.open(folder.resolve("store"), loop), router);
     term = new Term(1, shard);
-    transactions = get(() -> new Transactions(term));
+    transactions = get(() -> Transactions.inherit(term));
   }
 
   @AfterEach

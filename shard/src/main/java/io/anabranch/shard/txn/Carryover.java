@@ -1,0 +1,150 @@
+package io.anabranch.shard.txn;
+
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.protocol.sql.Reply;
+import io.anabranch.shard.query.TableRules;
+import io.anabranch.shard.query.TableRules.UniqueValue;
+import io.anabranch.shard.role.Database;
+import io.anabranch.shard.state.LockKey;
+import io.anabranch.shard.state.Prepared;
+import io.anabranch.shard.state.Translation;
+import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.ShardTransaction.Stage;
+import java.util.List;
+import java.util.Objects;
+
+/** Carries transactions over a swap into the new schema, and fails those that cannot follow. */
+public final class Carryover {
+  private final Term term;
+  private final Transactions transactions;
+  private final LockTable locks;
+
+  public Carryover(Term term, Transactions transactions) {
+    this.term = term;
+    this.transactions = transactions;
+    this.locks = transactions.locks();
+  }
+
+  public static SqlException overtakenByReset() {
+    return overtaken("The branch was reset.");
+  }
+
+  public static SqlException overtaken(String detail) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "could not serialize access due to a concurrent schema change",
+        detail,
+        "Run the transaction again.");
+  }
+
+  /** Carries the transactions of a database over a swap that has just been applied. */
+  public void swapped(DatabaseId database, SchemaChange change) {
+    Schema schema = term.database(database).schema();
+    var translation = new Translation(change);
+
+    for (ShardTransaction transaction : transactions.all()) {
+      if (transaction.database().equals(database)
+          && (transaction.stage() == Stage.OPEN || transaction.stage() == Stage.COMMITTING)) {
+        rideThrough(transaction, translation, schema);
+      }
+    }
+    List<ShardTransaction> translated =
+        transactions.prepared().all().stream()
+            .filter(transaction ->
+                transaction.database().equals(database)
+                    && (transaction.tables().stream().anyMatch(translation::affects)
+                        || transaction.rides() != null))
+            .toList();
+    // Locks in the old schema's terms could pass for locks in the new one's.
+    translated.forEach(transaction ->
+        locks.release(
+            transaction,
+            held ->
+                held.key().kind() == LockKey.Kind.ROW
+                    && !translation.keepsKeys(new TableId(held.key().object()))));
+    for (ShardTransaction transaction : translated) {
+      Prepared record = term.state().prepared().get(transaction.id());
+      if (!transaction.moves().isEmpty()) {
+        // Its list may be in keys of the old schema, and a rider has no stamp to order it by.
+        transaction.moves().inherit();
+      }
+      if (record != null) {
+        restore(transaction, record);
+      }
+    }
+  }
+
+  void rideThrough(ShardTransaction transaction, Translation translation, Schema schema) {
+    SwitchPlan swap = term.state().switchesOf(transaction.database()).history().plan();
+    boolean resets = swap != null && swap.resets();
+    if (!resets && transaction.tables().stream().noneMatch(translation::affects)) {
+      return;
+    }
+    ShardTransaction.Running statement = transaction.statement();
+    if (statement != null && statement.schemaVersion() < schema.version()) {
+      statement.stop(new Reply.Stale(schema));
+    }
+    if (resets && transaction.holdsLocks()) {
+      transactions.doom(transaction, overtakenByReset());
+    } else if (!transaction.holdsLocks()) {
+      transaction.forgetTables();
+    } else if (!transaction.tables().stream().allMatch(translation::keepsKeys)) {
+      transactions.doom(
+          transaction, overtaken("A table that it uses was dropped, or its primary key changed."));
+    } else if (transaction.tables().stream()
+        .anyMatch(table -> translation.alteration(table) != null)) {
+      transaction.miss(translation);
+    }
+  }
+
+  /** Gives a prepared transaction the writes and locks of its record. */
+  void restore(ShardTransaction transaction, Prepared record) {
+    Database database = term.shard().role().database(record.database());
+    transaction.writes().clear();
+    if (database == null) {
+      return;
+    }
+    for (LockKey key : record.locks()) {
+      seize(transaction, key);
+      if (key.kind() == LockKey.Kind.ROW) {
+        transaction.use(new TableId(key.object()));
+      }
+    }
+    for (RowChange change : record.changes()) {
+      transaction.writes().restore(change);
+      transaction.use(change.table());
+      seize(transaction, LockKey.row(record.database(), change.table(), change.key()));
+      TableRules rules =
+          transactions.compiler().rules(record.database(), database.schema(), change.table());
+      // A value that it gives up is locked too, or an insert would fail where it should wait.
+      for (UniqueValue value :
+          Sets.symmetricDifference(
+              ImmutableSet.copyOf(rules.uniqueValues(change.before())),
+              ImmutableSet.copyOf(rules.uniqueValues(change.after())))) {
+        seize(transaction, LockKey.unique(record.database(), value.index(), value.value()));
+      }
+    }
+  }
+
+  /** A prepared transaction is never failed, so one that is still open gives way to it. */
+  private void seize(ShardTransaction transaction, LockKey key) {
+    while (!locks.tryAcquire(transaction, key, 0)) {
+      ShardTransaction holder = Objects.requireNonNull(locks.holder(key));
+      if (holder.stage().compareTo(Stage.LOGGED) >= 0) {
+        return;
+      }
+      transactions.doom(
+          holder,
+          overtaken("Under the new schema it conflicts with a transaction that is committing."));
+    }
+  }
+}
