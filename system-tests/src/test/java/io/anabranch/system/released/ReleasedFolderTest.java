@@ -23,7 +23,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Opens folders that the released versions wrote, checks every row, and carries on their work. */
 class ReleasedFolderTest {
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0/stopped", "0.1.0/killed", "0.2.0/stopped", "0.2.0/killed"})
+  @ValueSource(
+      strings = {
+        "0.1.0/stopped",
+        "0.1.0/killed",
+        "0.2.0/stopped",
+        "0.2.0/killed",
+        "0.3.0/stopped",
+        "0.3.0/killed"
+      })
   void opensWholeAndCarriesOn(String name) throws Exception {
     try (var folder = ReleasedFolder.unpack(name)) {
       TestCluster cluster = folder.cluster();
