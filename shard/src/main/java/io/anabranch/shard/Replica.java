@@ -10,6 +10,7 @@ import io.anabranch.base.Wire;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
@@ -253,6 +254,9 @@ final class Replica implements ShardHost, LocalShard {
       return;
     }
     leader = new Leader(term, this, scans, cursors);
+    if (config.kind() == NodeKind.PRODUCTION_SHARD && !state.logsOrigins()) {
+      leader.term().propose(new ShardCommand.LogOrigins());
+    }
     leaderQueries.startLeading(term);
     role().startLeading();
     unfinished.changed();

@@ -3,6 +3,7 @@ package io.anabranch.branching.log;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
+import io.anabranch.shard.role.Origin;
 import io.anabranch.store.Batch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -10,19 +11,25 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of the change log, as stored and sent. Its header is read without decoding the event:
- * format, whether it is a commit, position, the previous entry's checksum, and the time. The event
- * follows, and then a checksum of all of it.
+ * format, whether it is a commit, position, the previous entry's checksum, the time, and the {@link
+ * Origin}. The event follows, and then a checksum of all of it. Releases before 0.4.0 wrote a
+ * format with no origin.
  */
 public final class LogEntry {
-  private static final byte FORMAT = 1;
+  private static final byte FORMAT_WITHOUT_ORIGIN = 1;
+  private static final byte FORMAT = 2;
   private static final int COMMIT_AT = 1;
   private static final int POSITION_AT = 2;
   private static final int PREVIOUS_AT = POSITION_AT + Long.BYTES;
   private static final int TIME_AT = PREVIOUS_AT + Long.BYTES;
-  private static final int EVENT_AT = TIME_AT + Long.BYTES;
+
+  /** The origin comes after one byte that gives its length. */
+  private static final int ORIGIN_AT = TIME_AT + Long.BYTES;
+
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -41,8 +48,9 @@ public final class LogEntry {
   }
 
   /** Returns the entry that follows a tail. */
-  public static LogEntry after(LogTail tail, long epochMillis, LogEvent event) {
-    return after(tail, epochMillis, event instanceof LogEvent.Commit, encode(event));
+  public static LogEntry after(
+      LogTail tail, long epochMillis, @Nullable Origin origin, LogEvent event) {
+    return after(tail, epochMillis, origin, event instanceof LogEvent.Commit, encode(event));
   }
 
   public static List<Bytes> encode(LogEvent event) {
@@ -50,14 +58,21 @@ public final class LogEntry {
   }
 
   /** Like {@link #after}, for a commit that was {@linkplain #encode encoded} ahead. */
-  public static LogEntry commitAfter(LogTail tail, long epochMillis, List<Bytes> commit) {
-    return after(tail, epochMillis, true, commit);
+  public static LogEntry commitAfter(
+      LogTail tail, long epochMillis, @Nullable Origin origin, List<Bytes> commit) {
+    return after(tail, epochMillis, origin, true, commit);
   }
 
-  private static LogEntry after(LogTail tail, long epochMillis, boolean commit, List<Bytes> body) {
-    ByteBuffer frame = ByteBuffer.allocate(EVENT_AT + Bytes.totalLength(body) + Long.BYTES);
-    frame.put(FORMAT).put((byte) (commit ? 1 : 0));
+  private static LogEntry after(
+      LogTail tail, long epochMillis, @Nullable Origin origin, boolean commit, List<Bytes> body) {
+    Bytes from = origin == null ? Bytes.EMPTY : Wire.encode(Origin.class, origin);
+    int eventAt = origin == null ? ORIGIN_AT : ORIGIN_AT + 1 + from.length();
+    ByteBuffer frame = ByteBuffer.allocate(eventAt + Bytes.totalLength(body) + Long.BYTES);
+    frame.put(origin == null ? FORMAT_WITHOUT_ORIGIN : FORMAT).put((byte) (commit ? 1 : 0));
     frame.putLong(tail.position() + 1).putLong(tail.checksum()).putLong(epochMillis);
+    if (origin != null) {
+      frame.put((byte) from.length()).put(from.array());
+    }
     body.forEach(piece -> frame.put(piece.array()));
     LogEntry entry = new LogEntry(Bytes.wrap(frame.array()));
     frame.putLong(entry.computeChecksum());
@@ -66,8 +81,8 @@ public final class LogEntry {
 
   /** Returns whether the entry is whole and in a known format. Ask before anything else. */
   public boolean intact() {
-    return length >= EVENT_AT + Long.BYTES
-        && array[start] == FORMAT
+    return length >= ORIGIN_AT + Long.BYTES
+        && (array[start] == FORMAT || array[start] == FORMAT_WITHOUT_ORIGIN)
         && computeChecksum() == longAt(length - Long.BYTES);
   }
 
@@ -92,8 +107,16 @@ public final class LogEntry {
     return new LogTail(position(), longAt(length - Long.BYTES), longAt(TIME_AT));
   }
 
+  /** Returns the origin. An entry that has none lies before every moment, so its stamp is 0. */
+  public Origin origin() {
+    return array[start] == FORMAT
+        ? Wire.decode(Origin.class, array, start + ORIGIN_AT + 1, array[start + ORIGIN_AT])
+        : new Origin(0, null);
+  }
+
   public LogEvent event() {
-    return Wire.decode(LogEvent.class, array, start + EVENT_AT, length - EVENT_AT - Long.BYTES);
+    int eventAt = array[start] == FORMAT ? ORIGIN_AT + 1 + array[start + ORIGIN_AT] : ORIGIN_AT;
+    return Wire.decode(LogEvent.class, array, start + eventAt, length - eventAt - Long.BYTES);
   }
 
   public Bytes bytes() {

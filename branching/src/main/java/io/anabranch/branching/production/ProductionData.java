@@ -13,6 +13,7 @@ import io.anabranch.branching.support.MetaKey;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.shard.role.Origin;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Forest;
 import io.anabranch.store.Store;
@@ -136,6 +137,7 @@ final class ProductionData {
   private State state;
   private PendingSwitches pending;
   private LogTail tail;
+  private @Nullable Origin origin;
 
   ProductionData(Store store) {
     this.store = store;
@@ -175,6 +177,11 @@ final class ProductionData {
     return tail.position();
   }
 
+  /** Sets the origin of the entries that follow. */
+  void attribute(Origin next) {
+    origin = next;
+  }
+
   /** Applies an event and logs it in the same batch. Returns its position. */
   long record(Batch batch, LogEvent event, long epochMillis) {
     return record(batch, new Step(event), epochMillis);
@@ -182,7 +189,7 @@ final class ProductionData {
 
   long record(Batch batch, Step step, long epochMillis) {
     LogEvent event = step.event();
-    append(batch, LogEntry.after(tail, timeOf(epochMillis), event));
+    append(batch, LogEntry.after(tail, timeOf(epochMillis), origin, event));
     if (event instanceof LogEvent.Commit(List<RowChange> changes)) {
       tables().write(batch, changes);
     } else {
@@ -192,7 +199,7 @@ final class ProductionData {
   }
 
   void record(Batch batch, Drafted commit, long epochMillis) {
-    append(batch, LogEntry.commitAfter(tail, timeOf(epochMillis), commit.event()));
+    append(batch, LogEntry.commitAfter(tail, timeOf(epochMillis), origin, commit.event()));
     Draft draft = commit.draft();
     if (draft == null || !commit.tables().equals(tables()) || !batch.tryWrite(draft)) {
       tables().write(batch, commit.changes());

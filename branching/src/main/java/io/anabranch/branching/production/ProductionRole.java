@@ -13,6 +13,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.Database;
+import io.anabranch.shard.role.Origin;
 import io.anabranch.shard.role.ReadyCommit;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
@@ -87,6 +88,11 @@ public final class ProductionRole implements ShardRole {
   @Override
   public long mostTransactionBytes() {
     return MOST_TRANSACTION_BYTES;
+  }
+
+  @Override
+  public void attribute(Origin origin) {
+    data().attribute(origin);
   }
 
   @Override

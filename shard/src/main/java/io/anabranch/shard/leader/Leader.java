@@ -66,6 +66,7 @@ public final class Leader {
   final Switches switches;
   final Riders riders;
   final Counters counters;
+  final Moments moments;
 
   private final Succession succession;
   private final Orphans orphans;
@@ -98,6 +99,7 @@ public final class Leader {
     riders = new Riders(term, transactions, participation, cuts);
     switches = new Switches(term, transactions, gates, cuts, survey, riders);
     counters = new Counters(term);
+    moments = new Moments(term, counters);
     gates.resume();
     term.later(this::tick);
   }

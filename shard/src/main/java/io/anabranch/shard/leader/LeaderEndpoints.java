@@ -12,6 +12,7 @@ import io.anabranch.net.Request;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.CutRequests;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.MomentRequests;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.ShardRequests.Position;
 import io.anabranch.protocol.SwitchRequests;
@@ -284,6 +285,13 @@ public final class LeaderEndpoints {
   }
 
   private void serveCuts(Set<NodeKind> catalog) {
+    serve(MomentRequests.Look.class, catalog, (leader, _) -> leader.moments.look());
+    serve(MomentRequests.Close.class, catalog, (leader, request) -> leader.moments.close(request));
+    serve(MomentRequests.Seal.class, catalog, (leader, request) -> leader.moments.seal(request));
+    serve(
+        MomentRequests.RaiseCounters.class,
+        catalog,
+        (leader, request) -> leader.moments.raise(request));
     serve(CutRequests.Hold.class, catalog, LeaderEndpoints::hold);
     serve(CutRequests.Mark.class, catalog, (leader, request) -> leader.cuts.mark(request));
   }

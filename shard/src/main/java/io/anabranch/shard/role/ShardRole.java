@@ -67,6 +67,12 @@ public interface ShardRole extends AutoCloseable {
   /** Returns the most bytes of keys and rows that one transaction may write here. */
   long mostTransactionBytes();
 
+  /**
+   * Gives the origin of what is applied next. It is not called for the part of a shard's log that a
+   * release wrote which logged none.
+   */
+  default void attribute(Origin origin) {}
+
   /** Applies a commit and returns its position. Each key appears once. */
   long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis);
 

@@ -31,6 +31,7 @@ public final class Applier {
   private final Versions versions;
   private final SwitchApplier switches;
   private final StagedApplier large;
+  private final Origins origins;
 
   public Applier(
       ShardState state,
@@ -44,6 +45,7 @@ public final class Applier {
     this.digests = digests;
     this.switches = new SwitchApplier(state, role);
     this.large = new StagedApplier(state, role, background);
+    this.origins = new Origins(state, role);
   }
 
   /** Returns the trees that this replica must have before it can apply the command. */
@@ -57,6 +59,7 @@ public final class Applier {
 
   /** Returns the position of a commit, the first number of a lease, or else the log index. */
   public long apply(Store store, Batch batch, long index, ShardCommand command) {
+    origins.next(state.stamp(), null);
     switch (command) {
       case ShardCommand.Commit commit -> {
         return commit(batch, index, commit);
@@ -71,6 +74,7 @@ public final class Applier {
       case ShardCommand.Save save -> save(batch, save);
       case ShardCommand.Conclude conclude -> conclude(batch, index, conclude);
       case ShardCommand.Advance advance -> advance(store, batch, index, advance.stamp());
+      case ShardCommand.LogOrigins _ -> state.logOrigins(batch);
       case ShardCommand.Forget forget -> forget(batch, forget);
       case ShardCommand.Mark mark -> mark(batch, mark);
       case ShardCommand.Post post -> post(batch, post.notice());
@@ -114,7 +118,12 @@ public final class Applier {
     }
     long position =
         write(
-            batch, commit.transaction(), commit.database(), commit.changes(), commit.epochMillis());
+            batch,
+            commit.transaction(),
+            state.stamp(),
+            commit.database(),
+            commit.changes(),
+            commit.epochMillis());
     record(
         batch,
         commit.transaction(),
@@ -151,8 +160,14 @@ public final class Applier {
           .put(batch, id, new ShardState.Decision(prepared.others(), conclude.stamp()));
     }
     if (conclude.commit() && role.database(prepared.database()) != null) {
+      // A transaction that rides a switch has no votes, and like the swap has the stamp of its
+      // place.
+      long stamp =
+          prepared.vote() == null
+              ? state.stamp()
+              : Objects.requireNonNullElse(conclude.stamp(), 0L);
       long position =
-          write(batch, id, prepared.database(), prepared.changes(), conclude.epochMillis());
+          write(batch, id, stamp, prepared.database(), prepared.changes(), conclude.epochMillis());
       record(batch, id, new Receipt(id.sequence(), position, null, index, conclude.epochMillis()));
     } else {
       large.discard(batch, id);
@@ -162,12 +177,14 @@ public final class Applier {
   private long write(
       Batch batch,
       TransactionId id,
+      long stamp,
       DatabaseId database,
       List<RowChange> changes,
       long epochMillis) {
+    origins.next(stamp, id);
     StagedWrites staged = state.staged().get(id);
     if (staged != null) {
-      return large.commit(batch, id, staged, epochMillis);
+      return large.commit(batch, id, stamp, staged, epochMillis);
     }
     return changes.isEmpty()
         ? StatementRequests.NO_POSITION

@@ -80,6 +80,13 @@ public sealed interface ShardCommand {
   @WireTag(0x5741a0)
   record Advance(long stamp) implements Transactional {}
 
+  /**
+   * From here on the role hears the origin of each change. Every replica computes the change log's
+   * checksums, so all must start at one entry, also one that replays an older release's.
+   */
+  @WireTag(0x5741b7)
+  record LogOrigins() implements Transactional {}
+
   /** Drops decisions that no shard will ask for, and outcomes older than the time. */
   @WireTag(0x07f234)
   record Forget(List<TransactionId> decisions, long outcomesBeforeEpochMillis)

@@ -65,6 +65,10 @@ public final class ShardState {
 
   private final MetaTable<Only, Long> stamp = new MetaTable<>('v', Only.class, Long.class);
 
+  private final MetaTable<Only, Boolean> logsOrigins =
+      new MetaTable<>('x', Only.class, Boolean.class);
+  private final MetaTable<TransactionId, Long> drainStamps =
+      new MetaTable<>('y', TransactionId.class, Long.class);
   private final PastSwaps pastSwaps = new PastSwaps();
 
   public void load(StoreReader store) {
@@ -84,6 +88,8 @@ public final class ShardState {
             marker,
             notice,
             forgotten,
+            logsOrigins,
+            drainStamps,
             stamp)
         .forEach(table -> table.load(store));
   }
@@ -232,6 +238,37 @@ public final class ShardState {
   public long stampOf(TransactionId id) {
     Decision decision = decisions.get(id);
     return decision == null ? 0 : Objects.requireNonNullElse(decision.stamp(), 0L);
+  }
+
+  /** Returns whether {@link ShardCommand.LogOrigins} has been applied. */
+  public boolean logsOrigins() {
+    return logsOrigins.get(Only.VALUE) != null;
+  }
+
+  void logOrigins(Batch batch) {
+    logsOrigins.put(batch, Only.VALUE, true);
+  }
+
+  /** Returns the stamps of the large commits that are not yet in their tables. */
+  MetaTable<TransactionId, Long> drainStamps() {
+    return drainStamps;
+  }
+
+  /** Returns one of those. A commit that an older release began counts as before all stamps. */
+  long drainStamp(TransactionId id) {
+    return Objects.requireNonNullElse(drainStamps.get(id), 0L);
+  }
+
+  /**
+   * Returns whether the role has had every change that will ever have this stamp or a lower one.
+   */
+  public boolean isCompleteThrough(long through) {
+    return stamp() > through
+        && prepared.all().values().stream()
+            .noneMatch(record -> record.vote() != null && record.stamp() <= through)
+        && staged.all().entrySet().stream()
+            .noneMatch(
+                large -> large.getValue().committed() && drainStamp(large.getKey()) <= through);
   }
 
   void setStamp(Batch batch, long raised) {

@@ -44,12 +44,15 @@ final class StagedApplier {
   }
 
   /** Makes what a transaction has staged visible, and returns its position. */
-  long commit(Batch batch, TransactionId id, StagedWrites staged, long epochMillis) {
+  long commit(Batch batch, TransactionId id, long stamp, StagedWrites staged, long epochMillis) {
     if (!staged.hasWrites()) {
       drop(batch, id, staged);
       return StatementRequests.NO_POSITION;
     }
     state.staged().put(batch, id, staged.drainedTo(Bytes.EMPTY));
+    if (state.logsOrigins()) {
+      state.drainStamps().put(batch, id, stamp);
+    }
     return role.beginLargeCommit(batch, staged.database(), epochMillis);
   }
 
@@ -66,6 +69,7 @@ final class StagedApplier {
       return;
     }
     SliceReader.Slice slice = slices.read(store, staged, from, command);
+    new Origins(state, role).next(state.drainStamp(id), id);
     slice.commit().apply(batch, command.epochMillis());
     Bytes next = slice.next();
     if (next == null) {
@@ -78,6 +82,7 @@ final class StagedApplier {
 
   private void drop(Batch batch, TransactionId id, StagedWrites staged) {
     state.staged().remove(batch, id);
+    state.drainStamps().remove(batch, id);
     batch.dropScratch(staged.scratch());
   }
 }

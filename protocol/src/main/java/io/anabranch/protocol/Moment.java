@@ -1,0 +1,17 @@
+package io.anabranch.protocol;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One instant on all shards of production: the entries of their change logs whose stamp is at most
+ * this one. It holds each transaction and each swap on all shards or on none.
+ *
+ * @param time read from one clock after the last shard was closed, so it holds no commit that began
+ *     later. Nothing else depends on that clock.
+ * @param positions for each shard, a position after which its log has no such entry
+ * @param counters by id, a number above all that each counter had given out
+ */
+public record Moment(
+    long stamp, Instant time, long schemaVersion, List<Long> positions, Map<Long, Long> counters) {}

@@ -1,0 +1,75 @@
+package io.anabranch.protocol;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.net.Request;
+import io.anabranch.protocol.MomentRequests.Looked;
+import io.anabranch.protocol.MomentRequests.Sealed;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * Fixes {@linkplain Moment moments}. A swap has no stamp that its shards share, so a moment that
+ * one comes near is given up. It is for one thread, and its methods throw what the {@link Router}
+ * does.
+ */
+public final class MomentMaker {
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  /** A large commit keeps every later moment unsealed until it has drained. */
+  private static final int MOST_UNSEALED = 3600;
+
+  private record Closed(long stamp, Instant time, long schemaVersion) {}
+
+  private final Router production;
+  private final Scheduler scheduler;
+  private final Deque<Closed> unsealed = new ArrayDeque<>();
+
+  public MomentMaker(Router production, Scheduler scheduler) {
+    this.production = production;
+    this.scheduler = scheduler;
+  }
+
+  /** Begins a moment that holds every commit acknowledged so far, unless a swap is under way. */
+  public void begin() {
+    List<Looked> shards = askAll(new MomentRequests.Look());
+    long version = shards.getFirst().schemaVersion();
+    if (unsealed.size() < MOST_UNSEALED
+        && shards.stream()
+            .allMatch(shard -> shard.schemaVersion() == version && !shard.amidSwap())) {
+      long stamp = shards.stream().mapToLong(Looked::stamp).max().orElseThrow();
+      askAll(new MomentRequests.Close(stamp));
+      unsealed.add(new Closed(stamp, Instant.ofEpochMilli(scheduler.epochMillis() + 1), version));
+    }
+  }
+
+  /** Returns, oldest first and only once, the moments that every shard's log now holds whole. */
+  public List<Moment> takeSealed() {
+    List<Moment> moments = new ArrayList<>();
+    while (!unsealed.isEmpty()) {
+      Closed closed = unsealed.getFirst();
+      List<Sealed> shards = askAll(new MomentRequests.Seal(closed.stamp()));
+      if (shards.stream().allMatch(shard -> shard.schemaVersion() == closed.schemaVersion())) {
+        if (!shards.stream().allMatch(Sealed::complete)) {
+          break;
+        }
+        moments.add(
+            new Moment(
+                closed.stamp(),
+                closed.time(),
+                closed.schemaVersion(),
+                shards.stream().map(Sealed::position).toList(),
+                shards.get(ShardRequests.Lease.SHARD).counters()));
+      }
+      unsealed.removeFirst();
+    }
+    return moments;
+  }
+
+  private <R> List<R> askAll(Request<R> request) {
+    return scheduler.await(production.callAll(request, PATIENCE));
+  }
+}

@@ -1,0 +1,43 @@
+package io.anabranch.protocol;
+
+import io.anabranch.net.Done;
+import io.anabranch.net.Request;
+import java.util.Map;
+
+/**
+ * What the catalog sends to production's leaders to fix one moment in all their change logs: {@link
+ * Look}, {@link Close} and {@link Seal}, each once all shards have answered the one before. No
+ * write waits for any of them, and each may be repeated.
+ */
+public final class MomentRequests {
+  private MomentRequests() {}
+
+  /** Asks where a shard stands. */
+  public record Look() implements Request<Looked> {}
+
+  /**
+   * Where a shard stands.
+   *
+   * @param stamp no change in its log has a higher one
+   * @param amidSwap whether it has swapped, and not yet logged the rows that commit with the swap
+   */
+  public record Looked(long stamp, long schemaVersion, boolean amidSwap) {}
+
+  /** Gives a higher stamp to every commit that has not yet prepared. */
+  public record Close(long stamp) implements Request<Done> {}
+
+  /** Asks whether the change log holds all that will ever have a closed stamp or a lower one. */
+  public record Seal(long stamp) implements Request<Sealed> {}
+
+  /**
+   * The answer, and the end of the log.
+   *
+   * @param counters by id, the lowest number that each may not have given out; only from the shard
+   *     that gives them
+   */
+  public record Sealed(
+      boolean complete, long position, long schemaVersion, Map<Long, Long> counters) {}
+
+  /** Has a restored shard go on from a moment's counters. */
+  public record RaiseCounters(Map<Long, Long> counters) implements Request<Done> {}
+}

@@ -1,0 +1,63 @@
+package io.anabranch.shard.leader;
+
+import io.anabranch.net.Done;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.MomentRequests;
+import io.anabranch.protocol.ShardRequests;
+import io.anabranch.shard.state.ShardState;
+import io.anabranch.shard.state.ShardState.CounterKey;
+import io.anabranch.shard.term.Term;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A production leader's answers to {@link MomentRequests}. */
+record Moments(Term term, Counters counters) {
+  CompletableFuture<MomentRequests.Looked> look() {
+    return term.settled()
+        .thenCompose(_ -> term.confirm())
+        .thenApply(_ ->
+            new MomentRequests.Looked(
+                term.state().stamp(),
+                schemaVersion(),
+                term.state().prepared().all().values().stream()
+                    .anyMatch(record -> record.vote() == null && !record.awaitsSwap())));
+  }
+
+  CompletableFuture<Done> close(MomentRequests.Close request) {
+    return term.stamps().fence(request.stamp()).thenApply(_ -> Done.DONE);
+  }
+
+  CompletableFuture<MomentRequests.Sealed> seal(MomentRequests.Seal request) {
+    return term.confirm()
+        .thenApply(_ ->
+            new MomentRequests.Sealed(
+                term.state().isCompleteThrough(request.stamp()),
+                term.shard().role().position(DatabaseId.PRODUCTION),
+                schemaVersion(),
+                term.shard().shard() == ShardRequests.Lease.SHARD ? counterValues() : Map.of()));
+  }
+
+  CompletableFuture<Done> raise(MomentRequests.RaiseCounters request) {
+    Map<CounterKey, Long> values = new HashMap<>();
+    request
+        .counters()
+        .forEach((id, value) -> values.put(new CounterKey(DatabaseId.PRODUCTION, id), value));
+    return counters.raise(values);
+  }
+
+  private Map<Long, Long> counterValues() {
+    ShardState state = term.state();
+    Map<Long, Long> values = new HashMap<>();
+    state.counters().all().forEach((key, value) -> values.put(key.counterId(), value));
+    state
+        .counterAliases()
+        .all()
+        .forEach((alias, key) -> values.put(alias.counterId(), state.counter(key)));
+    return values;
+  }
+
+  private long schemaVersion() {
+    return term.database(DatabaseId.PRODUCTION).schema().version();
+  }
+}
