@@ -60,3 +60,11 @@ SELECT 'a'::char(3) IN ('a '::text, 'b'), 'a'::char(3) IN ('a '::text), 'a'::cha
 SELECT 'a '::varchar IN ('a'::char(2), 'b'), 'a '::varchar IN ('a'::char(2)), 'a '::varchar = ANY (ARRAY['a', 'b']::char(2)[])
 SELECT 0.1::real IN (0.1, 0.2), 0.1::real IN (0.1), 0.1::real = ANY (ARRAY[0.1, 0.2])
 SELECT 0.01 IN (0.01, 0.5::real), 2147483647 IN (2147483647, 0.5::real), 0.5 IN (0.01, 0.5::real)
+-- Escapes in templates, and the casts to the catalogs' types.
+SELECT to_char(date '2021-01-03', '\"YYYY\"'), to_char(date '2021-01-03', '"a\"b\\c\d"MM'), to_char(date '2021-01-03', 'MM"DD'), to_char(date '2021-01-03', 'MM\DD\\"YY\'), to_char(date '2021-01-03', '"DD\')
+SELECT to_date('"2021"03', '\"YYYY\"MM'), to_date('a"b2021', '"a\"b"YYYY'), to_date('2021 03', '\"YYYY\"MM'), to_date('2021 03', 'YYYY" MM')
+SELECT (-1)::oid::text, '-2147483648'::oid::text, 4294967295::oid::text, (-2)::smallint::oid::text, NULL::oid::text, ' 7 '::text::oid::text
+SELECT 4294967296::oid::text
+SELECT (-1)::bigint::oid::text
+SELECT '-2147483649'::oid::text
+SELECT repeat('x', 70)::name::text, repeat('é', 40)::name::text, 'short'::name::text

@@ -10,6 +10,7 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
+import io.anabranch.sql.bind.KeptCasts;
 import io.anabranch.sql.bind.Retyping;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.ArrayList;
@@ -213,7 +214,7 @@ final class TableMerge {
       return immutable(
           isNew && !author.isProduction()
               ? Retyping.rebind(expr, retyped)
-              : Retyping.follow(expr, retyped));
+              : KeptCasts.follow(expr, retyped));
     });
   }
 

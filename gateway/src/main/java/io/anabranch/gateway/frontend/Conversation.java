@@ -19,6 +19,7 @@ import io.anabranch.net.CallException;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.RejectedRowException;
 import io.anabranch.protocol.client.StaleSchemaException;
+import io.anabranch.sql.syntax.Copy;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.Write;
 import java.io.UncheckedIOException;
@@ -374,6 +375,9 @@ final class Conversation implements AutoCloseable {
         && portal.statement.shared.statement() instanceof Write) {
       input.awaitMore();
     }
+    // The Sync behind a COPY's Execute arrives during the COPY, which ignores it.
+    boolean copiesIn =
+        portal.statement.shared != null && portal.statement.shared.statement() instanceof Copy.In;
     JustBound bound =
         justBound != null
                 && justBound.portal().equals(portal)
@@ -386,7 +390,7 @@ final class Conversation implements AutoCloseable {
           portal,
           maxRows,
           name.equals(waiting) ? PortalRunner.Description.ALWAYS : PortalRunner.Description.NONE,
-          input.nextIs('S'));
+          !copiesIn && input.nextIs('S'));
     } catch (SqlException e) {
       // Only running the statement shows that the schema has changed. PostgreSQL knows at Bind, and
       // postgres.js prepares again only for an error that comes there.

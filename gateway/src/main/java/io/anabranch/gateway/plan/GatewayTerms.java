@@ -299,9 +299,19 @@ final class GatewayTerms {
       return arrayValue(cast.operand());
     }
     return switch (cast.type().name()) {
-      case "oid" ->
-          binder.bind(new Term.Cast(asOid(cast.operand()), new TypeName("int8", List.of(), false)));
-      case "name", "regproc" -> Typing.cast(binder.bind(cast.operand()), Type.TEXT);
+      case "oid" -> {
+        Term value = asOid(cast.operand());
+        yield binder.bind(
+            Term.Call.of(
+                "oid",
+                List.of(
+                    value instanceof Term.Parameter && binder.isUntyped(value)
+                        ? new Term.Cast(value, new TypeName("int8", List.of(), false))
+                        : value)));
+      }
+      case "name" ->
+          Typing.function("name", List.of(Typing.cast(binder.bind(cast.operand()), Type.TEXT)));
+      case "regproc" -> Typing.cast(binder.bind(cast.operand()), Type.TEXT);
       // A name stands for its number, to be compared; a number for its name, to be shown.
       case String type when OBJECT_TYPES.contains(type) ->
           call(

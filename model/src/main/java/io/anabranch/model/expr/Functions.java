@@ -29,6 +29,7 @@ final class Functions {
     TimeFunctions.defineIn(library);
     JsonFunctions.defineIn(library);
     RevertFunctions.defineIn(library);
+    CatalogCasts.defineIn(library);
     return library.build();
   }
 

@@ -27,9 +27,9 @@ final class TemplateReader {
     this.text = text;
   }
 
-  static long read(String template, String text) {
+  static long read(String template, String text, boolean escapes) {
     TemplateReader reader = new TemplateReader(text);
-    List<MatchResult> items = TimeTemplate.items(template);
+    List<MatchResult> items = TimeTemplate.items(template, escapes);
     reader.skipSpaces();
     for (int i = 0; i < items.size() && reader.at < text.length(); i++) {
       MatchResult item = items.get(i);

@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * UTC.
  */
 final class TimeFunctions {
+  private static final Predicate<List<Expr>> NEEDS_ESCAPES =
+      Revisions.whenArgument(1, String.class, TimeTemplate::needsEscapes);
+
   /** Pinning its environment fixes it like a stable function, but otherwise it is volatile. */
   static final String CLOCK = "clock_timestamp";
 
@@ -191,13 +194,15 @@ final class TimeFunctions {
                 DateTimes.toLocal(a.integer(0), zone.apply(a))));
     library
         .define("to_char", TEXT, kind, TEXT)
+        .revised(NEEDS_ESCAPES)
         .stable()
         .as(a ->
             (isFinite(a.integer(0)) && !a.text(1).isEmpty())
                 ? TimeTemplate.format(
                     a.text(1),
                     DateTimes.localDateTime(DateTimes.toLocal(a.integer(0), zone.apply(a))),
-                    a.sessionRevised())
+                    a.sessionRevised(),
+                    a.revised())
                 : null);
     defineExtract(
         library, kind, zoned, a -> TimeFields.of(a, a.type(1), a.integer(1), zone.apply(a)));
@@ -220,9 +225,14 @@ final class TimeFunctions {
         .define("justify_interval", INTERVAL, INTERVAL)
         .revised(_ -> true)
         .as(a -> justify(a.interval(0), a.revised()));
-    library.define("to_date", DATE, TEXT, TEXT).stable().as(a -> DateTimes.dateOf(read(a)));
+    library
+        .define("to_date", DATE, TEXT, TEXT)
+        .revised(NEEDS_ESCAPES)
+        .stable()
+        .as(a -> DateTimes.dateOf(read(a)));
     library
         .define("to_timestamp", TIMESTAMPTZ, TEXT, TEXT)
+        .revised(NEEDS_ESCAPES)
         .stable()
         .as(a -> DateTimes.toInstant(read(a), a.zone()));
     defineExtract(
@@ -254,7 +264,7 @@ final class TimeFunctions {
 
   private static long read(Arguments a) {
     return a.sessionRevised()
-        ? TemplateReader.read(a.text(1), a.text(0))
+        ? TemplateReader.read(a.text(1), a.text(0), a.revised())
         : TimeTemplate.readOriginally(a.text(1), a.text(0));
   }
 

@@ -60,12 +60,14 @@ final class TimeTemplate {
     }
   }
 
+  /** A backslash escapes a quote anywhere, and any character inside quotes, which may stay open. */
   private static final Pattern ITEM =
-      Pattern.compile(
-          "\"(?<quoted>[^\"]*)\"|(?<bare>FM)?(?:(?<digits>"
-              + Arrays.stream(Digits.values()).map(Digits::name).collect(Collectors.joining("|"))
-              + ")(?!(?<=SS)SS)|(?<name>MONTH|MON|DAY|DY|AM|PM))|(?<other>(?!T[^HMZ]|T$)[a-z]+)|.",
-          Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+      itemPattern("\\\\\"|(?<escapes>)\"(?<quoted>(?:[^\"\\\\]++|\\\\.?)*+)\"?");
+
+  /** For stored calls without a {@link Revisions revision}. */
+  private static final Pattern ITEM_WITHOUT_ESCAPES = itemPattern("\"(?<quoted>[^\"]*)\"");
+
+  private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
   private static final Pattern NUMBER = Pattern.compile("\\s*\\d{1,9}");
 
   /** PostgreSQL knows a pattern in upper case, in lower case and, for a name, with a capital. */
@@ -74,9 +76,24 @@ final class TimeTemplate {
 
   private TimeTemplate() {}
 
+  private static Pattern itemPattern(String literals) {
+    return Pattern.compile(
+        literals
+            + "|(?<bare>FM)?(?:(?<digits>"
+            + Arrays.stream(Digits.values()).map(Digits::name).collect(Collectors.joining("|"))
+            + ")(?!(?<=SS)SS)|(?<name>MONTH|MON|DAY|DY|AM|PM))|(?<other>(?!T[^HMZ]|T$)[a-z]+)|.",
+        Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+  }
+
+  /** Returns whether a template may read differently with escapes than without. */
+  static boolean needsEscapes(String template) {
+    return template.contains("\\") || template.chars().filter(each -> each == '"').count() % 2 != 0;
+  }
+
   /** Returns a template's parts, and refuses those that PostgreSQL would split another way. */
-  static List<MatchResult> items(String template) {
-    List<MatchResult> items = ITEM.matcher(template).results().toList();
+  static List<MatchResult> items(String template, boolean escapes) {
+    List<MatchResult> items =
+        (escapes ? ITEM : ITEM_WITHOUT_ESCAPES).matcher(template).results().toList();
     for (MatchResult item : items) {
       if (isPattern(item) && !KNOWN_CASE.matcher(item.group()).matches()) {
         throw unsupported(item.group());
@@ -93,8 +110,10 @@ final class TimeTemplate {
     return item.group("digits") != null || item.group("name") != null;
   }
 
-  static String format(String template, LocalDateTime time, boolean revised) {
-    return (revised ? items(template).stream() : ITEM.matcher(template).results())
+  static String format(String template, LocalDateTime time, boolean revised, boolean escapes) {
+    return (revised
+            ? items(template, escapes).stream()
+            : ITEM_WITHOUT_ESCAPES.matcher(template).results())
         .map(item -> format(item, time))
         .collect(Collectors.joining());
   }
@@ -144,7 +163,8 @@ final class TimeTemplate {
     if (item.group("other") != null) {
       throw unsupported(item.group());
     }
-    return Objects.requireNonNullElse(item.group("quoted"), item.group());
+    String text = Objects.requireNonNullElse(item.group("quoted"), item.group());
+    return item.namedGroups().containsKey("escapes") ? ESCAPE.matcher(text).replaceAll("$1") : text;
   }
 
   static Digits readable(MatchResult item) {
@@ -167,7 +187,7 @@ final class TimeTemplate {
    */
   static long readOriginally(String template, String text) {
     Map<Digits, Integer> fields = new EnumMap<>(Digits.class);
-    List<MatchResult> items = ITEM.matcher(template).results().toList();
+    List<MatchResult> items = ITEM_WITHOUT_ESCAPES.matcher(template).results().toList();
     int at = 0;
     for (int i = 0; i < items.size() && at < text.length(); i++) {
       MatchResult item = items.get(i);

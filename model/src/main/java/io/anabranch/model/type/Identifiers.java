@@ -1,10 +1,14 @@
 package io.anabranch.model.type;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** PostgreSQL's rules for which names need quotes. */
+/** PostgreSQL's rules for how long a name is, and which names need quotes. */
 public final class Identifiers {
+  /** The longest name, in bytes of UTF-8. */
+  public static final int MAX_BYTES = 63;
+
   private static final Pattern PLAIN = Pattern.compile("[a-z_][a-z0-9_]*");
 
   private static final Set<String> RESERVED =
@@ -40,6 +44,19 @@ public final class Identifiers {
     boolean plain =
         PLAIN.matcher(name).matches() && !RESERVED.contains(name) && !SPECIAL.contains(name);
     return plain ? name : '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** Cuts a name to at most that many bytes, between characters. */
+  public static String clip(String name, int maxBytes) {
+    byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+    if (bytes.length <= maxBytes) {
+      return name;
+    }
+    int end = maxBytes;
+    while ((bytes[end] & 0xC0) == 0x80) {
+      end--;
+    }
+    return new String(bytes, 0, end, StandardCharsets.UTF_8);
   }
 
   /** Returns the words that cannot name a table or column unless quoted. */

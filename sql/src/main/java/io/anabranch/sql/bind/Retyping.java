@@ -42,27 +42,8 @@ public final class Retyping {
     return rebuild(
         expr,
         operands(expr, Retyping::withoutCoercion).stream()
-            .map(operand -> rebindOperand(expr, operand, columns))
+            .map(operand -> rebind(operand, columns))
             .toList());
-  }
-
-  /**
-   * PostgreSQL's operators and functions read a varchar as text, and go on doing so whatever it
-   * becomes.
-   */
-  private static Expr rebindOperand(
-      Expr parent, Expr operand, Map<ColumnId, ? extends Expr> columns) {
-    Expr rebound = rebind(operand, columns);
-    boolean readAsText =
-        switch (operand.type().kind()) {
-          case VARCHAR ->
-              parent instanceof Expr.Call
-                  || parent instanceof Expr.Compare
-                  || parent instanceof Expr.In;
-          case CHAR -> parent instanceof Expr.Call;
-          default -> false;
-        };
-    return readAsText && !rebound.type().isText() ? Typing.cast(rebound, Type.TEXT) : rebound;
   }
 
   /** Rebinds a value that is stored in a column, whose own type may be new too. */
@@ -132,16 +113,6 @@ public final class Retyping {
         expr, node -> node instanceof Expr.Cast cast && isIdle(cast) ? cast.operand() : node);
   }
 
-  /**
-   * Rebinds a check or an index whose columns change their types under it. PostgreSQL has by then
-   * forgotten the casts that had no effect.
-   */
-  public static Expr follow(Expr expr, Map<ColumnId, ? extends Expr> columns) {
-    return Collections.disjoint(Exprs.columns(expr), columns.keySet())
-        ? expr
-        : rebind(withoutIdleCasts(expr), columns);
-  }
-
   /** Returns a node's operands without the casts that binding them would add again. */
   public static List<Expr> writtenOperands(Expr node) {
     return operands(node, Retyping::asWritten);
@@ -209,7 +180,7 @@ public final class Retyping {
         constant.type(), Objects.requireNonNull(Exprs.value(constant)), ZoneOffset.UTC);
   }
 
-  private static Expr rebuild(Expr node, List<Expr> operands) {
+  static Expr rebuild(Expr node, List<Expr> operands) {
     return switch (node) {
       case Expr.Cast cast -> cast(cast, operands.getFirst());
       case Expr.Call call -> call(call, operands);

@@ -9,6 +9,7 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.bind.KeptCasts;
 import io.anabranch.sql.bind.Retyping;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.TableAction;
@@ -184,7 +185,7 @@ final class ColumnEdits {
     table.indexes.replaceAll(index ->
         index.map(expr ->
             StoredExpressions.requireImmutable(
-                Retyping.follow(expr, retyped), "index expression")));
+                KeptCasts.follow(expr, retyped), "index expression")));
     table.checks.replaceAll(check -> expressions.retyped(check, retyped));
     for (Column column : List.copyOf(table.columns)) {
       if (column.generated() != null

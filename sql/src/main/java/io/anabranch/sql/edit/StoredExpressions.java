@@ -16,6 +16,7 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.bind.KeptCasts;
 import io.anabranch.sql.bind.Parameters;
 import io.anabranch.sql.bind.Retyping;
 import io.anabranch.sql.bind.Scope;
@@ -85,7 +86,7 @@ final class StoredExpressions {
   Check retyped(Check check, Map<ColumnId, Expr> columns) {
     return check.map(condition ->
         Exprs.pin(
-            Typing.condition(Retyping.follow(condition, columns), "CHECK"),
+            Typing.condition(KeptCasts.follow(condition, columns), "CHECK"),
             new Environment(0, environment.timeZone()),
             0,
             List.of()));

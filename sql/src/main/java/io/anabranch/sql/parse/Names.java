@@ -1,13 +1,12 @@
 package io.anabranch.sql.parse;
 
 import io.anabranch.model.type.Identifiers;
-import java.nio.charset.StandardCharsets;
 import java.util.Set;
 
 /** PostgreSQL's rules for the names of tables, columns and the like. */
 public final class Names {
   /** The longest name, in bytes of UTF-8. Longer ones are cut. */
-  public static final int MAX_BYTES = 63;
+  public static final int MAX_BYTES = Identifiers.MAX_BYTES;
 
   private Names() {}
 
@@ -18,15 +17,7 @@ public final class Names {
 
   /** Cuts a name to at most that many bytes, between characters. */
   public static String clip(String name, int maxBytes) {
-    byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
-    if (bytes.length <= maxBytes) {
-      return name;
-    }
-    int end = maxBytes;
-    while ((bytes[end] & 0xC0) == 0x80) {
-      end--;
-    }
-    return new String(bytes, 0, end, StandardCharsets.UTF_8);
+    return Identifiers.clip(name, maxBytes);
   }
 
   /** Returns the words that cannot name a table or column unless quoted. */

@@ -49,6 +49,17 @@ class StoredExpressionsTest {
   }
 
   @Test
+  void aTemplateFromBeforeEscapesKeepsItsBackslashes() {
+    var today =
+        (Expr.Call)
+            new Binder(Scope.EMPTY, Parameters.none())
+                .bind(Parser.parseTerm("to_char(timestamp '2021-01-03', '\\\"YYYY\\\"')"));
+    assertThat(result(today)).isEqualTo("\"2021\"");
+    assertThat(result(new Expr.Call(today.type(), today.function(), today.arguments())))
+        .isEqualTo("\\YYYY\\");
+  }
+
+  @Test
   void keepTheirMeaningWhenAColumnChangesItsPrecision() {
     ColumnId column = new ColumnId(1);
     Expr stored =

@@ -57,7 +57,8 @@ class ClientToolsTest {
                 "\\l")
             .succeeded();
     assertThat(out).hasContent("1,\"a,b\"\n2,\n");
-    assertThat(output).contains("COPY 2", "Access method: heap", " permanent ", " production ");
+    assertThat(output)
+        .contains("COPY 2", "Access method: heap", " permanent ", " production ", " C.UTF-8 ");
     cluster.ok("branch", "create", "listed");
     assertThat(Program.psql(cluster.url("listed"), "-c", "\\l", "-c", "\\dt").succeeded())
         .contains(" listed ", " files ");
