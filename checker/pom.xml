@@ -38,7 +38,6 @@
       <!-- scripts/checker runs from target/lib and this module's jar. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.11.0</version>
         <executions>
           <execution>
             <phase>package</phase>

@@ -35,7 +35,6 @@
       <!-- The launcher and the release archive run from target/lib and this module's jar. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.11.0</version>
         <executions>
           <execution>
             <phase>package</phase>

@@ -116,6 +116,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | Entry | Subject |
 | --- | --- |
 | [simulation](simulation.md) | The simulation runs the real classes |
+| [one-queue-of-tests](one-queue-of-tests.md) | CI builds once, and runs all else side by side |
 | [modelling-branches](modelling-branches.md) | Two models of a branch |
 | [bugs-found-by-faults](bugs-found-by-faults.md) | The outside checker, and what it found |
 | [last-check-of-the-promises](last-check-of-the-promises.md) | An independent record of clients under faults, after the fixes of 0.3.0 |

@@ -1,9 +1,10 @@
+# shellcheck shell=bash
 # Sourced by the launcher, with $root set. Keeps a runnable build of the checkout.
 #
 # Each build is copied to a folder of its own and never changed, so that running nodes are not
 # disturbed when the source is built again.
 
-builds=$root/target/builds
+builds=${root:?}/target/builds
 
 is_fresh() {
   [[ -f $builds/current/stamp &&

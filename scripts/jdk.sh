@@ -1,3 +1,4 @@
+# shellcheck shell=bash
 # Sourced by the other scripts. Exports JAVA_HOME as a JDK of version 25, or says how to get one.
 
 is_jdk_25() {

@@ -38,8 +38,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Tasks are continuations. Files go to memory, where a sync costs nothing. -->
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow --add-opens=java.base/jdk.internal.vm=ALL-UNNAMED -Djava.io.tmpdir=/dev/shm -XX:+UseParallelGC -Xmx4g</argLine>
+          <argLine>@../.mvn/test.options @test.options</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -26,12 +26,19 @@ public final class CommandLine {
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",
                 "-XX:-UsePerfData"));
+    String archive = System.getProperty("anabranch.archive");
+    if (archive != null) {
+      command.addAll(List.of("-XX:SharedArchiveFile=" + archive, "-Xlog:disable"));
+    }
     // The test's own classes are in no build folder, so its failpoints' folder carries the mark.
     command.add("-Danabranch.lib=" + environment.getOrDefault(Failpoints.FOLDER_VARIABLE, ""));
     command.add("io.anabranch.cli.Main");
     command.addAll(arguments);
     var builder = new ProcessBuilder(command);
-    builder.environment().keySet().removeIf(name -> name.startsWith("ANABRANCH_"));
+    builder
+        .environment()
+        .keySet()
+        .removeIf(name -> name.startsWith("ANABRANCH_") && !name.equals("ANABRANCH_JAVA_OPTIONS"));
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     builder.environment().putAll(environment);
     return builder;

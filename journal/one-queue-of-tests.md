@@ -1,0 +1,47 @@
+# One queue of tests
+
+## The problem
+
+CI took 27 minutes on 32 cores, and printed no times. Reading `check` showed five phases in a row, of which only one could fill the machine:
+
+1. Linters, and a build with Error Prone on four threads.
+2. Unit tests, four modules at a time.
+3. Two more builds.
+4. System tests in 12 JVMs, in no useful order, beside the simulation's classes, one after another.
+5. 42 regression scripts, eight at a time.
+
+Each phase ended with a tail on a nearly idle machine, and the first failure hid all later ones.
+
+## What was measured
+
+No idle machine was at hand. These are single runs on eight shared cores, so processor time is the figure to trust.
+
+| what | processor time |
+| --- | --- |
+| Starting a cluster of 5 nodes, and one of 11 | 24 s and 74 s |
+| The small one through five merges and 2,500 writes | 73 s |
+| The same with only the compiler's first tier | 45 s, of which 19 s to start |
+| One command of the tool, as tests started it | 0.83 s |
+| The same from the launcher's archive of classes | 0.50 s |
+
+Compiling everything without Error Prone took 17 s of wall time. Error Prone took minutes, and no test needs its output.
+
+## What was chosen
+
+One quick build, and then every test class, script and module is a job in a queue, the longest first (`scripts/stages`). Error Prone runs beside them, into a folder
+of its own. The simulation runs three classes at a time at nice 19, since several have fewer seeds than the machine has cores.
+
+The tests' commands use the archive. Tests with little data run their nodes on the first tier, as the checker always has. Tests of limits, faults and times keep the
+product's own options, as do all regression scripts, since some of those measure memory that the compiler takes.
+
+The first `.ci/seconds` was a guess from the number of clusters that each class starts.
+
+## What was not
+
+| option | why not |
+| --- | --- |
+| Run the old phases side by side | 12 JVMs and 8 scripts make 20 clusters at the start and few at the end. One queue keeps the load even, which is what keeps tests in real time steady |
+| One Maven for each class | Maven 3.8 finds a sibling module's classes only by running its phases, and several in one folder share Surefire's temporary files |
+| Share clusters between classes | Classes own the database `production` and its table names, and a failure would spread. About 110 starts come to an estimated two minutes of the machine |
+| Run the tool inside the test's JVM | Tests would no longer see its exit codes, environment and streams as users do |
+| Fewer seeds | That would weaken the simulation |
