@@ -57,6 +57,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [large-commits](large-commits.md) | A large transaction is staged, committed and drained |
 | [one-instant](one-instant.md) | Logical stamps let a query read all shards at one instant |
 | [moments](moments.md) | The change log is cut at a stamp, and a time only labels it |
+| [locking-cursors](locking-cursors.md) | A cursor that locks runs once, and only the plain form skips changed rows |
 | [hot-rows](hot-rows.md) | A lock passes on before its commit is applied |
 | [saved-transactions](saved-transactions.md) | Open transactions outlive their leader |
 | [orphaned-locks](orphaned-locks.md) | A waiter finds out whether a lock's owner is gone |

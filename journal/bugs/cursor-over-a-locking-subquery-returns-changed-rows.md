@@ -16,3 +16,5 @@ A row that is skipped gives its places back, also one that an outer `WHERE` drop
 **Along the way.** Computing the outer queries only as rows are fetched is PostgreSQL's way, and covers every form. But a read that begins late would see the transaction's later writes, and rows under an outer limit would be locked late even if nothing is skipped.
 
 **Later.** The fix for [other forms of query](cursor-over-a-union-with-locks-returns-changed-rows.md) replaced both classes.
+
+**Since 0.4.0** such a cursor [runs once](../locking-cursors.md), and a fetch after the write is refused. `refused-cursors.txt` took the place of the script.

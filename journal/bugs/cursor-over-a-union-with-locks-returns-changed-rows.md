@@ -18,3 +18,5 @@ What decides a row's fate is when it is read, so `row_number()` and a spilled `W
 **Along the way.** One lazy pass alone would lock late, and so bring back the [failure at a harmless merge](locking-cursor-fails-at-a-harmless-merge.md). A second pass without records of functions would take each advisory lock twice.
 
 **Left.** A shard is sent the values of its scan's subqueries when the scan begins. PostgreSQL computes one under a `CASE` only when a row needs it, so it may skip a row there that Anabranch had already read.
+
+**Since 0.4.0** such a cursor [runs once](../locking-cursors.md), and a fetch after the write is refused. `refused-cursors.txt` took the place of the script.

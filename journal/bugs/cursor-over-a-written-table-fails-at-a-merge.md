@@ -6,4 +6,5 @@
 
 **Cause.** The swap has translated the transaction's writes, and the cursor's plan is of the old schema.
 
-**Open.** Reading past the transaction would miss its writes. The shard would have to keep them in the old schema too. That is not tried.
+**Fix.** Reading past the transaction would miss its writes, and the shard keeps them in one schema only. So the gateway computes all rows of such a cursor when it starts.
+[The script](../../regressions/sql/cursor-over-a-written-table-fails-at-a-merge.py) holds the fix.

@@ -9,3 +9,5 @@
 **Fix.** If the transaction first wrote the table after the cursor began, such a read goes past the transaction, at the cursor's instant. A shard cannot show only a transaction's earlier writes, so if it wrote the table both before and since, the fetch fails with `40001`.
 
 **Test.** "The subquery of a row that takes another's place sees no later write" in `conversations.txt`. No test reaches the `40001`.
+
+**Since 0.4.0** such a cursor [runs once](../locking-cursors.md), and a fetch after the write is refused. `refused-cursors.txt` took the place of the script.

@@ -13,6 +13,8 @@ After a change that the first pass did not make, it calls afresh. Each formula h
 **What failed.** The first attempt recorded each call with the locked row that was read last, and left out those of skipped rows. It passed the script, but a sort between the lock and the call still gave a wrong value.
 By reading, it also broke a row that reads the setting of the row before it. A result depends on the changes before it, not on its row.
 
-**Test.** [The script](../../regressions/sql/skipped-row-shifts-a-cursors-volatile-values.py), which `./check` runs, and seven conversations in `conversations.txt`, from "A locking cursor passes over what functions gave for a skipped row" on.
+**Test.** The script, which `./check` runs, and seven conversations in `conversations.txt`, from "A locking cursor passes over what functions gave for a skipped row" on.
 
 **Left.** [The skipped row's own changes are still made.](cursor-takes-a-skipped-rows-advisory-lock.md) Within one formula, the next row still gets the skipped row's draws.
+
+**Since 0.4.0** such a cursor [runs once](../locking-cursors.md), and a fetch after the write is refused. `refused-cursors.txt` took the place of the script.

@@ -5,7 +5,7 @@ Right: all its rows, as without the write. Here the next fetch gives 40001, "the
 Cause: `PastQueries.run` answers as stale if the table has changed and the transaction is open on that shard (`CrossedSwaps.mayGoOn`), since its writes are in the new schema.
 With `control` the transaction writes nothing.
 
-Status: open
+Status: fixed, checked
 """
 
 import os

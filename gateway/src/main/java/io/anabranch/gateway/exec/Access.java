@@ -9,6 +9,7 @@ import io.anabranch.model.row.Sharding;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
@@ -68,6 +69,10 @@ public final class Access {
         index == null
             && spans.stream()
                 .allMatch(span -> span.prefix().size() == table.primaryKey().columns().size());
+  }
+
+  public TableId tableId() {
+    return table.id();
   }
 
   public boolean isOrdered() {

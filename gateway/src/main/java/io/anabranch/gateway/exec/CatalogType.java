@@ -1,6 +1,7 @@
 package io.anabranch.gateway.exec;
 
 import io.anabranch.model.type.Type;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**

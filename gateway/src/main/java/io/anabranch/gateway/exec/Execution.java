@@ -1,6 +1,5 @@
 package io.anabranch.gateway.exec;
 
-import com.google.common.collect.Iterables;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.MemoryBudget;
@@ -10,7 +9,6 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.expr.Steps;
 import io.anabranch.model.schema.Table;
-import io.anabranch.model.type.Type;
 import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
 import java.util.AbstractList;
@@ -44,13 +42,7 @@ public final class Execution implements AutoCloseable {
   private @Nullable ReadPoint readPoint;
   private boolean askedShards;
   private boolean schemaIsSure;
-  private @Nullable Rehearsal rehearsal;
-
-  /** What {@link #once} has computed from rows, which another pass must compute again. */
-  public interface OfOnePass extends AutoCloseable {
-    @Override
-    default void close() {}
-  }
+  private boolean cursor;
 
   public Execution(Session session, Slots slots, List<Object> parameters) {
     this.session = session;
@@ -107,29 +99,13 @@ public final class Execution implements AutoCloseable {
     onlyRead = read;
   }
 
-  /** Starts the plan's work afresh, at the same instant. */
-  void beginPass(Rehearsal of) {
-    rehearsal = of;
-    frame.drawFrom(of::draw);
-    memory.releaseAll();
-    longestRow = SHORT_ROW_BYTES;
-    if (remembered != null) {
-      Iterables.filter(remembered.values(), OfOnePass.class).forEach(OfOnePass::close);
-      remembered.values().removeIf(OfOnePass.class::isInstance);
-    }
+  /** Notes that other statements may run before this one's last row is sent. */
+  public void noteCursor() {
+    cursor = true;
   }
 
-  /** Returns null unless the statement locks rows, and others may run before its last is sent. */
-  public @Nullable Rehearsal rehearsal() {
-    return rehearsal;
-  }
-
-  /**
-   * Returns rows that PostgreSQL reads to their end before it uses one. Only a cursor that locks
-   * can tell, so only that does the same.
-   */
-  public RowSource readAtOnce(RowSource rows, List<Type> types) {
-    return rehearsal == null ? rows : Sorter.sort(this, rows, types, RowOrder.NONE, Long.MAX_VALUE);
+  public boolean isCursor() {
+    return cursor;
   }
 
   public void checkCancelled() {

@@ -74,21 +74,10 @@ public final class Formula {
   }
 
   public @Nullable Object evaluate(Execution execution) {
-    Rehearsal rehearsal = execution.rehearsal();
-    if (rehearsal == null) {
-      return evaluator.evaluate(execution.frame());
-    }
-    Formula outer = rehearsal.drawFor(this);
-    try {
-      return evaluator.evaluate(execution.frame());
-    } finally {
-      rehearsal.drawFor(outer);
-    }
+    return evaluator.evaluate(execution.frame());
   }
 
   public boolean holds(Execution execution) {
-    return execution.rehearsal() == null
-        ? evaluator.test(execution.frame())
-        : Boolean.TRUE.equals(evaluate(execution));
+    return evaluator.test(execution.frame());
   }
 }

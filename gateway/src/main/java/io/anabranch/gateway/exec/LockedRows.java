@@ -75,16 +75,13 @@ public final class LockedRows implements RowSource {
       List<Integer> keyPositions,
       RowSource rows,
       boolean inTurn) {
-    Rehearsal rehearsal = execution.rehearsal();
-    return rehearsal == null || !rehearsal.isOver()
-        ? rows
-        : new LockedRows(
-            execution,
-            table,
-            keyPositions,
-            rehearsal.endedAt(),
-            rows,
-            inTurn ? 1 : MOST_ROWS_AHEAD);
+    return new LockedRows(
+        execution,
+        table,
+        keyPositions,
+        execution.session().work().mark(),
+        rows,
+        inTurn ? 1 : MOST_ROWS_AHEAD);
   }
 
   @Override

@@ -44,6 +44,11 @@ public interface RowSource extends AutoCloseable {
     };
   }
 
+  /** Returns a view of the same rows, closing which leaves this source open. */
+  default RowSource leftOpen() {
+    return () -> next();
+  }
+
   /** Returns the same rows, and runs the action when they are closed. */
   default RowSource onClose(Runnable action) {
     RowSource input = this;

@@ -1,9 +1,6 @@
 package io.anabranch.gateway.exec;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
-import io.anabranch.base.Wire;
 import io.anabranch.gateway.session.Work;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -23,8 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -94,13 +89,11 @@ public final class ShardStep {
   public Result run(Execution execution, Map<Integer, Arguments> arguments) {
     ReadPoint point = plan.operation() instanceof Operation.Insert ? null : execution.readPoint();
     Work work = execution.session().work();
-    Rehearsal rehearsal = execution.rehearsal();
+
     boolean reads = !plan.operation().locks();
     Result result;
     if (reads && execution.isSchemaSure() && !work.hasWritten(table.id())) {
       result = work.queryCommitted(plan, arguments, point);
-    } else if (reads && rehearsal != null && rehearsal.isOver()) {
-      result = work.queryAsOf(rehearsal.endedAt(), table, plan, arguments, point);
     } else {
       result = work.execute(plan, arguments, point);
     }
@@ -110,38 +103,16 @@ public final class ShardStep {
 
   /** Runs a query, of which each shard gives its rows in this order. */
   public RowSource query(Execution execution, Map<Integer, Arguments> arguments, RowOrder order) {
-    return answer(execution, arguments, () -> rows(execution, run(execution, arguments), order));
+    return rows(execution, run(execution, arguments), order);
   }
 
   /** Runs it on one key, whose row an earlier query of the statement has found on a shard. */
   public @Nullable List<Object> runOnFound(Execution execution, int shard, Bytes key) {
     Arguments ofKey = arguments(execution).withKeys(List.of(key));
-    Supplier<RowSource> ask =
-        () -> {
-          Begun found = Objects.requireNonNull(execution.readPoint()).foundOn(shard);
-          return rows(execution, run(execution, Map.of(shard, ofKey.begun(found))), RowOrder.NONE);
-        };
-    try (RowSource rows = answer(execution, Map.of(shard, ofKey), ask)) {
+    Begun found = Objects.requireNonNull(execution.readPoint()).foundOn(shard);
+    try (RowSource rows = query(execution, Map.of(shard, ofKey.begun(found)), RowOrder.NONE)) {
       return rows.next();
     }
-  }
-
-  private RowSource answer(
-      Execution execution, Map<Integer, Arguments> arguments, Supplier<RowSource> ask) {
-    Rehearsal rehearsal = execution.rehearsal();
-    if (rehearsal == null) {
-      return ask.get();
-    }
-    Hasher request = Hashing.sha256().newHasher();
-    new TreeMap<>(arguments)
-        .forEach((shard, its) ->
-            request.putInt(shard).putBytes(Wire.encode(Arguments.class, its).array()));
-    return rehearsal.answer(
-        this,
-        Bytes.wrap(request.hash().asBytes()),
-        plan.resultTypes(),
-        plan.operation().locks(),
-        ask);
   }
 
   /** Returns the shard of the row that has these values in its primary key. */

@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a query, for several readers. Rows are computed as the foremost reader asks for them,
- * until they outgrow memory: then all the rest go to a file, a locking cursor's still one by one.
+ * until they outgrow memory: then all the rest go to a file.
  */
-public final class SharedRows implements Execution.OfOnePass {
+public final class SharedRows implements AutoCloseable {
   private final Execution execution;
   private final List<Type> types;
   private final RowSource source;
@@ -78,17 +78,13 @@ public final class SharedRows implements Execution.OfOnePass {
       exhausted = true;
       return false;
     }
-    if (rest != null) {
-      rest.append(execution, row);
-      return true;
-    }
+
     held.add(row);
     long size = RowSizes.of(row);
     heldBytes += size;
     if (!memory.tryReserve(size) || heldBytes > Limits.SORT_MEMORY_BYTES) {
-      Rehearsal rehearsal = execution.rehearsal();
-      exhausted = rehearsal == null || !rehearsal.isOver();
-      rest = SpillFile.of(execution, types, exhausted ? source : RowSource.EMPTY);
+      exhausted = true;
+      rest = SpillFile.of(execution, types, source);
     }
     return true;
   }

@@ -76,15 +76,6 @@ final class SpillFile implements AutoCloseable {
     return bytes;
   }
 
-  /** Adds a row, which the present readers will come to as well. */
-  void append(Execution execution, List<Object> row) {
-    try {
-      write(execution, RowSource.of(List.of(row)), 1024);
-    } catch (IOException e) {
-      throw failed(e);
-    }
-  }
-
   RowSource read() {
     var input = new DataInputStream(new BufferedInputStream(new Reader(), READ_BUFFER_BYTES));
     return new RowSource() {

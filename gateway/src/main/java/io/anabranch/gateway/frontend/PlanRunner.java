@@ -4,7 +4,6 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Execution;
 import io.anabranch.gateway.exec.Outcome;
-import io.anabranch.gateway.exec.Rehearsal;
 import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowOrder;
 import io.anabranch.gateway.exec.RowSource;
@@ -19,7 +18,6 @@ import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.sql.syntax.SessionStatement;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 
 /**
  * Starts a planned statement, and starts it again where the client need never know: on a newer
@@ -132,20 +130,18 @@ final class PlanRunner {
     enter(plan, alone && !reshaped);
     Execution execution = new Execution(session, plan.slots(), portal.parameters.values(plan));
     boolean locks = plan.effect() == Planned.Effect.LOCKS;
-    boolean lockingCursor = locks && portal.isCursor() && !alone;
-    List<ResultColumn> expected = columns;
-    UnaryOperator<RowSource> asExpected =
-        given ->
-            reshaped
-                ? portal.statement.reshaper.reshape(
-                    given, plan, Objects.requireNonNull(expected), execution)
-                : given;
+    boolean cursor = portal.isCursor() && !alone && !plan.writes();
+    boolean skips = cursor && plan.tables().skipsChangedRows();
+    if (cursor) {
+      execution.noteCursor();
+    }
     try {
-      Outcome outcome =
-          lockingCursor
-              ? Rehearsal.play(execution, plan.command()::run, asExpected)
-              : plan.command().run(execution);
-      RowSource rows = asExpected.apply(outcome.rows());
+      Outcome outcome = plan.command().run(execution);
+      RowSource rows =
+          reshaped
+              ? portal.statement.reshaper.reshape(
+                  outcome.rows(), plan, Objects.requireNonNull(columns), execution)
+              : outcome.rows();
       if (!plan.writes()) {
         rows =
             rows.map(row -> {
@@ -153,14 +149,18 @@ final class PlanRunner {
               return row;
             });
         // The transaction may yet change a locking cursor's first row.
-        rows = lockingCursor ? rows : rows.prefetched();
+        rows = skips ? rows : rows.prefetched();
         if (plan.usesTables()) {
           execution.requireSchema(plan.schemaVersion());
         }
       }
+      // After a swap, no shard can show the transaction's writes in the schema of a later read.
+      boolean late = LateRows.mayComeFrom(statement.statement(), plan);
+      boolean readsOwnWritesLate =
+          cursor && late && plan.tables().read().stream().anyMatch(work::hasWritten);
       // Whatever can fail must fail before the commit, and the commit before any row is sent. A
       // query locks all its rows before it sends one, since it may have to start again for any.
-      if ((locks && !lockingCursor) || (alone && reshaped && plan.writes())) {
+      if ((locks && !skips) || readsOwnWritesLate || (alone && reshaped && plan.writes())) {
         rows =
             Sorter.sort(
                 execution,
@@ -169,11 +169,14 @@ final class PlanRunner {
                 RowOrder.NONE,
                 Long.MAX_VALUE);
       }
+      if (cursor && locks && !skips) {
+        rows = whileUnwritten(rows, plan);
+      }
       if (alone && plan.effect() != Planned.Effect.READS) {
         work.commitRows();
       }
       rows =
-          LateRows.mayComeFrom(statement.statement(), plan)
+          late
               ? new LateRows(rows, Objects.requireNonNull(columns), execution)
               : rows.onClose(execution::close);
       return new Portal.Started(
@@ -182,6 +185,24 @@ final class PlanRunner {
       execution.close();
       throw e instanceof RejectedRowException rejected ? rejected.error() : e;
     }
+  }
+
+  /** PostgreSQL would leave out the changed rows, and with them whatever was computed from them. */
+  private RowSource whileUnwritten(RowSource rows, Planned plan) {
+    int lockedAt = work.mark();
+    int newTablesAt = work.newTables().mark();
+    return rows.map(row -> {
+      if (work.newTables().mark() != newTablesAt
+          || plan.tables().locked().stream()
+              .anyMatch(table -> work.hasWrittenSince(lockedAt, table))) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "fetching from this locking cursor after a write to its table is not supported",
+            "Only a plain SELECT ... FOR UPDATE of one table can skip the rows that have changed.",
+            "Fetch all the cursor's rows before you change the table.");
+      }
+      return row;
+    });
   }
 
   private void enter(Planned plan, boolean mayCommitItself) {

@@ -255,10 +255,11 @@ final class GatewayTerms {
                   type.isInteger() ? asOid(argument) : argument, type, call.name());
             })
             .toList();
+    List<Formula> arguments = Formula.all(bound);
     Expr.Parameter result =
         slots.computed(
             function.result(),
-            new SystemCall(function, SystemFunctions.hasEffect(call.name()), bound));
+            execution -> function.apply(execution, Formula.evaluate(arguments, execution)));
     slots.holding(SystemFunctions.isVoid(call.name()) ? CatalogType.Scalar.VOID : null, result);
     return SystemFunctions.hasEffect(call.name()) || bound.stream().anyMatch(slots::hasEffect)
         ? slots.withEffect(result)

@@ -12,7 +12,6 @@ import io.anabranch.gateway.introspect.SystemTables;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Typing;
 import io.anabranch.model.schema.Table;
-import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
@@ -45,8 +44,6 @@ final class Joins {
 
   /** Whether the last item stands for the select list's functions, which come after WHERE. */
   private boolean multiplied;
-
-  private Expr.@Nullable Parameter newRow;
 
   Joins(Names names) {
     this.names = names;
@@ -90,11 +87,6 @@ final class Joins {
               : items.get(Math.max(0, names.rangesRead.length() - 1));
       (last.optional() ? last.conditionsAfter() : last.conditions()).add(bound);
     }
-  }
-
-  /** Returns the number of the row at hand, if it reads a table that the transaction creates. */
-  Expr.@Nullable Parameter newRow() {
-    return newRow;
   }
 
   List<Expr.Parameter> registers() {
@@ -204,8 +196,8 @@ final class Joins {
   }
 
   private QueryPlan newTable(Table table) {
-    newRow = names.planning.slots.register(Type.BIGINT);
-    return NewTablePlanner.scan(names.planning, table, newRow);
+
+    return NewTablePlanner.scan(names.planning, table);
   }
 
   private QueryPlan subquery(Query.FromQuery source, Names inner) {

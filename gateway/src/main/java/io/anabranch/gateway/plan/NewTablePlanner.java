@@ -6,10 +6,8 @@ import io.anabranch.gateway.exec.Defaults;
 import io.anabranch.gateway.exec.Execution;
 import io.anabranch.gateway.exec.Formula;
 import io.anabranch.gateway.exec.Outcome;
-import io.anabranch.gateway.exec.Rehearsal;
 import io.anabranch.gateway.exec.Relation;
 import io.anabranch.gateway.exec.ResultColumn;
-import io.anabranch.gateway.exec.RowOrder;
 import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.session.NewTables;
 import io.anabranch.model.expr.Expr;
@@ -26,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,51 +66,12 @@ final class NewTablePlanner {
         .map(table -> new NewTablePlanner(planning, table, target.alias()));
   }
 
-  /** Plans a read that leaves each row's number in a register. */
-  static QueryPlan scan(Planning planning, Table table, Expr.Parameter number) {
+  static QueryPlan scan(Planning planning, Table table) {
     planning.tableReads++;
     return new QueryPlan(
         columns(table),
-        execution -> {
-          Rehearsal rehearsal = execution.rehearsal();
-          int step = rehearsal == null ? held(execution).mark() : rehearsal.newTablesAt();
-          return RowSource.of(
-              Lists.transform(
-                  held(execution).rowsAsOf(step, table),
-                  row -> {
-                    execution.load(List.of(number), List.of((long) row.number()));
-                    return row.values();
-                  }));
-        });
-  }
-
-  /**
-   * Plans a FOR UPDATE of the rows that the input loads. It skips those that have since changed.
-   */
-  static Relation locked(
-      Planning planning,
-      Relation input,
-      Expr number,
-      List<Expr> values,
-      RowOrder order,
-      Paging paging) {
-    planning.locks = true;
-    List<Expr> numbered = Stream.concat(values.stream(), Stream.of(number)).toList();
-    Relation sorted =
-        Relations.finish(
-            Relations.project(input, null, numbered),
-            false,
-            numbered.stream().map(Expr::type).toList(),
-            order,
-            new Paging(null, null));
-    return execution ->
-        paging
-            .page(execution)
-            .of(
-                sorted
-                    .open(execution)
-                    .filter(row -> held(execution).isPresent(((Long) row.getLast()).intValue())))
-            .map(row -> row.subList(0, values.size()));
+        execution ->
+            RowSource.of(Lists.transform(held(execution).rows(table), NewTables.Row::values)));
   }
 
   WritePlan insert(Write.Insert insert) {

@@ -4,6 +4,7 @@ import io.anabranch.gateway.exec.Execution;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.Slots;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.Type;
 import java.util.List;
 import java.util.Set;
@@ -30,11 +31,19 @@ public record Planned(
     Effect effect,
     String verb,
     boolean usesTables,
+    Tables tables,
     boolean namesEnums,
     long heapBytes) {
   public boolean writes() {
     return effect == Effect.WRITES || effect == Effect.WRITES_AT_ONCE;
   }
+
+  /**
+   * The stored tables that it reads, and those whose rows it locks.
+   *
+   * @param skipsChangedRows whether its cursor leaves out the rows that its transaction changes
+   */
+  public record Tables(Set<TableId> read, Set<TableId> locked, boolean skipsChangedRows) {}
 
   /** Runs the statement. */
   public interface Command {

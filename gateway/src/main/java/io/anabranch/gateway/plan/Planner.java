@@ -94,6 +94,7 @@ public final class Planner {
         planning.locks ? Planned.Effect.LOCKS : Planned.Effect.READS,
         "SELECT FOR UPDATE",
         planning.tableReads > 0,
+        planning.tables(),
         planning.namesEnums,
         planning.heapBytes(plan.columns()));
   }
@@ -111,6 +112,7 @@ public final class Planner {
         plan.atOnce() && !planning.locks ? Planned.Effect.WRITES_AT_ONCE : Planned.Effect.WRITES,
         plan.verb(),
         true,
+        planning.tables(),
         planning.namesEnums,
         planning.heapBytes(plan.returning()));
   }

@@ -11,6 +11,7 @@ import io.anabranch.gateway.exec.Slots;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,7 @@ final class Planning {
   boolean readsAgainOrLate;
   int tableReads;
   boolean locks;
+  boolean skipsChangedRows;
   boolean readsCatalogs;
   boolean namesEnums;
 
@@ -145,5 +148,13 @@ final class Planning {
   /** Estimates the parts of the plan that its statement does not spell out. */
   long heapBytes(List<ResultColumn> results) {
     return HEAP_PER_VALUE * (slots.size() + results.size() + tableColumns);
+  }
+
+  Planned.Tables tables() {
+    return new Planned.Tables(idsOf(plainReads), idsOf(lockingReads), skipsChangedRows);
+  }
+
+  private static Set<TableId> idsOf(List<Access> reads) {
+    return reads.stream().map(Access::tableId).collect(Collectors.toSet());
   }
 }

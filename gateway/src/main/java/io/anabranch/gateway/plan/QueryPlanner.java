@@ -148,12 +148,7 @@ final class QueryPlanner {
     }
 
     if (!grouped && joins != null) {
-      Expr newRow = joins.newRow();
-      if (newRow != null && query.locking() != null) {
-        return result.apply(
-            NewTablePlanner.locked(
-                names.planning, input.get(), newRow, outputs.values, order, paging));
-      }
+      names.planning.locks |= query.locking() != null && readsNewTable();
       Relation rows = Relations.project(input.get(), null, outputs.values);
       return result.apply(Relations.finish(rows, query.distinct(), outputs.types(), order, paging));
     }

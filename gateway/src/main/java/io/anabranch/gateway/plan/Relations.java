@@ -56,7 +56,7 @@ final class Relations {
       if (!order.keys().isEmpty()) {
         return page.of(Sorter.sort(execution, rows, types, order, page.end()));
       }
-      return page.of(distinct ? execution.readAtOnce(rows, types) : rows);
+      return page.of(rows);
     };
   }
 }

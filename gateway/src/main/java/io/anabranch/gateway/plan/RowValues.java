@@ -29,7 +29,8 @@ final class RowValues {
       Query.@Nullable Locking locking) {
     Slots slots = names.planning.slots;
     if (values.stream().noneMatch(slots::hasEffect)) {
-      return TableSelect.plan(names, table, filter, values, order, paging, locking);
+      return TableSelect.plan(
+          names, table, filter, values, order, paging, locking, names.isOutermost());
     }
     if (order.keys().stream().anyMatch(key -> slots.hasEffect(values.get(key.column())))) {
       throw SqlException.unsupported("ordering a table by a function that has an effect");
@@ -56,7 +57,7 @@ final class RowValues {
                   })
               : registers.get(i));
     }
-    Relation rows = TableSelect.plan(names, table, filter, fetched, order, paging, locking);
+    Relation rows = TableSelect.plan(names, table, filter, fetched, order, paging, locking, false);
     return Relations.project(Relations.loading(rows, registers), null, results);
   }
 }

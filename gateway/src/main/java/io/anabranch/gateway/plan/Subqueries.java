@@ -5,7 +5,6 @@ import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.CatalogType;
 import io.anabranch.gateway.exec.Execution;
 import io.anabranch.gateway.exec.Formula;
-import io.anabranch.gateway.exec.Relation;
 import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.exec.SharedRows;
@@ -31,8 +30,7 @@ final class Subqueries {
   }
 
   /** A subquery's value, or the error that reading it gives. */
-  private record Outcome(@Nullable Object value, @Nullable SqlException failure)
-      implements Execution.OfOnePass {
+  private record Outcome(@Nullable Object value, @Nullable SqlException failure) {
     static Outcome of(Slots.Computation computation, Execution execution) {
       try {
         return new Outcome(computation.compute(execution), null);
@@ -126,11 +124,7 @@ final class Subqueries {
   Expr quantified(Term.Quantified term, Expr value, Query query) {
     QueryPlan plan = plan(query, true);
     boolean correlated = inner.isCorrelated();
-    // PostgreSQL makes a hash table for IN and NOT IN.
-    Relation shared =
-        term.symbol().equals(term.all() ? "<>" : "=")
-            ? execution -> execution.readAtOnce(plan.rows().open(execution), plan.types())
-            : plan.rows();
+
     return compared(
         term,
         value,
@@ -143,7 +137,7 @@ final class Subqueries {
                     .once(
                         plan,
                         SharedRows.class,
-                        () -> new SharedRows(execution, plan.types(), shared.open(execution)))
+                        () -> new SharedRows(execution, plan.types(), plan.rows().open(execution)))
                     .open());
   }
 

@@ -52,7 +52,8 @@ final class TableSelect {
       List<Expr> values,
       RowOrder order,
       Paging paging,
-      Query.@Nullable Locking wanted) {
+      Query.@Nullable Locking wanted,
+      boolean outermost) {
     Planning planning = names.planning;
     Access access =
         AccessChooser.choose(planning, table, filter, parts(values, order), paging.limit() != null);
@@ -71,46 +72,56 @@ final class TableSelect {
       planning.lockingReads.add(access);
     }
     FirstRows rows =
-        wanted == null
-            ? select.inOrder(values, order, locking)
-            : select.locked(values, order, locking, locksTooMany);
+        locksTooMany
+            ? select.lockedInTurn(values, order, locking)
+            : select.inOrder(values, order, locking);
     if (locksTooMany) {
       planning.steps.add("Lock rows in turn");
     }
-    // A cursor may need rows past its LIMIT, in the place of those that it skips.
-    FirstRows ofCursor =
-        wanted == null || locksTooMany || paging.limit() == null
-            ? rows
-            : select.atOneInstant(select.locked(values, order, locking, true));
-    return execution -> {
-      Paging.Page page = paging.page(execution);
-      return page.of(
-          wanted != null && execution.rehearsal() != null
-              ? ofCursor.open(execution, Paging.ALL)
-              : rows.open(execution, page.end()));
-    };
+    Relation atOnce =
+        execution -> {
+          Paging.Page page = paging.page(execution);
+          return page.of(rows.open(execution, page.end()));
+        };
+    if (wanted == null || !outermost) {
+      return atOnce;
+    }
+    planning.skipsChangedRows = true;
+    Relation ofCursor = select.ofCursor(values, order, locking, paging);
+    return execution -> (execution.isCursor() ? ofCursor : atOnce).open(execution);
   }
 
-  /** Also fetches each row's primary key, for {@link LockedRows}. */
-  private FirstRows locked(
-      List<Expr> values, RowOrder order, Operation.Locking locking, boolean inTurn) {
+  /**
+   * Locks the page's rows at once, and skips those that the transaction changes before they are
+   * fetched. Under a LIMIT, later rows take their place.
+   */
+  private Relation ofCursor(
+      List<Expr> values, RowOrder order, Operation.Locking locking, Paging paging) {
     List<Expr> key = table.keyColumns().stream().<Expr>map(Column::reference).toList();
     List<Expr> fetched =
         Stream.concat(values.stream(), key.stream().filter(part -> !values.contains(part)))
             .toList();
+    List<Type> types = fetched.stream().map(Expr::type).toList();
     List<Integer> positions = key.stream().map(fetched::indexOf).toList();
+    boolean inTurn = paging.limit() != null;
     FirstRows rows =
         inTurn ? lockedInTurn(fetched, order, locking) : inOrder(fetched, order, locking);
-    return (execution, count) ->
-        LockedRows.unchanged(execution, table, positions, rows.open(execution, count), inTurn)
-            .map(row -> row.subList(0, values.size()));
-  }
-
-  private FirstRows atOneInstant(FirstRows rows) {
     var reads = new ReadSet(planning.schema.version(), List.of(access), true);
-    return (execution, count) -> {
-      execution.expect(reads);
-      return rows.open(execution, count);
+    return execution -> {
+      if (inTurn) {
+        execution.expect(reads);
+      }
+      Paging.Page page = paging.page(execution);
+      RowSource all = rows.open(execution, Paging.ALL);
+      RowSource keptOpen = all.leftOpen();
+      RowSource first =
+          inTurn
+              ? Sorter.sort(
+                  execution, keptOpen.slice(0, page.end()), types, RowOrder.NONE, Paging.ALL)
+              : RowSource.EMPTY;
+      RowSource locked = all.feeding(RowSource.concat(List.of(() -> first, () -> keptOpen)));
+      return page.of(LockedRows.unchanged(execution, table, positions, locked, inTurn))
+          .map(row -> row.subList(0, values.size()));
     };
   }
 

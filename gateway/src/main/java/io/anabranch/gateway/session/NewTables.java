@@ -25,18 +25,13 @@ public final class NewTables {
     private final Table table;
     private final List<Object> values;
     private final int written;
-    private int number;
+
     private int deleted = Integer.MAX_VALUE;
 
     private Row(Table table, List<Object> values, int written) {
       this.table = table;
       this.values = values;
       this.written = written;
-    }
-
-    /** Returns its place among the versions of all rows. */
-    public int number() {
-      return number;
     }
 
     public List<Object> values() {
@@ -71,10 +66,7 @@ public final class NewTables {
       steps++;
       bytes += addedBytes;
       removed.forEach(row -> row.deleted = steps);
-      for (Row row : added) {
-        row.number = versions.size();
-        versions.add(row);
-      }
+      versions.addAll(added);
       if (!added.isEmpty()) {
         written.put(table.name(), table);
       }
@@ -96,20 +88,10 @@ public final class NewTables {
   }
 
   public List<Row> rows(Table table) {
-    return rowsAsOf(steps, table);
-  }
-
-  /** Returns the rows that a table had at a {@link #mark}. */
-  public List<Row> rowsAsOf(int mark, Table table) {
     return versions.stream()
-        .filter(row -> row.written <= mark && row.deleted > mark)
+        .filter(row -> row.deleted > steps)
         .filter(row -> row.table.name().equals(table.name()))
         .toList();
-  }
-
-  /** Returns whether the version with this number is neither deleted nor replaced. */
-  public boolean isPresent(int number) {
-    return versions.get(number).deleted > steps;
   }
 
   public Change change(Table table) {

@@ -197,26 +197,10 @@ public final class Work {
     return shards.execute(plan, arguments, point);
   }
 
-  /** Runs a query that must see none of the transaction's writes after a {@link #mark}. */
-  public Result queryAsOf(
-      int mark,
-      Table table,
-      Plan plan,
-      Map<Integer, Arguments> arguments,
-      @Nullable ReadPoint point) {
-    Range<Integer> writes = transaction == null ? null : transaction.writingSteps(table.id());
-    if (writes == null || writes.upperEndpoint() <= mark) {
-      return execute(plan, arguments, point);
-    }
-    if (writes.lowerEndpoint() <= mark) {
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE,
-          "the cursor can no longer read table \"" + table.name() + "\" as it was when it began",
-          "It needs a row in the place of one that it skipped, and the transaction has written"
-              + " that table both before and since.",
-          "Fetch the cursor's rows before you change them.");
-    }
-    return shards.execute(plan, arguments, point);
+  /** Returns whether the open transaction has written a table after a {@link #mark}. */
+  public boolean hasWrittenSince(int mark, TableId table) {
+    Range<Integer> writes = transaction == null ? null : transaction.writingSteps(table);
+    return writes != null && writes.upperEndpoint() > mark;
   }
 
   public SortedMap<Integer, Long> lastCommit() {

@@ -20,7 +20,7 @@ public final class Frame {
   private Zone zone = Zone.UTC;
   Environment environment;
   @Nullable RandomGenerator seeded;
-  private @Nullable Draws draws;
+
   boolean wasNull;
   private @Nullable Steps steps;
 
@@ -44,11 +44,6 @@ public final class Frame {
   public Frame counting(Steps counter) {
     steps = counter;
     return this;
-  }
-
-  /** Makes the functions that give another value each time ask there. */
-  public void drawFrom(Draws source) {
-    draws = source;
   }
 
   /** Returns whether the present row has been counted, and was costly. */
@@ -172,20 +167,15 @@ public final class Frame {
   }
 
   RandomGenerator random() {
-    return seeded != null ? seeded : drawn(Draws.Kind.RANDOM, ThreadLocalRandom.current());
+    return seeded != null ? seeded : ThreadLocalRandom.current();
   }
 
   /** Returns numbers that do not follow from earlier ones, as keys and tokens need. */
   RandomGenerator secureRandom() {
-    return seeded != null ? seeded : drawn(Draws.Kind.SECURE_RANDOM, SECURE);
+    return seeded != null ? seeded : SECURE;
   }
 
   long clock() {
-    return draws == null ? environment.clock() : draws.next(Draws.Kind.CLOCK, environment::clock);
-  }
-
-  private RandomGenerator drawn(Draws.Kind kind, RandomGenerator fresh) {
-    Draws source = draws;
-    return source == null ? fresh : () -> source.next(kind, fresh::nextLong);
+    return environment.clock();
   }
 }

@@ -55,11 +55,29 @@ class ConversationsMatchPostgresTest {
   }
 
   /** Each paragraph of the file is a conversation, under a line that says what it shows. */
-  static Stream<Named<List<String>>> scripts() throws IOException {
+  private static Stream<Named<List<String>>> read(String file) throws IOException {
     return Splitter.on("\n\n")
-        .splitToStream(Files.readString(Program.RESOURCES.resolve("conversations.txt")))
+        .splitToStream(Files.readString(Program.RESOURCES.resolve(file)))
         .map(paragraph -> paragraph.lines().toList())
         .map(lines -> Named.of(lines.getFirst(), lines.subList(1, lines.size())));
+  }
+
+  static Stream<Named<List<String>>> scripts() throws IOException {
+    return read("conversations.txt");
+  }
+
+  static Stream<Named<List<String>>> refusedCursors() throws IOException {
+    return read("refused-cursors.txt");
+  }
+
+  @ParameterizedTest
+  @MethodSource("refusedCursors")
+  void aLockingCursorThatCannotSkipIsTheSameUntilItIsRefused(List<String> script) {
+    List<String> given = answers(ours, script);
+    assertThat(given).contains("E 0A000");
+    List<String> before = given.subList(0, given.indexOf("E 0A000"));
+    assertThat(before).anyMatch(answer -> answer.matches("C (UPDATE|DELETE).*"));
+    assertThat(answers(theirs, script)).startsWith(before.toArray(String[]::new));
   }
 
   @ParameterizedTest
