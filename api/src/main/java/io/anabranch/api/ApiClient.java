@@ -260,6 +260,14 @@ public final class ApiClient {
     call(Endpoint.USER_REMOVE, user);
   }
 
+  public UpgradeStatus upgradeStatus() {
+    return call(Endpoint.UPGRADE, "");
+  }
+
+  public UpgradeStatus finishUpgrade() {
+    return call(Endpoint.UPGRADE_FINISH, "");
+  }
+
   public AuditLog audit() {
     return call(Endpoint.AUDIT, "");
   }

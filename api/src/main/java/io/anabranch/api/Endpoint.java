@@ -108,6 +108,9 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
       post("/users/{name}/token", Users.Token.class);
   public static final Endpoint<Empty, Empty> USER_REMOVE =
       new Endpoint<>(Method.DELETE, "/users/{name}", Empty.class, Empty.class);
+  public static final Endpoint<Empty, UpgradeStatus> UPGRADE = get("/upgrade", UpgradeStatus.class);
+  public static final Endpoint<Empty, UpgradeStatus> UPGRADE_FINISH =
+      post("/upgrade/finish", UpgradeStatus.class);
   public static final Endpoint<Empty, AuditLog> AUDIT = get("/audit", AuditLog.class);
 
   private static <R> Endpoint<Empty, R> get(String path, Class<R> answer) {

@@ -248,6 +248,7 @@ public final class Catalog implements AutoCloseable {
           staleness.awaitAllClear();
           dispatcher.run();
         });
+    during(term, "catalog-upgrades", leading::driveUpgrades);
     for (UserPublisher publisher : UserPublisher.forBothClusters(leader)) {
       during(
           term,

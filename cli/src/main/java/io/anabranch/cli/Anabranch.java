@@ -10,6 +10,7 @@ import io.anabranch.api.config.CommandContext;
 import io.anabranch.api.config.ConfigException;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.Secrets;
+import io.anabranch.base.version.Release;
 import io.anabranch.cli.local.Monitors;
 import io.anabranch.net.tls.Credentials;
 import io.anabranch.node.ClusterCredentials;
@@ -32,7 +33,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "anabranch",
     description = "Branch a live, sharded database, change its schema, and merge it back.",
-    version = "Anabranch 0.4.0",
+    version = "Anabranch " + Release.NAME,
     synopsisSubcommandLabel = "COMMAND",
     sortOptions = false,
     exitCodeListHeading = "%nExit codes:%n",

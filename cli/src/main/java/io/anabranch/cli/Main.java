@@ -41,6 +41,7 @@ public final class Main {
           new Entry("diff", () -> new DiffCommand()),
           new Entry("merge", () -> new MergeCommand()),
           new Entry("record-migrations", () -> new RecordMigrationsCommand()),
+          new Entry("upgrade", () -> new UpgradeCommand()),
           new Entry("user", () -> new UserCommand()),
           new Entry("audit", () -> new ClusterCommands.Audit()),
           new Entry("bench", () -> new BenchCommand()),

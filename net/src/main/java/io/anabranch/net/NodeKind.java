@@ -17,4 +17,13 @@ public enum NodeKind {
   CATALOG;
 
   public static final Set<NodeKind> ANY = Set.of(values());
+
+  /** Nothing that a branch node says may change another kind of node, or take it out of service. */
+  public boolean believes(NodeKind other) {
+    return isOfBranches() || !other.isOfBranches();
+  }
+
+  private boolean isOfBranches() {
+    return this == BRANCH_SHARD || this == BRANCH_GATEWAY;
+  }
 }

@@ -18,7 +18,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -37,33 +36,8 @@ import org.slf4j.LoggerFactory;
 final class DataFolder implements java.io.Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
-  /** Releases before 0.3.0 wrote format 1 and refuse any other. They would misread later logs. */
-  private static final int FORMAT = 2;
-
-  /** Either vouches for the folder, so that one bad block does not stop the node. */
-  private static final List<String> LABELS = List.of("label", "label.copy");
-
   /** A process that was just killed holds its lock until the kernel has torn it down. */
   private static final Duration LOCK_PATIENCE = Duration.ofSeconds(15);
-
-  private record Label(int format, NodeId owner, Topology topology) {
-    /** Returns why a folder with this label is not the wanted one, if it is not. */
-    Optional<String> mismatch(Label wanted, Path folder) {
-      if (format > wanted.format) {
-        return Optional.of(
-            folder + " is in format " + format + ", but this version reads format " + FORMAT);
-      }
-      if (!owner.equals(wanted.owner)) {
-        return Optional.of(folder + " holds the data of " + owner + ", not of " + wanted.owner);
-      }
-      return topology.equals(wanted.topology)
-          ? Optional.empty()
-          : Optional.of(
-              "the cluster file places shards differently than when "
-                  + folder
-                  + " was created. Restore shards, replicas, and the ids and zones of the shard and catalog nodes.");
-    }
-  }
 
   /**
    * Generations mean something only under the authority that certified them. A damaged one would
@@ -99,29 +73,31 @@ final class DataFolder implements java.io.Closeable {
 
   private final Path path;
   private final FileChannel lock;
+  private final FolderLabel label;
 
-  private DataFolder(Path path, FileChannel lock) {
+  private DataFolder(Path path, FileChannel lock, FolderLabel label) {
+    this.label = label;
     this.path = path;
     this.lock = lock;
   }
 
   static DataFolder open(NodeConfig node, Topology topology) throws IOException {
     DurableFiles.createFolder(node.dataDir());
-    var folder =
-        new DataFolder(
-            node.dataDir(),
-            FileChannel.open(
-                node.dataDir().resolve("lock"),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE));
+    FileChannel lock =
+        FileChannel.open(
+            node.dataDir().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
-      folder.lock();
-      folder.claim(new Label(FORMAT, new NodeId(node.id()), topology));
+      take(lock, node.dataDir());
+      var folder =
+          new DataFolder(
+              node.dataDir(),
+              lock,
+              FolderLabel.claim(node.dataDir(), new NodeId(node.id()), topology));
       DurableFiles.delete(folder.scratch());
       DurableFiles.createFolder(folder.scratch());
       return folder;
     } catch (IOException | RuntimeException e) {
-      folder.close();
+      lock.close();
       throw e;
     }
   }
@@ -139,11 +115,17 @@ final class DataFolder implements java.io.Closeable {
                   ? Placement.shardsOn(node, topology)
                   : List.of();
         };
-    if (node.generation() > 1 && !lossAccepted.containsAll(alone) && !isLabelled(node.dataDir())) {
+    if (node.generation() > 1
+        && !lossAccepted.containsAll(alone)
+        && !FolderLabel.exists(node.dataDir())) {
       throw new ConfigException(
           "%s replaces a machine that held the only replica of shards %s, and has no peer to copy them from. Copy that machine's data folder to %s. To start empty, give --accept-data-loss for each of them."
               .formatted(node.id(), alone, node.dataDir()));
     }
+  }
+
+  FolderLabel label() {
+    return label;
   }
 
   Path resolve(String name) {
@@ -206,7 +188,7 @@ final class DataFolder implements java.io.Closeable {
     }
   }
 
-  private void lock() throws IOException {
+  private static void take(FileChannel lock, Path path) throws IOException {
     long deadline = System.nanoTime() + LOCK_PATIENCE.toNanos();
     while (lock.tryLock() == null) {
       if (System.nanoTime() - deadline > 0) {
@@ -216,31 +198,8 @@ final class DataFolder implements java.io.Closeable {
     }
   }
 
-  private static boolean isLabelled(Path folder) {
-    return LABELS.stream().map(folder::resolve).anyMatch(Files::exists);
-  }
-
-  private void claim(Label wanted) throws IOException {
-    List<Label> found =
-        LABELS.stream().flatMap(name -> read(Label.class, path.resolve(name)).stream()).toList();
-    if (found.isEmpty() && isLabelled(path)) {
-      throw new IOException(
-          "the label of %s is damaged. If the folder is that of %s, delete its files %s; otherwise give the node its own folder or an empty one"
-              .formatted(path, wanted.owner, LABELS));
-    }
-    if (!found.isEmpty()
-        && found.stream().allMatch(label -> label.mismatch(wanted, path).isPresent())) {
-      throw new ConfigException(found.getFirst().mismatch(wanted, path).orElseThrow());
-    }
-    if (Collections.frequency(found, wanted) < LABELS.size()) {
-      for (String name : LABELS) {
-        DurableFiles.write(path.resolve(name), Wire.encode(Label.class, wanted).array());
-      }
-    }
-  }
-
   /** Returns nothing if the file is missing, unreadable or damaged. */
-  private static <T> Optional<T> read(Class<T> type, Path file) {
+  static <T> Optional<T> read(Class<T> type, Path file) {
     try {
       return Optional.of(Wire.decode(type, Bytes.wrap(Files.readAllBytes(file))));
     } catch (NoSuchFileException _) {

@@ -8,6 +8,7 @@ import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.Carriers;
 import io.anabranch.base.Loop;
 import io.anabranch.base.SystemScheduler;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.Done;
 import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
@@ -20,6 +21,7 @@ import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.control.HealthRequests.CheckHealth;
 import io.anabranch.protocol.control.HealthRequests.Health;
 import io.anabranch.protocol.control.HealthRequests.ReplicaHealth;
+import io.anabranch.protocol.control.VersionRequests;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftStatus;
 import java.io.IOException;
@@ -94,6 +96,11 @@ public final class Node implements java.io.Closeable {
     var scheduler = new SystemScheduler();
     Topology topology = Placement.of(cluster);
     DataFolder folder = parts.register(DataFolder.open(config, topology));
+    VersionGate gate =
+        folder
+            .label()
+            .openGate(() -> UpgradeTrial.run(cluster, config, topology, folder, scheduler));
+    gate.install();
     Loop chores = scheduler.loop("chores");
     parts.register(chores::close);
     var transport =
@@ -101,7 +108,8 @@ public final class Node implements java.io.Closeable {
             credentials,
             folder.addressBook(cluster, credentials.authority(), chores),
             topology,
-            scheduler);
+            scheduler,
+            gate);
     parts.register(transport::close);
     replaced = transport::isReplaced;
     transport.serve(
@@ -109,6 +117,11 @@ public final class Node implements java.io.Closeable {
         CheckHealth.class,
         Set.of(NodeKind.CATALOG),
         (_, _) -> CompletableFuture.completedFuture(health()));
+    transport.serve(
+        Topology.NODE_GROUP,
+        VersionRequests.Raise.class,
+        Set.of(NodeKind.CATALOG),
+        (_, request) -> scheduler.offload(() -> request.applyTo(gate)));
     transport.listen(config.listenAddress(config.port()));
     var runtime =
         new NodeRuntime(cluster, config, topology, folder, credentials, transport, scheduler);

@@ -1,6 +1,8 @@
 package io.anabranch.node;
 
 import io.anabranch.api.ClusterStatus.Cluster;
+import io.anabranch.api.config.ClusterConfig;
+import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Budget;
 import io.anabranch.branching.BranchRole;
@@ -9,6 +11,9 @@ import io.anabranch.branching.production.ProductionRole;
 import io.anabranch.net.Done;
 import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Topology;
+import io.anabranch.net.Transport;
 import io.anabranch.node.warm.WarmUp;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.shard.ShardConfig;
@@ -30,11 +35,10 @@ record ShardService(List<ShardServer> servers, WarmUp warmUp, Storage storage, S
   private static final Duration LONGEST_LOG_AGE = Duration.ofDays(1);
 
   static Service start(NodeRuntime node) throws IOException {
-    // By default each start would leave a copy of the library in /tmp whenever it is killed.
-    NativeLibraryLoader.getInstance().loadLibrary(node.folder().scratch().toString());
-    Preloader.load("model", "protocol", "raft", "store", "shard", "branching");
+
     Scheduler scheduler = node.scheduler();
-    Storage storage = Storage.start(Memory.storageBytes(node.config()), scheduler);
+    Storage storage = startStorage(node.config(), node.folder(), scheduler);
+    Preloader.load("model", "protocol", "raft", "store", "shard", "branching");
     SharedMachine.connect(node);
     List<Integer> shards = Placement.shardsOn(node.config(), node.topology());
     scheduler.budget().turns().shareAmong(shards.size());
@@ -95,7 +99,7 @@ record ShardService(List<ShardServer> servers, WarmUp warmUp, Storage storage, S
     List<List<NodeId>> replicas = Placement.clusterOf(node.config(), node.topology());
     var config =
         new ShardConfig(
-            node.folder().resolve("shard-" + shard),
+            node.folder().resolve(folderName(shard)),
             shard,
             Placement.kindOf(node.config()),
             replicas,
@@ -105,13 +109,28 @@ record ShardService(List<ShardServer> servers, WarmUp warmUp, Storage storage, S
   }
 
   private static ShardRole role(NodeRuntime node, ShardHost host) {
-    if (node.config().cluster() == Cluster.BRANCH) {
-      return new BranchRole(host, node.transport(), node.topology());
+    if (node.config().cluster() == Cluster.PRODUCTION) {
+      LogMetrics.start(host, node.cluster().logRetention());
     }
-    LogMetrics.start(host, node.cluster().logRetention());
-    return new ProductionRole(
-        host,
-        node.transport(),
-        new LogRetention(node.cluster().logRetention().bytes(), LONGEST_LOG_AGE));
+    return role(node.cluster(), host, node.transport(), node.topology());
+  }
+
+  static ShardRole role(
+      ClusterConfig cluster, ShardHost host, Transport transport, Topology topology) {
+    return transport.kind() == NodeKind.BRANCH_SHARD
+        ? new BranchRole(host, transport, topology)
+        : new ProductionRole(
+            host, transport, new LogRetention(cluster.logRetention().bytes(), LONGEST_LOG_AGE));
+  }
+
+  static String folderName(int shard) {
+    return "shard-" + shard;
+  }
+
+  static Storage startStorage(NodeConfig node, DataFolder folder, Scheduler scheduler)
+      throws IOException {
+    // By default each start would leave a copy of the library in /tmp whenever it is killed.
+    NativeLibraryLoader.getInstance().loadLibrary(folder.scratch().toString());
+    return Storage.start(Memory.storageBytes(node), scheduler);
   }
 }

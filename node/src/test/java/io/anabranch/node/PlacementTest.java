@@ -162,7 +162,7 @@ class PlacementTest {
   }
 
   @Test
-  void aFolderOfAnEarlierReleaseIsClosedToItOnceOpened() throws IOException {
+  void aFolderOfAnEarlierReleaseIsClosedToItOnceItHasBeenRead() throws IOException {
     record Label(int format, NodeId owner, Topology topology) {}
     ClusterConfig config = cluster(1, 3, 3);
     NodeConfig node = config.node("production-shard0");
@@ -171,9 +171,12 @@ class PlacementTest {
         file,
         Wire.encode(Label.class, new Label(1, new NodeId(node.id()), Placement.of(config)))
             .array());
-    DataFolder.open(node, Placement.of(config)).close();
+    byte[] released = Files.readAllBytes(file);
+    try (var data = DataFolder.open(node, Placement.of(config))) {
+      data.label().openGate(() -> assertThat(file).hasBinaryContent(released));
+    }
     assertThat(Wire.decode(Label.class, Bytes.wrap(Files.readAllBytes(file))).format())
-        .isEqualTo(2);
+        .isEqualTo(5);
   }
 
   @Test

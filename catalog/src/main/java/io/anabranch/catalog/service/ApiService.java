@@ -47,6 +47,7 @@ public final class ApiService {
   public final class Leading {
     private final Term term;
     private final Routes routes = new Routes();
+    private final Upgrades upgrades;
 
     private Leading(Leader leader) {
       term = leader.term();
@@ -62,15 +63,27 @@ public final class ApiService {
       routes.add(Endpoint.RECORDINGS, REVIEWERS, (_, name, _) -> recordings.show(name));
       routes.add(Endpoint.RECORDED, DEVELOPERS, recordings::recorded);
       addAccounts(routes, new Accounts(leader));
+      upgrades = new Upgrades(term, nodes);
+      routes.add(Endpoint.UPGRADE, ANYONE, (_, _, _) -> upgrades.status());
+      routes.add(
+          Endpoint.UPGRADE_FINISH, ADMINISTRATORS, (caller, _, _) -> upgrades.finish(caller));
     }
 
     /** Logs the built-in administrator, whose token the operator may have replaced. */
     public void enrolAdmin() {
       term.update(draft -> {
+        if (draft.state().users().isEmpty()) {
+          upgrades.startAtNewest(draft);
+        }
         if (!admin.equals(draft.state().users().get(admin.name()))) {
           draft.add(new Edit.PutUser(admin));
         }
       });
+    }
+
+    /** Carries an upgrade through, until the term ends. */
+    public void driveUpgrades() {
+      upgrades.run();
     }
 
     /** Answers, or throws {@link CallException.NotLeader} if the term is over. */

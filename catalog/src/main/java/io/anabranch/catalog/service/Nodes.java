@@ -17,10 +17,12 @@ import io.anabranch.protocol.control.HealthRequests.SqlAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
@@ -98,6 +100,17 @@ public final class Nodes {
             .filter(i -> answers.get(i).filter(health -> health.problem() == null).isPresent())
             .findFirst()
             .orElse(0));
+  }
+
+  /** Asks every node, and gives the answers that came in time. */
+  <R> SequencedMap<NodeId, Optional<R>> askAll(Request<R> request) {
+    List<Member> asked = members;
+    List<Optional<R>> answers = ask(asked, request);
+    var byNode = new LinkedHashMap<NodeId, Optional<R>>();
+    for (int i = 0; i < asked.size(); i++) {
+      byNode.put(asked.get(i).id(), answers.get(i));
+    }
+    return byNode;
   }
 
   private List<Member> ofKind(NodeKind kind) {

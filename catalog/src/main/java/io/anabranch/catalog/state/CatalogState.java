@@ -40,7 +40,8 @@ public record CatalogState(
     @Nullable SequencedMap<Long, RevertWindow> revertWindows,
     @Nullable SequencedMap<String, Receipt> requestReceipts,
     @Nullable SequencedMap<String, Integer> requestAttempts,
-    @Nullable Loss loss) {
+    @Nullable Loss loss,
+    @Nullable Machines loggedMachines) {
   /** The catalog's last number then, and the version of the schema that it took. */
   public record Loss(long lastNumber, long schemaVersion) {}
 
@@ -66,6 +67,7 @@ public record CatalogState(
           empty(),
           empty(),
           empty(),
+          null,
           null);
 
   /** Returns whether a merge, or its revert, may be among the changes that were given up. */
@@ -76,6 +78,10 @@ public record CatalogState(
   /** Returns whether production's schema is the one that it took after a loss. */
   public boolean standsAtLoss() {
     return loss != null && loss.schemaVersion() == production.current().version();
+  }
+
+  public Machines machines() {
+    return Objects.requireNonNullElse(loggedMachines, Machines.INITIAL);
   }
 
   public Optional<Branch> findBranch(String name) {

@@ -2,6 +2,7 @@ package io.anabranch.catalog.state;
 
 import io.anabranch.api.AuditLog;
 import io.anabranch.base.WireTag;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
@@ -80,6 +81,10 @@ public sealed interface Edit {
   /** Bars the copies of a request that were sent before this attempt. */
   @WireTag(0x7e4a14)
   record PutAttempt(String request, int attempt) implements Edit {}
+
+  /** Takes an upgrade a step on. */
+  @WireTag(0x5c41e0)
+  record RaiseVersion(VersionGate.Level level) implements Edit {}
 
   /** Adds to the audit log. */
   @WireTag(0x29a7f4)

@@ -39,6 +39,7 @@ final class Replay {
   private SequencedMap<String, Integer> attempts;
   private long usersVersion;
   private CatalogState.@Nullable Loss loss;
+  private @Nullable Machines machines;
   private SequencedMap<String, User> users;
   private SequencedMap<Long, AuditLog.Entry> audit;
 
@@ -55,6 +56,7 @@ final class Replay {
     attempts = from.attempts();
     usersVersion = from.usersVersion();
     loss = from.loss();
+    machines = from.loggedMachines();
     users = from.users();
     audit = from.audit();
   }
@@ -75,7 +77,8 @@ final class Replay {
         windows,
         receipts,
         attempts,
-        loss);
+        loss,
+        machines);
   }
 
   void apply(Edit edit) {
@@ -118,6 +121,7 @@ final class Replay {
         users = without(users, name);
         usersVersion++;
       }
+      case Edit.RaiseVersion raise -> machines = state().machines().with(raise.level());
       case Edit.RenumberUsers(long version) -> usersVersion = version;
       case Edit.Audit(AuditLog.Entry entry) ->
           audit = bounded(with(audit, entry.sequence(), entry), KEPT_AUDIT_ENTRIES, _ -> true);

@@ -1,9 +1,12 @@
 package io.anabranch.net.tcp;
 
+import io.anabranch.base.version.VersionGate;
+import io.anabranch.base.version.VersionRange;
 import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Services;
 import io.anabranch.net.tls.Credentials;
+import io.anabranch.net.tls.Identity;
 import io.netty.channel.EventLoopGroup;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -24,6 +27,7 @@ record Endpoint(
     Credentials credentials,
     AddressBook addresses,
     long layout,
+    VersionGate gate,
     boolean encryptLoopback,
     Services services,
     EventLoopGroup promptThreads,
@@ -35,6 +39,17 @@ record Endpoint(
     Consumer<NodeId> onCaller) {
   EventLoopGroup threads(Lane lane) {
     return lane == Lane.BULK ? bulkThreads : promptThreads;
+  }
+
+  boolean believes(Identity other) {
+    return credentials.identity().peer().kind().believes(other.peer().kind());
+  }
+
+  /** An old or empty disk must be closed to earlier builds before it takes newer data. */
+  void bindLike(Identity other, VersionRange theirs) {
+    if (believes(other)) {
+      gate.raise(new VersionGate.Level(theirs.oldest(), gate.level().used()));
+    }
   }
 
   AddressBook.Entry address() {

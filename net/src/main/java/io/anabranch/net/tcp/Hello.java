@@ -1,5 +1,6 @@
 package io.anabranch.net.tcp;
 
+import io.anabranch.base.version.VersionRange;
 import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
 import java.util.Map;
@@ -12,6 +13,12 @@ import java.util.Map;
  * @param replacements the later generations that it knows of, since a disk may forget them
  */
 record Hello(
-    long layout, Lane lane, String host, int port, Map<NodeId, AddressBook.Entry> replacements) {
-  static final int PROTOCOL_VERSION = 5;
+    long layout,
+    Lane lane,
+    String host,
+    int port,
+    Map<NodeId, AddressBook.Entry> replacements,
+    VersionRange versions) {
+  /** The form of the greeting itself. It stays, so that any two builds can compare their ranges. */
+  static final int GREETING = 5;
 }

@@ -3,6 +3,7 @@ package io.anabranch.net.tcp;
 import com.google.common.collect.Maps;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
+import io.anabranch.base.version.VersionRange;
 import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.tls.Identity;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The listening end of one connection: it admits the caller, then hands on what that sends. */
 final class Inbound extends FrameHandler {
   /** The listener decides on encryption, so that both ends agree even through a tunnel. */
-  record Welcome(boolean encrypt) {}
+  record Welcome(boolean encrypt, VersionRange versions) {}
 
   private static final Duration LONGEST_IDLE = Connections.KEEP_ALIVE.multipliedBy(3);
   static final String REPLACED = "this node has been replaced";
@@ -71,12 +72,19 @@ final class Inbound extends FrameHandler {
   private void admit(ChannelHandlerContext context, Frame frame) throws SSLPeerUnverifiedException {
     Channel channel = context.channel();
     Identity identity = Connections.identify(channel);
-    if (frame.kind() != Frame.Kind.HELLO || frame.id() != Hello.PROTOCOL_VERSION) {
-      refuse(context, "it speaks only protocol version " + Hello.PROTOCOL_VERSION);
+    if (frame.kind() != Frame.Kind.HELLO || frame.id() != Hello.GREETING) {
+      refuse(context, "it speaks only protocol " + endpoint.gate().spoken());
       return;
     }
     Hello hello = Wire.decode(Hello.class, frame.body());
-    if (hello.layout() != endpoint.layout()) {
+    if (!hello.versions().overlaps(endpoint.gate().spoken())) {
+      refuse(
+          context,
+          "it speaks only protocol "
+              + endpoint.gate().spoken()
+              + ", and this node "
+              + hello.versions());
+    } else if (hello.layout() != endpoint.layout()) {
       refuse(context, "its cluster file places the shards differently");
     } else if (endpoint.addresses().isRetired(identity)) {
       refuse(
@@ -85,6 +93,7 @@ final class Inbound extends FrameHandler {
     } else if (endpoint.addresses().isReplaced(identity)) {
       refuse(context, REPLACED);
     } else {
+      endpoint.bindLike(identity, hello.versions());
       caller = identity;
       endpoint
           .addresses()
@@ -126,7 +135,10 @@ final class Inbound extends FrameHandler {
     boolean encrypt = endpoint.encryptLoopback() || !Connections.isLoopback(channel);
     channel
         .writeAndFlush(
-            Frame.of(Frame.Kind.WELCOME, 0, Wire.encode(Welcome.class, new Welcome(encrypt))))
+            Frame.of(
+                Frame.Kind.WELCOME,
+                0,
+                Wire.encode(Welcome.class, new Welcome(encrypt, endpoint.gate().spoken()))))
         .addListener(written -> {
           if (written.isSuccess() && channel.isActive()) {
             Connections.establish(channel, encrypt, LONGEST_IDLE, new Receipts());

@@ -6,7 +6,6 @@ import io.anabranch.net.CallException;
 import io.anabranch.net.Envelope;
 import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
-import io.anabranch.net.NodeKind;
 import io.anabranch.net.tls.Identity;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -261,11 +260,6 @@ final class Link {
     }
   }
 
-  private static boolean isOfBranches(Identity node) {
-    return node.peer().kind() == NodeKind.BRANCH_SHARD
-        || node.peer().kind() == NodeKind.BRANCH_GATEWAY;
-  }
-
   private static long weight(Envelope envelope) {
     return BYTES_PER_ITEM + (long) envelope.body().length();
   }
@@ -302,9 +296,10 @@ final class Link {
                 lane,
                 endpoint.address().host(),
                 endpoint.address().port(),
-                endpoint.addresses().replacementsAmong(endpoint.fellows()));
+                endpoint.addresses().replacementsAmong(endpoint.fellows()),
+                endpoint.gate().spoken());
         context.writeAndFlush(
-            Frame.of(Frame.Kind.HELLO, Hello.PROTOCOL_VERSION, Wire.encode(Hello.class, hello)));
+            Frame.of(Frame.Kind.HELLO, Hello.GREETING, Wire.encode(Hello.class, hello)));
       } catch (SSLPeerUnverifiedException e) {
         exceptionCaught(context, e);
       }
@@ -318,7 +313,8 @@ final class Link {
       }
       switch (frame.kind()) {
         case ANSWER, FAILURE -> answered(frame);
-        case WELCOME -> welcomed(context, Wire.decode(Inbound.Welcome.class, frame.body()));
+        case WELCOME ->
+            welcomed(context, listener, Wire.decode(Inbound.Welcome.class, frame.body()));
         case REFUSAL ->
             refused(context, listener, new String(frame.body().array(), StandardCharsets.UTF_8));
         case MESSAGE -> endpoint.services().deliver(listener.peer(), frame.envelope());
@@ -328,15 +324,15 @@ final class Link {
     }
 
     private void refused(ChannelHandlerContext context, Identity by, String reason) {
-      // Nothing that a branch node says may take a node of production out of service.
-      boolean believed = !isOfBranches(by) || isOfBranches(endpoint.credentials().identity());
-      if (believed && reason.equals(Inbound.REPLACED)) {
+
+      if (endpoint.believes(by) && reason.equals(Inbound.REPLACED)) {
         endpoint.replaced().set(true);
       }
       close(context, "refused: " + reason);
     }
 
-    private void welcomed(ChannelHandlerContext context, Inbound.Welcome welcome) {
+    private void welcomed(ChannelHandlerContext context, Identity by, Inbound.Welcome welcome) {
+      endpoint.bindLike(by, welcome.versions());
       Channel open = context.channel();
       Connections.establish(
           open,

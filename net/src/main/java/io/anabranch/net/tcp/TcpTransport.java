@@ -3,6 +3,8 @@ package io.anabranch.net.tcp;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
+import io.anabranch.base.version.Release;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.Call;
 import io.anabranch.net.Done;
 import io.anabranch.net.Envelope;
@@ -47,7 +49,16 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
 
   public TcpTransport(
       Credentials credentials, AddressBook addresses, Topology topology, Scheduler scheduler) {
-    this(credentials, addresses, topology, scheduler, false);
+    this(credentials, addresses, topology, scheduler, VersionGate.unsaved(Release.VERSIONS));
+  }
+
+  public TcpTransport(
+      Credentials credentials,
+      AddressBook addresses,
+      Topology topology,
+      Scheduler scheduler,
+      VersionGate gate) {
+    this(credentials, addresses, topology, scheduler, gate, false);
   }
 
   TcpTransport(
@@ -55,6 +66,7 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
       AddressBook addresses,
       Topology topology,
       Scheduler scheduler,
+      VersionGate gate,
       boolean encryptLoopback) {
     super(credentials.identity().peer());
     int cores = Runtime.getRuntime().availableProcessors();
@@ -67,6 +79,7 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
             credentials,
             addresses,
             layout,
+            gate,
             encryptLoopback,
             services,
             threads("net", Math.clamp(cores / 4, 1, 4)),

@@ -10,6 +10,9 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.SystemScheduler;
+import io.anabranch.base.version.Release;
+import io.anabranch.base.version.VersionGate;
+import io.anabranch.base.version.VersionRange;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.net.Lane;
@@ -64,6 +67,7 @@ class TcpTransportTest {
   private Topology topology = new Topology(List.of(), List.of(), List.of(SERVER));
   private String authority = "ours";
   private boolean encrypt;
+  private VersionGate gate = VersionGate.unsaved(Release.VERSIONS);
   @TempDir Path folder;
 
   @AfterEach
@@ -84,6 +88,7 @@ class TcpTransportTest {
             new AddressBook(addresses, _ -> {}),
             topology,
             scheduler,
+            gate,
             encrypt);
     started.add(transport);
     transport.listen(new InetSocketAddress("127.0.0.1", addresses.get(id).port()));
@@ -394,6 +399,24 @@ class TcpTransportTest {
     assertThatThrownBy(() -> call(stranger))
         .isInstanceOf(CallException.NotDelivered.class)
         .hasMessageContaining("SSL");
+  }
+
+  @Test
+  void buildsWorkTogetherUntilALaterVersionIsBound() throws IOException {
+    VersionGate servers = VersionGate.unsaved(new VersionRange(5, 6));
+    gate = servers;
+    echoServer();
+    gate = VersionGate.unsaved(new VersionRange(5, 5));
+    assertThat(call(client())).isEqualTo(SMALL.bytes());
+
+    servers.raise(new VersionGate.Level(6, 5));
+    var earlier = client();
+    assertThatThrownBy(() -> call(earlier))
+        .hasMessageContaining("only protocol version 6, and this node version 5");
+
+    gate = VersionGate.unsaved(new VersionRange(5, 6));
+    call(client());
+    assertThat(gate.level()).as("of an empty disk").isEqualTo(new VersionGate.Level(6, 5));
   }
 
   @Test

@@ -29,7 +29,8 @@ import org.junit.jupiter.api.TestFactory;
  */
 class ReleasedBytesTest {
   /** Today's name of each sampled type whose name has changed, both without their packages. */
-  private static final Map<String, String> RENAMED = Map.of("SwitchRecord", "SoleSwitch");
+  private static final Map<String, String> RENAMED =
+      Map.of("SwitchRecord", "SoleSwitch", "DataFolder$Label", "FolderLabel$Label");
 
   @TestFactory
   Stream<DynamicTest> readsAndWritesTheReleasedBytes() throws IOException {

@@ -11,6 +11,8 @@ import io.anabranch.testkit.cluster.CommandLine;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -118,6 +120,27 @@ class ReleasedFolderTest {
           .containsExactly("20000");
       assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM t WHERE n + 12 = 12"))
           .containsExactly("0");
+    }
+  }
+
+  @Test
+  void aFolderThatCannotBeReadStaysOpenToItsOwnRelease() throws Exception {
+    try (var folder = ReleasedFolder.unpack("0.2.0/stopped")) {
+      Path data = folder.cluster().folder().resolve("data/catalog-1");
+      byte[] label = Files.readAllBytes(data.resolve("label"));
+      folder
+          .cluster()
+          .ok(
+              "config",
+              "credentials",
+              folder.cluster().folder().resolve("cluster.toml").toString());
+      // A sound file, with no content, in a format that no release has.
+      Files.write(
+          Files.createDirectories(data.resolve("catalog/state")).resolve("catalog.state"),
+          ByteBuffer.allocate(8).putInt(-1).array());
+      assertThat(folder.cluster().run("start-node", "catalog-1").toString())
+          .contains("catalog-1 exited", "catalog.state");
+      assertThat(data.resolve("label")).hasBinaryContent(label);
     }
   }
 
