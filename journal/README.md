@@ -112,6 +112,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [version-gate](version-gate.md) | Two releases side by side, and one logged step between them |
 | [memory-of-a-node](memory-of-a-node.md) | A node's memory counts the JVM and malloc's gaps |
 | [command-line-start-up](command-line-start-up.md) | Starting the command line quickly |
+| [placement-and-row-ids](placement-and-row-ids.md) | Tables on a single shard, and random ids where there is no key |
 
 ## Tests and runs
 

@@ -17,6 +17,7 @@ import io.anabranch.catalog.service.Member;
 import io.anabranch.catalog.service.Token;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -214,7 +215,9 @@ final class TestCatalog implements AutoCloseable {
         UUID.randomUUID().toString(),
         id(database),
         user,
-        Stream.of(statements).map(text -> new DdlRequests.Statement(text, "UTC")).toList(),
+        Stream.of(statements)
+            .map(text -> new DdlRequests.Statement(text, "UTC", TablePlacement.SHARDED))
+            .toList(),
         false,
         200);
   }

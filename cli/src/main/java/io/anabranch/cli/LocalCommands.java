@@ -2,6 +2,7 @@ package io.anabranch.cli;
 
 import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.config.ClusterConfig;
+import io.anabranch.api.config.DefaultPlacement;
 import io.anabranch.api.config.Size;
 import io.anabranch.cli.local.LocalCluster;
 import io.anabranch.cli.local.Shape;
@@ -58,11 +59,18 @@ final class LocalCommands {
             "For each shard node and gateway. Default: a share of half this machine's, at most 4GB.")
     @Nullable Size memory;
 
+    @Option(
+        names = "--placement",
+        paramLabel = "sharded|single",
+        description = "Where new tables go: over all shards, or on one. Default: sharded.")
+    @Nullable DefaultPlacement placement;
+
     @Override
     public Integer call() throws IOException {
       ClusterStatus status =
           LocalCluster.up(
-              tool.folder(), new Shape(shards, replicas, nodes, port, logRetention, memory));
+              tool.folder(),
+              new Shape(shards, replicas, nodes, port, logRetention, memory, placement));
       String dir =
           tool.folder().equals(Path.of(".anabranch").toAbsolutePath())
               ? ""

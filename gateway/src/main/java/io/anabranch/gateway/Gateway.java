@@ -1,5 +1,7 @@
 package io.anabranch.gateway;
 
+import static io.anabranch.gateway.session.Settings.INITIAL;
+
 import io.anabranch.base.Scheduler;
 import io.anabranch.gateway.frontend.Listener;
 import io.anabranch.gateway.limits.MemoryBudget;
@@ -7,7 +9,9 @@ import io.anabranch.gateway.session.Counters;
 import io.anabranch.gateway.session.Databases;
 import io.anabranch.gateway.session.SchemaChanges;
 import io.anabranch.gateway.session.Services;
+import io.anabranch.gateway.session.Setting;
 import io.anabranch.gateway.session.WriteLatency;
+import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
@@ -35,9 +39,19 @@ public final class Gateway implements AutoCloseable {
    * @param tls if given, clients must use it
    * @param branches whether it serves the branch cluster rather than production
    * @param scratch a folder for sorts that do not fit in memory
+   * @param placement where new tables go, unless a session or a statement says otherwise
    */
   public record Settings(
-      InetSocketAddress listen, @Nullable SSLContext tls, boolean branches, Path scratch) {}
+      InetSocketAddress listen,
+      @Nullable SSLContext tls,
+      boolean branches,
+      Path scratch,
+      TablePlacement placement) {
+    public Settings(
+        InetSocketAddress listen, @Nullable SSLContext tls, boolean branches, Path scratch) {
+      this(listen, tls, branches, scratch, TablePlacement.SHARDED);
+    }
+  }
 
   private final Listener listener;
   private final Transport.Registration latencyRequests;
@@ -70,7 +84,8 @@ public final class Gateway implements AutoCloseable {
               new Counters(cluster, scheduler),
               memory,
               latency,
-              settings.scratch());
+              settings.scratch(),
+              INITIAL.with(Setting.PLACEMENT, settings.placement().label()));
         };
     Listener listener = new Listener(settings.listen(), settings.tls(), scheduler, services);
     listener.start();

@@ -91,8 +91,6 @@ public final class ChangeScript {
   }
 
   private static Stream<String> names(Table table) {
-    return Stream.concat(
-        Stream.of(table.name(), table.primaryKey().name()),
-        Rule.allOf(table).stream().map(Rule::name));
+    return Stream.concat(table.relationNames(), Rule.allOf(table).stream().map(Rule::name));
   }
 }

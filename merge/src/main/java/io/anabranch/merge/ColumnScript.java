@@ -29,10 +29,17 @@ import java.util.stream.Stream;
  * share one statement, in which every USING reads the old row.
  */
 final class ColumnScript {
+  /** What drops the old primary key and adds the new one, in one statement with the columns. */
+  record KeyActions(List<String> drop, List<String> add) {
+    boolean isEmpty() {
+      return drop.isEmpty() && add.isEmpty();
+    }
+  }
+
   private final Table before;
   private final Table after;
   private final Map<ColumnId, Expr> values;
-  private final List<String> newKey;
+  private final KeyActions newKey;
   private final BiConsumer<String, String> statements;
   private final boolean together;
   private final List<String> shared = new ArrayList<>();
@@ -46,18 +53,17 @@ final class ColumnScript {
   /**
    * Makes a writer.
    *
-   * @param newKey the actions that drop the old primary key and add the new one, or none
    * @param statements takes each statement's object and actions
    */
   ColumnScript(
-      TableChange.Altered change, List<String> newKey, BiConsumer<String, String> statements) {
+      TableChange.Altered change, KeyActions newKey, BiConsumer<String, String> statements) {
     this.before = change.before();
     this.after = change.after();
     this.values = change.rows().valuesById();
     this.newKey = newKey;
     this.statements = statements;
     this.together =
-        !newKey.isEmpty() || after.columns().stream().anyMatch(this::readsChangingColumn);
+        !newKey.isEmpty() || after.visibleColumns().stream().anyMatch(this::readsChangingColumn);
     before.columns().forEach(column -> current.put(column.id(), column));
   }
 
@@ -68,18 +74,18 @@ final class ColumnScript {
     }
     rename();
     if (together) {
-      newKey.stream().limit(1).forEach(shared::add);
+      shared.addAll(newKey.drop());
       dropColumns();
     }
     kept().forEach(this::convert);
-    after.columns().stream()
+    after.visibleColumns().stream()
         .filter(column -> before.findColumn(column.id()).isEmpty())
         .forEach(this::add);
-    newKey.stream().skip(1).forEach(shared::add);
+    shared.addAll(newKey.add());
     if (together) {
       statements.accept("table " + after.name(), String.join(", ", shared));
     }
-    after.columns().forEach(this::setAttributes);
+    after.visibleColumns().forEach(this::setAttributes);
   }
 
   private boolean readsChangingColumn(Column column) {
@@ -119,7 +125,7 @@ final class ColumnScript {
 
   private void dropColumns() {
     current.values().stream()
-        .filter(column -> !values.containsKey(column.id()))
+        .filter(column -> !values.containsKey(column.id()) && !before.isRowId(column.id()))
         .sorted(Comparator.comparing(column -> column.generated() == null))
         .forEach(column -> action(column, "DROP COLUMN " + Names.quote(column.name())));
   }
@@ -127,8 +133,9 @@ final class ColumnScript {
   private void rename() {
     Renames renames =
         new Renames(
-            Stream.concat(before.columns().stream(), after.columns().stream()).map(Column::name));
-    for (Column old : before.columns()) {
+            Stream.concat(before.columns().stream(), after.visibleColumns().stream())
+                .map(Column::name));
+    for (Column old : before.visibleColumns()) {
       Optional<Column> column = after.findColumn(old.id());
       if (column.isPresent() || together) {
         renames.add(
@@ -208,7 +215,7 @@ final class ColumnScript {
   }
 
   private Stream<Column> kept() {
-    return after.columns().stream().filter(column -> current.containsKey(column.id()));
+    return after.visibleColumns().stream().filter(column -> current.containsKey(column.id()));
   }
 
   private Expr value(Column column) {

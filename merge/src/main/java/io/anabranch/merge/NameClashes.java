@@ -102,7 +102,8 @@ final class NameClashes {
 
   private static Stream<Named> rules(Table table, Predicate<Rule> wanted) {
     return Stream.concat(
-        Stream.of(new Named(table.primaryKey().name(), () -> SqlPrinter.primaryKey(table))),
+        Stream.of(new Named(table.primaryKey().name(), () -> SqlPrinter.primaryKey(table)))
+            .filter(_ -> table.hasPrimaryKey()),
         Rule.allOf(table).stream()
             .filter(wanted)
             .map(rule -> new Named(rule.name(), () -> rule.sql(table))));

@@ -82,7 +82,8 @@ record Side(
             .map(fill ->
                 stored
                     .findColumn(fill.column().id())
-                    .map(column -> renumbered.column(column.name()).id())
+                    .flatMap(column -> renumbered.findColumn(column.name()))
+                    .map(Column::id)
                     .map(id -> new ColumnLineage.Fill(fill.column().withId(id), fill.value()))
                     .orElse(fill))
             .toList(),

@@ -85,7 +85,7 @@ final class TableMerge {
             name,
             List.copyOf(columns.values()),
             key,
-            base.shardKey(),
+            production.table().shardKey(),
             rules.stream()
                 .flatMap(rule ->
                     rule instanceof Rule.OfIndex(Index index) ? Stream.of(index) : Stream.empty())

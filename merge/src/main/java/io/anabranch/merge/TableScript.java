@@ -53,15 +53,17 @@ final class TableScript {
           add("table " + after.name(), alter("RENAME TO " + Names.quote(to)));
           name = to;
         });
-    renames.add(
-        oldKeyName,
-        rekeys() ? null : after.primaryKey().name(),
-        (from, to) -> {
-          add(
-              "constraint " + after.name() + "." + after.primaryKey().name(),
-              alter("RENAME CONSTRAINT " + fromTo(from, to)));
-          oldKeyName = to;
-        });
+    if (before.hasPrimaryKey()) {
+      renames.add(
+          oldKeyName,
+          rekeys() ? null : after.primaryKey().name(),
+          (from, to) -> {
+            add(
+                "constraint " + after.name() + "." + after.primaryKey().name(),
+                alter("RENAME CONSTRAINT " + fromTo(from, to)));
+            oldKeyName = to;
+          });
+    }
     for (Rule old : Rule.allOf(before)) {
       old.in(after)
           .ifPresent(rule ->
@@ -81,13 +83,20 @@ final class TableScript {
   }
 
   void changeColumns() {
-    // A table is never without a key, so the old one goes and the new one comes in one statement.
-    List<String> newKey =
-        rekeys()
-            ? List.of(
-                "DROP CONSTRAINT " + Names.quote(oldKeyName), "ADD " + SqlPrinter.primaryKey(after))
-            : List.of();
-    new ColumnScript(change, newKey, (object, action) -> add(object, alter(action))).write();
+    var keys =
+        new ColumnScript.KeyActions(
+            rekeys() && before.hasPrimaryKey()
+                ? List.of("DROP CONSTRAINT " + Names.quote(oldKeyName))
+                : List.of(),
+            rekeys() && after.hasPrimaryKey()
+                ? List.of("ADD " + SqlPrinter.primaryKey(after))
+                : List.of());
+    new ColumnScript(change, keys, (object, action) -> add(object, alter(action))).write();
+    if (rekeys() && keys.isEmpty()) {
+      add(
+          "table " + after.name(),
+          "/* A primary key was added and dropped, so the rows get new ids. */");
+    }
   }
 
   static String fromTo(String from, String to) {

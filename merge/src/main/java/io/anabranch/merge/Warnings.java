@@ -1,6 +1,7 @@
 package io.anabranch.merge;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.anabranch.model.change.Conversions;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -33,7 +34,8 @@ final class Warnings {
               case TableChange.Created(Table after) -> duplicates(after, _ -> true);
               case TableChange.Altered altered ->
                   Stream.concat(
-                      Stream.concat(lostValues(altered), localTimes(altered)),
+                      Streams.concat(
+                          lostValues(altered), localTimes(altered), keptShardKey(altered)),
                       duplicates(
                           altered.after(),
                           index -> altered.before().findIndex(index.id()).isEmpty()));
@@ -41,9 +43,21 @@ final class Warnings {
         .toList();
   }
 
+  /** Someone who puts another column first in the key may expect the rows to move. */
+  private static Stream<String> keptShardKey(TableChange.Altered change) {
+    Table table = change.after();
+    ColumnId first = table.primaryKey().columns().getFirst();
+    return first.equals(table.shardKey())
+            || first.equals(change.before().primaryKey().columns().getFirst())
+        ? Stream.empty()
+        : Stream.of(
+            "Table %s stays %s, although its new primary key starts with %s."
+                .formatted(table.name(), SqlPrinter.placement(table), table.column(first).name()));
+  }
+
   private static Stream<String> lostValues(TableChange.Altered change) {
     Map<ColumnId, Expr> values = change.rows().valuesById();
-    return change.before().columns().stream()
+    return change.before().visibleColumns().stream()
         .flatMap(column -> {
           String name = "Column " + change.before().name() + "." + column.name();
           Expr value = values.get(column.id());

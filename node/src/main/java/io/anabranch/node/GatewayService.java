@@ -4,6 +4,7 @@ import com.google.common.net.HostAndPort;
 import io.anabranch.api.ClusterStatus.Cluster;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.gateway.Gateway;
+import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.net.Lane;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
@@ -46,7 +47,8 @@ record GatewayService(Gateway gateway) implements Service {
             config.listenAddress(config.clientPort()),
             node.clientTls(),
             config.cluster() == Cluster.BRANCH,
-            node.folder().scratch());
+            node.folder().scratch(),
+            TablePlacement.valueOf(node.cluster().placement().name()));
     return new GatewayService(
         Gateway.start(settings, node.topology(), node.transport(), node.scheduler()));
   }

@@ -12,7 +12,12 @@ import java.util.stream.Collectors;
  * @param logRetention how much change log each production shard keeps
  */
 public record ClusterConfig(
-    Path file, int shards, int replicas, Size logRetention, List<NodeConfig> nodes) {
+    Path file,
+    int shards,
+    int replicas,
+    Size logRetention,
+    DefaultPlacement placement,
+    List<NodeConfig> nodes) {
   public static final String FILE_NAME = "cluster.toml";
 
   /** Reads and checks a file, or throws a {@link ConfigException} that lists what is wrong. */

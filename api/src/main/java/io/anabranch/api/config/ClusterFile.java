@@ -31,6 +31,7 @@ public record ClusterFile(
     @Nullable Integer shards,
     @Nullable Integer replicas,
     @Nullable Size logRetention,
+    @Nullable DefaultPlacement placement,
     @Nullable String dataDir,
     @Nullable List<Node> node) {
   public static final int VERSION = 1;
@@ -159,6 +160,7 @@ public record ClusterFile(
             requireNonNullElse(shards, 1),
             requireNonNullElse(replicas, 3),
             requireNonNullElse(logRetention, DEFAULT_LOG_RETENTION),
+            requireNonNullElse(placement, DefaultPlacement.SHARDED),
             List.copyOf(complete));
     ConfigRules.check(config, omissions);
     return config;
@@ -171,14 +173,15 @@ public record ClusterFile(
         shards,
         replicas,
         logRetention,
+        placement,
         dataDir,
         nodes().stream()
             .map(entry -> id.equals(entry.id) ? entry.replaced(host, port) : entry)
             .toList());
   }
 
-  public ClusterFile withLogRetention(Size size) {
-    return new ClusterFile(version, shards, replicas, size, dataDir, node);
+  public ClusterFile withSettings(Size retention, DefaultPlacement newTables) {
+    return new ClusterFile(version, shards, replicas, retention, newTables, dataDir, node);
   }
 
   /** Writes one table for each node, where the library would put them all on one line. */
@@ -186,7 +189,8 @@ public record ClusterFile(
     var text =
         new StringBuilder(
             MAPPER.writeValueAsString(
-                new ClusterFile(version, shards, replicas, logRetention, dataDir, null)));
+                new ClusterFile(
+                    version, shards, replicas, logRetention, placement, dataDir, null)));
     for (Node entry : nodes()) {
       text.append("\n[[node]]\n").append(MAPPER.writeValueAsString(entry));
     }

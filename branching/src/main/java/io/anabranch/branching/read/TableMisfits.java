@@ -7,7 +7,6 @@ import io.anabranch.branching.placement.Placement;
 import io.anabranch.model.change.Reversal;
 import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.schema.Column;
-import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.TextFormat;
@@ -164,14 +163,17 @@ public record TableMisfits(
   public static List<Misfit.KeyPart> keyParts(Table table, Bytes key) {
     List<Object> values = new RowCodec(table.layout()).decodeKey(key);
     List<Misfit.KeyPart> parts = new ArrayList<>();
-    for (ColumnId id : table.primaryKey().columns()) {
-      Column column = table.column(id);
-      parts.add(
-          new Misfit.KeyPart(
-              column.name(),
-              column.type(),
-              TextFormat.format(
-                  column.type(), values.get(parts.size()), java.time.ZoneOffset.UTC)));
+    List<Column> columns = table.keyColumns();
+    for (int i = 0; i < columns.size(); i++) {
+      Column column = columns.get(i);
+      // Only a shard key beside a row id can be NULL, and the row id alone names the row.
+      if (values.get(i) != null) {
+        parts.add(
+            new Misfit.KeyPart(
+                column.name(),
+                column.type(),
+                TextFormat.format(column.type(), values.get(i), java.time.ZoneOffset.UTC)));
+      }
     }
     return parts;
   }

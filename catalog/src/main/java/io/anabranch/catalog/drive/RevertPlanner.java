@@ -14,7 +14,6 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TypeChange;
 import io.anabranch.model.expr.Environment;
-import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.Table;
@@ -63,7 +62,7 @@ final class RevertPlanner {
     Schema present = state.production().current();
     SchemaChange definitions = sparingLaterComments(kept.change().definitionsReversed(), present);
     Schema reverted = StoredChanges.visible(change).withDefinitions(definitions).applyTo(present);
-    requireFreeNames(branch, reverted.tables().stream().flatMap(RevertPlanner::relationNames));
+    requireFreeNames(branch, reverted.tables().stream().flatMap(Table::relationNames));
     requireFreeNames(
         branch,
         Stream.concat(
@@ -144,11 +143,5 @@ final class RevertPlanner {
                   "the merge of %s cannot be reverted while another table, index or type is named \"%s\"; rename or drop that one first"
                       .formatted(branch, name)));
         });
-  }
-
-  private static Stream<String> relationNames(Table table) {
-    return Stream.concat(
-        Stream.of(table.name(), table.primaryKey().name()),
-        table.indexes().stream().map(Index::name));
   }
 }

@@ -253,11 +253,15 @@ final class SchemaDriver implements SwitchDriver.Owner {
     List<List<Parsed>> parsed = ddl.statements().stream().map(Parser::parse).toList();
     long seed = leader.scheduler().random().nextLong();
     Schema schema = term.state().schema(database);
-    var editor = new SchemaEditor(schema, new EditContext(term::reserveNumber, term.now(), seed));
+    var editor =
+        new SchemaEditor(
+            schema,
+            new EditContext(term::reserveNumber, term.now(), seed)
+                .onShards(leader.production().count()));
     var notices = new ArrayList<SqlNotice>();
     for (int i = 0; i < parsed.size(); i++) {
       for (Parsed statement : parsed.get(i)) {
-        notices.addAll(editor.run(asDdl(statement), ddl.timeZoneOf(i)));
+        notices.addAll(editor.run(asDdl(statement), ddl.timeZoneOf(i), ddl.placementOf(i)));
       }
     }
     SchemaChange change = editor.change();

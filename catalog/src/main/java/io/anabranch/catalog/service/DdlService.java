@@ -123,7 +123,12 @@ public final class DdlService {
               request.database(),
               editableName(draft.state(), request.database()),
               request.user(),
-              new Task.RunDdl(texts, Environment.DEFAULT.timeZone(), zones, request.rides()),
+              new Task.RunDdl(
+                  texts,
+                  Environment.DEFAULT.timeZone(),
+                  zones,
+                  request.rides(),
+                  request.statements().stream().map(Statement::placement).toList()),
               false));
     } catch (ApiException refusal) {
       throw new SqlException(SqlState.OBJECT_IN_USE, refusal.problem().message());

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.protocol.DatabaseId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +60,13 @@ public record Task(
       List<String> statements,
       String timeZone,
       @Nullable List<String> timeZones,
-      @Nullable Boolean rides)
+      @Nullable Boolean rides,
+      @Nullable List<TablePlacement> placements)
       implements SwitchCommand {
+    public TablePlacement placementOf(int statement) {
+      return placements == null ? TablePlacement.SHARDED : placements.get(statement);
+    }
+
     public String timeZoneOf(int statement) {
       return timeZones == null ? timeZone : timeZones.get(statement);
     }

@@ -7,6 +7,7 @@ import io.anabranch.api.Problem;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.ClusterFile;
 import io.anabranch.api.config.ConfigException;
+import io.anabranch.api.config.DefaultPlacement;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.api.config.Size;
 import io.anabranch.base.DurableFiles;
@@ -22,6 +23,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -122,14 +124,17 @@ public final class LocalCluster {
     }
     ClusterConfig existing = ClusterConfig.read(file);
     shape.requireMatches(existing);
-    Size retention = shape.logRetention();
-    if (retention == null || retention.equals(existing.logRetention())) {
+    Size retention = Objects.requireNonNullElse(shape.logRetention(), existing.logRetention());
+    DefaultPlacement placement =
+        Objects.requireNonNullElse(shape.placement(), existing.placement());
+    if (retention.equals(existing.logRetention()) && placement == existing.placement()) {
       return existing;
     }
     if (!new LocalCluster(existing).running(existing.nodes()).isEmpty()) {
-      throw new ConfigException("run 'anabranch down' before changing --log-retention");
+      throw new ConfigException(
+          "run 'anabranch down' before changing --log-retention or --placement");
     }
-    return save(file, ClusterFile.read(file).withLogRetention(retention));
+    return save(file, ClusterFile.read(file).withSettings(retention, placement));
   }
 
   private static ClusterConfig save(Path file, ClusterFile content) throws IOException {

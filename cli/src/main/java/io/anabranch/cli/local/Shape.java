@@ -8,6 +8,7 @@ import io.anabranch.api.ClusterStatus.NodeRole;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.ClusterFile;
 import io.anabranch.api.config.ConfigException;
+import io.anabranch.api.config.DefaultPlacement;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.api.config.Size;
 import java.lang.management.ManagementFactory;
@@ -25,7 +26,8 @@ public record Shape(
     @Nullable Integer nodes,
     @Nullable Integer port,
     @Nullable Size logRetention,
-    @Nullable Size memory) {
+    @Nullable Size memory,
+    @Nullable DefaultPlacement placement) {
   static final String HOST = "127.0.0.1";
   private static final int DEFAULT_SHARDS = 4;
   private static final int DEFAULT_REPLICAS = 3;
@@ -77,6 +79,7 @@ public record Shape(
         requireNonNullElse(shards, DEFAULT_SHARDS),
         copies,
         requireNonNullElse(logRetention, ClusterFile.DEFAULT_LOG_RETENTION),
+        placement,
         null,
         all);
   }

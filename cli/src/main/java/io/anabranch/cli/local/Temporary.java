@@ -85,6 +85,7 @@ public final class Temporary implements CommandContext.TemporaryCluster {
               nodes,
               ThreadLocalRandom.current().nextInt(FIRST_PORT, LAST_PORT),
               null,
+              null,
               null);
       try {
         LocalCluster.requireFreePorts(shape.toFile().resolve(file));

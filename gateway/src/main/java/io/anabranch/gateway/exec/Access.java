@@ -10,6 +10,7 @@ import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
@@ -85,7 +86,8 @@ public final class Access {
 
   public boolean isOneShard() {
     List<Formula> shardKeys = spans.getFirst().shardKeys();
-    return spans.size() == 1 && shardKeys != null && shardKeys.size() == 1;
+    return table.placement() == TablePlacement.SINGLE
+        || (spans.size() == 1 && shardKeys != null && shardKeys.size() == 1);
   }
 
   Optional<IndexId> indexId() {
@@ -148,7 +150,9 @@ public final class Access {
         .formatted(
             how,
             direction == Direction.BACKWARD ? " Backward" : "",
-            index == null ? table.primaryKey().name() : index.name(),
+            index != null
+                ? index.name()
+                : table.hasPrimaryKey() ? table.primaryKey().name() : "row ids",
             table.name(),
             shards);
   }
@@ -189,7 +193,9 @@ public final class Access {
 
   private Set<Integer> shardsOf(KeySpan span, Execution execution) {
     return span.shardKeys() == null
-        ? IntStream.range(0, execution.shardCount()).boxed().collect(Collectors.toSet())
+        ? IntStream.range(0, table.shardsUsed(execution.shardCount()))
+            .boxed()
+            .collect(Collectors.toSet())
         : KeySpan.values(span.shardKeys(), execution).stream()
             .map(value -> shardOf(value, execution))
             .collect(Collectors.toSet());

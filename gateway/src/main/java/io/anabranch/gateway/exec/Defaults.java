@@ -43,6 +43,6 @@ public final class Defaults {
             SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
       }
     }
-    return names.isEmpty() ? table.columns() : names.stream().map(table::column).toList();
+    return names.isEmpty() ? table.visibleColumns() : names.stream().map(table::column).toList();
   }
 }

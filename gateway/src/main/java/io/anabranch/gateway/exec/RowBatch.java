@@ -167,12 +167,9 @@ public final class RowBatch {
   }
 
   private void place(Bytes row, @Nullable Object shardKey, long origin) {
-    // Any shard will refuse a NULL key, in PostgreSQL's words.
+
     int shard =
-        shardKey == null
-            ? 0
-            : Sharding.shardOf(
-                target.shardKey.type(), shardKey, target.table.shardsUsed(parts.length));
+        Sharding.shardOf(target.shardKey.type(), shardKey, target.table.shardsUsed(parts.length));
     Part part = parts[shard];
     if (part == null) {
       part = new Part(new ArrayList<>(), ImmutableLongArray.builder());

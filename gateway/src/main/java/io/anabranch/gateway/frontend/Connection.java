@@ -213,7 +213,7 @@ final class Connection {
       throw SqlException.unsupported(
           "frontend protocol " + (version >>> 16) + "." + (version & 0xffff));
     }
-    Startup startup = Startup.read(packet);
+    Startup startup = Startup.read(packet, listener.knowledge().services().defaults());
     if ((version & 0xffff) != 0 || !startup.unknownExtensions().isEmpty()) {
       output.begin('v').int32(PROTOCOL_3 << 16).int32(startup.unknownExtensions().size());
       startup.unknownExtensions().forEach(output::string);

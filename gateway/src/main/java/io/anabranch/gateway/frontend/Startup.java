@@ -15,7 +15,7 @@ record Startup(String user, String database, Settings settings, List<String> unk
   private static final java.util.regex.Pattern OPTION =
       java.util.regex.Pattern.compile("(?:-c\\s*|--)([\\w.-]+)=((?:\\\\.|\\S)*+)");
 
-  static Startup read(Message packet) {
+  static Startup read(Message packet, Settings defaults) {
     Map<String, String> parameters = new LinkedHashMap<>();
     for (String name = packet.string(); !name.isEmpty(); name = packet.string()) {
       parameters.put(name, packet.string());
@@ -30,7 +30,8 @@ record Startup(String user, String database, Settings settings, List<String> unk
     List<String> extensions =
         parameters.keySet().stream().filter(name -> name.startsWith("_pq_.")).toList();
     extensions.forEach(parameters::remove);
-    Settings settings = withOptions(Objects.requireNonNullElse(parameters.remove("options"), ""));
+    Settings settings =
+        withOptions(defaults, Objects.requireNonNullElse(parameters.remove("options"), ""));
     for (Map.Entry<String, String> parameter : parameters.entrySet()) {
       settings = settings.with(Setting.named(parameter.getKey()), parameter.getValue());
     }
@@ -38,12 +39,12 @@ record Startup(String user, String database, Settings settings, List<String> unk
         user, database == null || database.isEmpty() ? user : database, settings, extensions);
   }
 
-  private static Settings withOptions(String options) {
+  private static Settings withOptions(Settings defaults, String options) {
     var matcher = OPTION.matcher(options);
     if (!matcher.replaceAll("").isBlank()) {
       throw SqlException.unsupported("a startup option other than -c name=value");
     }
-    Settings settings = Settings.INITIAL;
+    Settings settings = defaults;
     for (matcher.reset(); matcher.find(); ) {
       settings =
           settings.with(

@@ -29,7 +29,12 @@ import org.jspecify.annotations.Nullable;
 /** The schema as PostgreSQL's catalogs would list it, read once for a statement. */
 final class Catalog {
   /** A table or, if one is given, an index of it or the sequence of a column's counter. */
-  record Rel(Table table, @Nullable Key key, @Nullable Column counted, String name) {
+  record Rel(
+      Table table, @Nullable Key key, @Nullable Column counted, String name, long tablespace) {
+    Rel(Table table, @Nullable Key key, @Nullable Column counted, String name) {
+      this(table, key, counted, name, 0);
+    }
+
     static Rel of(Table table) {
       return new Rel(table, null, null, table.name());
     }
@@ -71,7 +76,7 @@ final class Catalog {
     }
 
     int columnNumber(Expr value) {
-      return value instanceof Expr.ColumnRef column ? table.position(column.column()) + 1 : 0;
+      return value instanceof Expr.ColumnRef column ? table.number(column.column()) : 0;
     }
 
     /** Returns the parts, and then the columns of INCLUDE. */
@@ -137,7 +142,7 @@ final class Catalog {
       Suppliers.memoize(() ->
           byOid(
               Streams.concat(
-                  tables().stream().map(Rel::of),
+                  tables().stream().map(this::placed),
                   keys().stream().map(Rel::of),
                   counters().stream().map(Attribute::sequence)),
               Rel::oid));
@@ -171,6 +176,15 @@ final class Catalog {
                     .map(column ->
                         new DefaultNames.Counter(table.namespace(), table.name(), column))),
         taken::contains);
+  }
+
+  private Rel placed(Table table) {
+    return new Rel(
+        table,
+        null,
+        null,
+        table.name(),
+        Placements.showsAsTablespace(this) ? Oids.of(table.id()) : 0);
   }
 
   Schema schema() {
@@ -217,7 +231,7 @@ final class Catalog {
                       table.primaryKey().id(), table.primaryKey().name(), parts, null, true, true),
                   true);
           return Stream.concat(
-              Stream.of(primary),
+              table.hasPrimaryKey() ? Stream.of(primary) : Stream.empty(),
               table.indexes().stream().map(index -> new Key(table, index, false)));
         })
         .toList();
@@ -231,10 +245,7 @@ final class Catalog {
                 .filter(column -> column.identity() != null)
                 .map(column ->
                     new Attribute(
-                        Rel.of(table),
-                        table.position(column.id()) + 1,
-                        column,
-                        sequenceName(column))))
+                        Rel.of(table), table.number(column.id()), column, sequenceName(column))))
         .toList();
   }
 
@@ -244,7 +255,7 @@ final class Catalog {
         .flatMap(relation -> {
           List<Column> columns =
               relation.key() == null
-                  ? relation.table().columns()
+                  ? relation.table().visibleColumns()
                   : relation.key().attributes().stream()
                       .map(part ->
                           new Column(
@@ -294,7 +305,7 @@ final class Catalog {
                         check.name(),
                         "CHECK",
                         Exprs.columns(check.condition()).stream()
-                            .map(column -> table.position(column) + 1)
+                            .map(table::number)
                             .sorted()
                             .toList(),
                         "CHECK (" + SqlPrinter.expression(check.condition(), table) + ")")));

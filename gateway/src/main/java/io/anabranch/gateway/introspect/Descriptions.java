@@ -71,7 +71,7 @@ final class Descriptions {
       case COLUMN -> {
         Table table = Objects.requireNonNull(object.table());
         yield new Description(
-            Oids.of(table.id()), "pg_class", table.position(new ColumnId(object.id())) + 1L, text);
+            Oids.of(table.id()), "pg_class", table.number(new ColumnId(object.id())), text);
       }
     };
   }

@@ -95,7 +95,7 @@ final class PgCatalog {
                   .name("tablename", row -> row.getKey().name())
                   .text("tableowner", Map.Entry::getValue)
                   .nulls("tablespace")
-                  .fixed("hasindexes", true)
+                  .flag("hasindexes", row -> hasIndex(row.getKey()))
                   .fixed("hasrules hastriggers rowsecurity", false))
           .put(
               "pg_indexes",
@@ -120,15 +120,16 @@ final class PgCatalog {
             "relam",
             relation -> relation.isTable() ? Oids.HEAP : relation.key() == null ? 0 : Oids.BTREE)
         .text("relkind", Catalog.Rel::kind)
-        .flag("relhasindex", Catalog.Rel::isTable)
+        .flag("relhasindex", relation -> relation.isTable() && hasIndex(relation.table()))
         .number(
             "relnatts",
             relation ->
                 relation.key() == null
-                    ? (relation.isTable() ? relation.table().columns().size() : 0)
+                    ? (relation.isTable() ? relation.table().visibleColumns().size() : 0)
                     : relation.key().attributes().size())
         .number("relchecks", relation -> relation.isTable() ? relation.table().checks().size() : 0)
-        .fixed("reltype reloftype reltablespace reltoastrelid relpages", 0)
+        .number("reltablespace", Catalog.Rel::tablespace)
+        .fixed("reltype reloftype reltoastrelid relpages", 0)
         .fixed("reltuples", -1)
         .fixed("relpersistence", "p")
         .fixed("relreplident", "d")
@@ -136,6 +137,10 @@ final class PgCatalog {
             "relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition relisshared",
             false)
         .nulls("relacl reloptions relpartbound");
+  }
+
+  private static boolean hasIndex(Table table) {
+    return table.hasPrimaryKey() || !table.indexes().isEmpty();
   }
 
   private static SystemTable<?> attributes() {
@@ -361,7 +366,7 @@ final class PgCatalog {
             SystemTable.empty()
                 .fixed("oid stxrelid stxnamespace stxstattarget", 0)
                 .nulls("stxname stxkind"))
-        .put("pg_tablespace", SystemTable.empty().fixed("oid", 0).nulls("spcname"))
+        .put("pg_tablespace", Placements.tablespaces())
         .put("pg_trigger", SystemTable.empty().fixed("oid tgrelid", 0).nulls("tgname"))
         .put("pg_views", SystemTable.empty().nulls("schemaname viewname viewowner definition"))
         .buildOrThrow();

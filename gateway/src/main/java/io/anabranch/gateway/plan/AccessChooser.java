@@ -140,11 +140,12 @@ final class AccessChooser {
     for (int i = 0; i < wanted.size(); i++) {
       Index.Part want = wanted.get(i);
       Index.Part have = offered.get(i);
-      // Only key columns are never NULL: a branch shows production's rows even if they break NOT
+      // Only a primary key is never NULL: a branch shows production's rows even if they break NOT
       // NULL.
       boolean nullsAgree =
           (want.nullsFirst() != have.nullsFirst()) == backward
               || (want.value() instanceof Expr.ColumnRef column
+                  && table.hasPrimaryKey()
                   && table.primaryKey().columns().contains(column.column()));
       if (!want.value().equals(have.value())
           || (want.descending() != have.descending()) != backward

@@ -40,6 +40,7 @@ final class Names implements Scope {
   @Nullable OuterCondition offered;
 
   private final @Nullable Names outer;
+  private final Set<Expr> rowIds = new HashSet<>();
   private final List<Range> ranges = new ArrayList<>();
   private final Map<String, CommonQuery> common = new HashMap<>();
   private final Map<Term, Expr> boundTerms = new HashMap<>();
@@ -177,6 +178,7 @@ final class Names implements Scope {
   }
 
   void add(Table table, String alias) {
+    table.rowId().ifPresent(column -> rowIds.add(column.reference()));
     addOnShards(
         new Range(
             alias,
@@ -187,7 +189,7 @@ final class Names implements Scope {
                             column.name(),
                             column.type(),
                             new ResultColumn.Origin(
-                                table.id(), column.id(), table.position(column.id()) + 1),
+                                table.id(), column.id(), table.number(column.id())),
                             null,
                             new ResultColumn.Place(List.of(), column.id())),
                         column.reference()))
@@ -261,7 +263,10 @@ final class Names implements Scope {
         && chosen.stream().anyMatch(range -> !range.qualifiedOnly().isEmpty())) {
       throw SqlException.unsupported("* over a join with USING");
     }
-    return chosen.stream().flatMap(range -> range.attributes().stream()).toList();
+    return chosen.stream()
+        .flatMap(range -> range.attributes().stream())
+        .filter(attribute -> !rowIds.contains(attribute.value()))
+        .toList();
   }
 
   /** Finds a column of this level alone. */

@@ -4,6 +4,10 @@ import io.anabranch.base.Bytes;
 import io.anabranch.gateway.exec.RowBatch;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.expr.Environment;
+import io.anabranch.model.expr.Evaluator;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.RowIds;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -45,16 +49,20 @@ final class FirstRows {
             .filter(found -> created.contains(found.id()))
             .orElseThrow(PendingDdl::overtaken);
     var batch = new RowBatch(new RowBatch.Target(table), shardCount);
+    List<Column> columns = table.visibleColumns();
     for (NewTables.Row row : rows.rows(provisional)) {
       List<Object> values = new ArrayList<>(row.values());
       for (int i = 0; i < values.size(); i++) {
         Type held = provisional.columns().get(i).type();
-        Type stored = table.columns().get(i).type();
+        Type stored = columns.get(i).type();
         // A type that the transaction creates has provisional ids too.
         if (values.get(i) != null && !held.equals(stored)) {
           values.set(
               i, TextFormat.parse(stored, TextFormat.format(held, values.get(i), zone), zone));
         }
+      }
+      if (!table.hasPrimaryKey()) {
+        values.addFirst(Evaluator.constant(RowIds.NEXT, List.of(), Environment.DEFAULT));
       }
       batch.add(values, 0);
     }

@@ -39,7 +39,11 @@ final class PendingDdl {
   /** How much has been collected. */
   record Mark(int statements, int rows) {}
 
-  private record Collected(Ddl parsed, DdlRequests.Statement sent) {}
+  private record Collected(Ddl parsed, DdlRequests.Statement sent) {
+    List<SqlNotice> runIn(SchemaEditor editor) {
+      return editor.run(parsed, sent.timeZone(), sent.placement());
+    }
+  }
 
   /** The statements so far, applied to one version of the schema. */
   private record Preview(Schema base, SchemaEditor editor) {}
@@ -99,9 +103,7 @@ final class PendingDdl {
     }
     count(statement.text().length());
     var collected =
-        new Collected(
-            (Ddl) statement.statement(),
-            new DdlRequests.Statement(statement.text(), session.settings().get(Setting.TIME_ZONE)));
+        new Collected((Ddl) statement.statement(), session.settings().ddl(statement.text()));
     List<SqlNotice> notices = check(collected);
     if (written.stream().anyMatch(Objects.requireNonNull(preview).editor()::changes)
         || !newTables.written().stream().allMatch(this::keepsItsTypes)) {
@@ -154,7 +156,7 @@ final class PendingDdl {
     Preview present = previewOn(base);
     // A statement that fails leaves the editor half changed.
     preview = null;
-    List<SqlNotice> notices = present.editor().run(statement.parsed(), statement.sent().timeZone());
+    List<SqlNotice> notices = statement.runIn(present.editor());
     preview = present;
     return notices;
   }
@@ -165,10 +167,11 @@ final class PendingDdl {
           new SchemaEditor(
               base,
               new EditContext(
-                  new AtomicLong(UNISSUED_IDS)::incrementAndGet,
-                  Instant.ofEpochMilli(session.services().scheduler().epochMillis()),
-                  0));
-      statements.forEach(statement -> editor.run(statement.parsed(), statement.sent().timeZone()));
+                      new AtomicLong(UNISSUED_IDS)::incrementAndGet,
+                      Instant.ofEpochMilli(session.services().scheduler().epochMillis()),
+                      0)
+                  .onShards(session.services().cluster().shardCount()));
+      statements.forEach(statement -> statement.runIn(editor));
       preview = new Preview(base, editor);
     }
     return preview;

@@ -9,6 +9,7 @@ import java.nio.file.Path;
  * What all sessions of one gateway share.
  *
  * @param scratch a folder for sorts that spill, whose files do not outlive a statement
+ * @param defaults the settings of a session that asks for no others
  */
 public record Services(
     Scheduler scheduler,
@@ -18,4 +19,5 @@ public record Services(
     Counters counters,
     MemoryBudget memory,
     WriteLatency latency,
-    Path scratch) {}
+    Path scratch,
+    Settings defaults) {}

@@ -3,6 +3,7 @@ package io.anabranch.gateway.session;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
+import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.TimeZones;
 import io.anabranch.model.type.Type;
@@ -49,6 +50,11 @@ public enum Setting {
   MAX_CONNECTIONS("max_connections", String.valueOf(Limits.CONNECTIONS), false, null),
   MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", false, null),
   MAX_INDEX_KEYS("max_index_keys", "32", false, null),
+  PLACEMENT(
+      "anabranch.placement",
+      TablePlacement.SHARDED.label(),
+      false,
+      value -> TablePlacement.named(value).label()),
   ROW_SECURITY("row_security", "on", false, Setting::onOrOff),
   SEARCH_PATH(
       "search_path",

@@ -1,7 +1,9 @@
 package io.anabranch.gateway.session;
 
+import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.model.type.TimeZones;
 import io.anabranch.model.type.Zone;
+import io.anabranch.protocol.control.DdlRequests;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
@@ -51,6 +53,12 @@ public final class Settings {
         .filter(entry -> !entry.getValue().equals(earlier.changed.get(entry.getKey())))
         .mapToLong(entry -> entry.getValue().length())
         .sum();
+  }
+
+  /** Returns a DDL statement with the settings that decide its meaning. */
+  DdlRequests.Statement ddl(String text) {
+    return new DdlRequests.Statement(
+        text, get(Setting.TIME_ZONE), TablePlacement.named(get(Setting.PLACEMENT)));
   }
 
   public Zone zone() {

@@ -286,7 +286,7 @@ public final class Work {
     SearchPath.requireHonoured((Ddl) statement.statement(), session, ddl::hasNamespace);
 
     if (alone) {
-      applyAlone(new DdlRequests.Statement(statement.text(), current.get(Setting.TIME_ZONE)));
+      applyAlone(current.ddl(statement.text()));
     } else {
       ddl.add(statement, transaction == null ? Set.of() : transaction.writtenTables());
     }

@@ -59,8 +59,6 @@ public final class Footprint {
   private void add(Table table) {
     SchemaObject.allOf(table).forEach(object -> objects.add(object.id()));
     EnumVersions.usedBy(table).forEach(type -> usedTypes.add(type.id()));
-    names.add(table.name());
-    names.add(table.primaryKey().name());
-    table.indexes().forEach(index -> names.add(index.name()));
+    table.relationNames().forEach(names::add);
   }
 }

@@ -124,7 +124,7 @@ record KeptTable(TableChange.Altered merged, Table stored) {
   /** Returns the old columns that the merge dropped or rewrote. */
   static List<Column> destroyed(TableChange.Altered merged) {
     return writable(merged.before()).stream()
-        .filter(old -> undo(merged, old.id()).isEmpty())
+        .filter(old -> !merged.before().isRowId(old.id()) && undo(merged, old.id()).isEmpty())
         .toList();
   }
 
@@ -205,6 +205,7 @@ record KeptTable(TableChange.Altered merged, Table stored) {
   /** Returns the columns that clients can write now and could not before. */
   private static List<Column> added(TableChange.Altered merged) {
     return writable(merged.after()).stream()
+        .filter(column -> !merged.after().isRowId(column.id()))
         .filter(column ->
             merged
                 .before()

@@ -158,7 +158,7 @@ public final class Translator {
    */
   public void key(Buffer out) {
     target.key(targetView.wrap(lastRow.array(), 0, lastRow.length()), out);
-    if (target.keyCodec().hasNull(out.array(), 0)) {
+    if (target.layout().keyTakesNull() == null && target.keyCodec().hasNull(out.array(), 0)) {
       throw new SqlException(
           SqlState.NOT_NULL_VIOLATION, "null value in a column of the primary key");
     }

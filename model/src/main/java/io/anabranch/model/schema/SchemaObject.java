@@ -35,12 +35,13 @@ public record SchemaObject(Kind kind, long id, @Nullable Table table, String nam
     Table.PrimaryKey key = table.primaryKey();
     return Streams.concat(
         Stream.of(new SchemaObject(Kind.TABLE, table.id().value(), table, table.name())),
-        table.columns().stream()
+        table.visibleColumns().stream()
             .map(
                 column -> new SchemaObject(Kind.COLUMN, column.id().value(), table, column.name())),
         Stream.of(
-            new SchemaObject(Kind.INDEX, key.id().value(), table, key.name()),
-            new SchemaObject(Kind.CONSTRAINT, constraintOf(key.id()), table, key.name())),
+                new SchemaObject(Kind.INDEX, key.id().value(), table, key.name()),
+                new SchemaObject(Kind.CONSTRAINT, constraintOf(key.id()), table, key.name()))
+            .filter(_ -> table.hasPrimaryKey()),
         table.indexes().stream()
             .map(index -> new SchemaObject(Kind.INDEX, index.id().value(), table, index.name())),
         table.indexes().stream()

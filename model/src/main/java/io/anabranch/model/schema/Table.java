@@ -7,6 +7,7 @@ import io.anabranch.base.SqlState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,10 +72,50 @@ public record Table(
   /** The columns that identify a row. They include the shard key. */
   public record PrimaryKey(IndexId id, String name, List<ColumnId> columns) {}
 
+  public TablePlacement placement() {
+    return unsharded == null ? TablePlacement.SHARDED : TablePlacement.SINGLE;
+  }
+
+  /** Returns whether its key was declared. If not, the key is made with {@link RowIds}. */
+  public boolean hasPrimaryKey() {
+    return !primaryKey.name().isEmpty();
+  }
+
+  /** Returns the column of {@link RowIds}, if it has one. */
+  public Optional<Column> rowId() {
+    return hasPrimaryKey() || primaryKey.columns().isEmpty()
+        ? Optional.empty()
+        : findColumn(primaryKey.columns().getLast());
+  }
+
+  public boolean isRowId(ColumnId column) {
+    return rowId().filter(found -> found.id().equals(column)).isPresent();
+  }
+
+  /** Returns the columns that {@code *} and the catalogs list. */
+  public List<Column> visibleColumns() {
+    return hasPrimaryKey()
+        ? columns
+        : columns.stream().filter(column -> !isRowId(column.id())).toList();
+  }
+
+  /** Returns a column's place among the visible ones, from 1, or 0 for the row id. */
+  public int number(ColumnId columnId) {
+    return visibleColumns().indexOf(column(columnId)) + 1;
+  }
+
+  /** Returns the names that it and its indexes take. */
+  public Stream<String> relationNames() {
+    return Stream.concat(
+        hasPrimaryKey() ? Stream.of(name, primaryKey.name()) : Stream.of(name),
+        indexes.stream().map(Index::name));
+  }
+
   public Layout layout() {
     return new Layout(
         columns.stream().map(c -> new Layout.Field(c.id(), c.type())).toList(),
-        primaryKey.columns());
+        primaryKey.columns(),
+        hasPrimaryKey() ? null : true);
   }
 
   public Optional<Column> findColumn(String columnName) {
@@ -88,6 +129,7 @@ public record Table(
   /** Returns the column that a statement names, or fails as PostgreSQL does. */
   public Column column(String columnName) {
     return findColumn(columnName)
+        .filter(column -> !isRowId(column.id()))
         .orElseThrow(() ->
             new SqlException(
                 SqlState.UNDEFINED_COLUMN,

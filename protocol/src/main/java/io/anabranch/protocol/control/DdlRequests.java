@@ -2,6 +2,7 @@ package io.anabranch.protocol.control;
 
 import io.anabranch.base.SqlNotice;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.DatabaseId;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class DdlRequests {
   private DdlRequests() {}
 
-  /** One DDL statement, and the time zone that its session had when it ran. */
-  public record Statement(String text, String timeZone) {}
+  /** One DDL statement, and the settings that its session had when it ran. */
+  public record Statement(String text, String timeZone, TablePlacement placement) {}
 
   /**
    * Runs statements as one atomic change, and reports when it ends or after the wait. Repeat it,

@@ -26,7 +26,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.NoSuchElementException;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a table demands of a row, compiled. It is for one thread. */
@@ -233,7 +232,7 @@ public final class TableRules {
   public int shardOf(Bytes row, int shardCount) {
     return Sharding.shardOf(
         table.columns().get(shardKeyField).type(),
-        Objects.requireNonNull(codec.get(row, shardKeyField)),
+        codec.get(row, shardKeyField),
         table.shardsUsed(shardCount));
   }
 

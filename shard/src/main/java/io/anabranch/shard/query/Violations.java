@@ -75,6 +75,7 @@ public final class Violations {
   private static String failingRow(TableRules rules, Bytes row) {
     List<Column> columns = Hidden.strip(rules.table()).columns();
     return IntStream.range(0, columns.size())
+        .filter(field -> !rules.table().isRowId(columns.get(field).id()))
         .mapToObj(field -> clip(text(columns.get(field).type(), rules.codec().get(row, field))))
         .collect(Collectors.joining(", ", "Failing row contains (", ")."));
   }

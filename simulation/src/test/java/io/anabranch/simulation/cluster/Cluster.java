@@ -13,6 +13,7 @@ import io.anabranch.gateway.session.Counters;
 import io.anabranch.gateway.session.Databases;
 import io.anabranch.gateway.session.SchemaChanges;
 import io.anabranch.gateway.session.Services;
+import io.anabranch.gateway.session.Settings;
 import io.anabranch.gateway.session.WriteLatency;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -162,7 +163,8 @@ final class Cluster implements AutoCloseable {
                 new Counters(client, process),
                 new MemoryBudget(64 << 20),
                 new WriteLatency(process),
-                world.folder())));
+                world.folder(),
+                Settings.INITIAL)));
   }
 
   List<Machine> machines() {

@@ -117,9 +117,7 @@ final class ColumnEdits {
 
   private void remove(Column column, boolean cascade) {
     ColumnId id = column.id();
-    if (id.equals(table.shardKey)) {
-      throw ShardKeys.refused("dropping the shard key", column);
-    }
+    new ShardKeys(schema, table).drop(column);
     for (Column dependent : table.generatedFrom(id)) {
       if (!cascade) {
         throw new SqlException(
@@ -165,9 +163,7 @@ final class ColumnEdits {
       backfill.fill(column, conversion);
     }
     boolean widens = Conversions.isWidening(conversion, old.id());
-    if (old.id().equals(table.shardKey)) {
-      ShardKeys.requireSameShards(old, column.type(), widens);
-    }
+    new ShardKeys(schema, table).requireSameShards(old, column.type(), widens);
     Expr defaultValue = Retyping.defaultOf(old, column.type());
     // PostgreSQL refuses even a widening here, which would make the order of two edits matter.
     if (!widens && !table.generatedFrom(old.id()).isEmpty()) {

@@ -26,10 +26,12 @@ final class ConstraintEdits {
   private final SchemaDraft schema;
   private final TableDraft table;
   private final StoredExpressions expressions;
+  private final ShardKeys shardKeys;
 
   ConstraintEdits(SchemaDraft schema, TableDraft table) {
     this.schema = schema;
     this.table = table;
+    this.shardKeys = new ShardKeys(schema, table);
     this.expressions = new StoredExpressions(table, schema);
   }
 
@@ -54,20 +56,13 @@ final class ConstraintEdits {
           "multiple primary keys for table \"" + table.name + "\" are not allowed");
     }
     List<Column> columns = keyColumns(key.columns());
-    Column shardKey = table.shardKey == null ? columns.getFirst() : table.column(table.shardKey);
-    if (shardKey.generated() != null) {
-      throw SqlException.unsupported("a generated column as the shard key");
-    }
-    ShardKeys.requireIncluded(
-        shardKey, columns.stream().map(Column::reference).toList(), "a primary key");
-    table.shardKey = shardKey.id();
+    shardKeys.follow(columns);
     table.primaryKey =
         new Table.PrimaryKey(
             new IndexId(schema.newId()),
             keyName(key.name(), List.of(), "pkey"),
             columns.stream().map(Column::id).toList());
     columns.forEach(column -> table.replace(column.withNotNull(true)));
-    table.indexes.forEach(this::requireLocal);
   }
 
   private void addUnique(Ddl.Unique unique) {
@@ -142,17 +137,8 @@ final class ConstraintEdits {
   }
 
   private void add(Index index) {
-    requireLocal(index);
+    shardKeys.requireLocal(index);
     table.indexes.add(index);
-  }
-
-  private void requireLocal(Index index) {
-    if (index.unique() && table.shardKey != null && !table.unsharded) {
-      ShardKeys.requireIncluded(
-          table.column(table.shardKey),
-          index.parts().stream().map(Index.Part::value).toList(),
-          "a unique index");
-    }
   }
 
   void dropIndex(String name) {

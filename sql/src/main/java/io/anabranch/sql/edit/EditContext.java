@@ -1,6 +1,7 @@
 package io.anabranch.sql.edit;
 
 import io.anabranch.model.expr.Environment;
+import io.anabranch.model.schema.TablePlacement;
 import java.time.Instant;
 import java.util.function.LongSupplier;
 
@@ -13,11 +14,32 @@ import java.util.function.LongSupplier;
  * @param now what now() means where existing rows are filled
  * @param seed decides the random values with which existing rows are filled
  * @param timeZone the session's, in which times are read and converted
+ * @param placement the session's, for new tables that name none
+ * @param oneShard whether the cluster has only one shard, which can then check every constraint
  */
-public record EditContext(LongSupplier ids, Instant now, long seed, String timeZone) {
+public record EditContext(
+    LongSupplier ids,
+    Instant now,
+    long seed,
+    String timeZone,
+    TablePlacement placement,
+    boolean oneShard) {
+  /** Makes the context of a session that shards its tables over several shards. */
+  public EditContext(LongSupplier ids, Instant now, long seed, String timeZone) {
+    this(ids, now, seed, timeZone, TablePlacement.SHARDED, false);
+  }
+
   /** Makes the context of a session in the default time zone. */
   public EditContext(LongSupplier ids, Instant now, long seed) {
     this(ids, now, seed, Environment.DEFAULT.timeZone());
+  }
+
+  public EditContext onShards(int count) {
+    return new EditContext(ids, now, seed, timeZone, placement, count == 1);
+  }
+
+  EditContext inSession(String zone, TablePlacement usual) {
+    return new EditContext(ids, now, seed, zone, usual, oneShard);
   }
 
   Environment environment() {

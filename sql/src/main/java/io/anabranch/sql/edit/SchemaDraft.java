@@ -9,6 +9,7 @@ import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.sql.syntax.RelationName;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -63,8 +64,8 @@ final class SchemaDraft {
     return context;
   }
 
-  void useTimeZone(String timeZone) {
-    context = new EditContext(context.ids(), context.now(), context.seed(), timeZone);
+  void useSettings(String timeZone, TablePlacement placement) {
+    context = context.inSession(timeZone, placement);
   }
 
   long newId() {
@@ -98,14 +99,14 @@ final class SchemaDraft {
                         SchemaChange.ofNamespaces(
                             NamespaceChange.between(namespacesBefore, namespaces)),
                         SchemaChange.ofDefinitions(types.changes(), List.of())),
-                    tables.values().stream().map(TableDraft::change))
+                    tables.values().stream().map(table -> table.change(this)))
                 .toList()));
   }
 
   /** Returns whether a table of the base is altered or dropped. */
   boolean changes(TableId id) {
     TableDraft table = tables.get(id);
-    return table == null || table.primaryKey == null || !table.change().isEmpty();
+    return table == null || !table.change(this).isEmpty();
   }
 
   Optional<TableDraft> created(RelationName name) {

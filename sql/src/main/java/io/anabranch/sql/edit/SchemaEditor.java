@@ -8,6 +8,7 @@ import io.anabranch.model.expr.ConstantBudget;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Ddl;
@@ -36,9 +37,7 @@ public final class SchemaEditor {
     return apply(schema, Parser.parse(sql).stream().map(SchemaEditor::ddl).toList(), context);
   }
 
-  /**
-   * Applies the statements in order, all or none. A table needs its primary key only at the end.
-   */
+  /** Applies the statements in order, all or none. */
   public static Result apply(Schema schema, List<Ddl> statements, EditContext context) {
     SchemaEditor editor = new SchemaEditor(schema, context);
     statements.forEach(editor::run);
@@ -46,13 +45,13 @@ public final class SchemaEditor {
   }
 
   /** Applies one more statement and returns its notices. After a failure the editor is useless. */
-  public List<SqlNotice> run(Ddl statement, String timeZone) {
-    schema.useTimeZone(timeZone);
+  public List<SqlNotice> run(Ddl statement, String timeZone, TablePlacement placement) {
+    schema.useSettings(timeZone, placement);
     run(statement);
     return schema.takeNotices();
   }
 
-  /** Returns the net change so far. Every table must have its primary key by now. */
+  /** Returns the net change so far. */
   public SchemaChange change() {
     return schema.change();
   }
@@ -139,13 +138,11 @@ public final class SchemaEditor {
     schema.types().requireFree(create.name().name());
     TableDraft table = schema.create(create.name().name());
     table.namespace = create.name().namespace();
-    table.unsharded = ToolTables.isUnsharded(table.name);
+
     ColumnEdits columns = new ColumnEdits(schema, table);
     create.columns().forEach(columns::declare);
     create.columns().forEach(column -> columns.define(column, null));
-    if (create.shardKey() != null) {
-      table.shardKey = table.column(create.shardKey()).id();
-    }
+    new ShardKeys(schema, table).place(create);
     ConstraintEdits constraints = new ConstraintEdits(schema, table);
     constraints.addAll(withoutRepeats(create.constraints()));
     ToolTables.impliedKey(table)

@@ -1,6 +1,5 @@
 package io.anabranch.sql.edit;
 
-import io.anabranch.base.SqlException;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.TableAction;
 import io.anabranch.sql.syntax.TableAction.AddColumn;
@@ -72,10 +71,6 @@ final class TableAlteration {
       case TableAction.DropConstraint drop -> constraints.drop(drop);
       case TableAction.RenameConstraint rename -> constraints.rename(rename);
       case TableAction.RenameTable rename -> {
-        // A printed schema has only the name to say where such a table lives.
-        if (table.unsharded) {
-          throw SqlException.unsupported("renaming table " + table.name);
-        }
         schema.claim(table.namespace, rename.newName(), false);
         schema.types().requireFree(rename.newName());
         table.name = rename.newName();

@@ -13,8 +13,10 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.RowIds;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.model.type.EnumType;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +24,10 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A table while it is edited. Unlike a finished one, it may lack a primary key. */
+/**
+ * A table while it is edited. Unlike a finished one, it has no key and no column of row ids if it
+ * lacks a primary key.
+ */
 final class TableDraft {
   /** The table before any edit, or null for a new one. */
   final @Nullable Table origin;
@@ -36,10 +41,14 @@ final class TableDraft {
 
   String name;
   Table.@Nullable PrimaryKey primaryKey;
+
+  /** Null until a key, an option or the end of the edits decides it. */
   @Nullable ColumnId shardKey;
+
   @Nullable String namespace;
-  boolean unsharded;
+  TablePlacement placement = TablePlacement.SHARDED;
   private final TableId id;
+  private @Nullable Column rowId;
 
   TableDraft(TableId id, String name) {
     this.origin = null;
@@ -51,11 +60,12 @@ final class TableDraft {
     this.origin = origin;
     this.id = origin.id();
     this.name = origin.name();
-    this.primaryKey = origin.primaryKey();
+    this.primaryKey = origin.hasPrimaryKey() ? origin.primaryKey() : null;
+    this.rowId = origin.rowId().orElse(null);
     this.shardKey = origin.shardKey();
     this.namespace = origin.namespace();
-    this.unsharded = origin.unsharded() != null;
-    columns.addAll(origin.columns());
+    this.placement = origin.placement();
+    columns.addAll(origin.visibleColumns());
     indexes.addAll(origin.indexes());
     checks.addAll(origin.checks());
   }
@@ -152,27 +162,52 @@ final class TableDraft {
 
   /** Returns the table as it stands, with a key of no columns if it has none yet. */
   Table soFar() {
+    return toTable(
+        columns,
+        primaryKey == null ? new Table.PrimaryKey(new IndexId(0), "", List.of()) : primaryKey,
+        shardKey == null ? new ColumnId(0) : shardKey);
+  }
+
+  private Table toTable(List<Column> stored, Table.PrimaryKey key, ColumnId spreadBy) {
     return new Table(
         id,
         name,
-        List.copyOf(columns),
-        primaryKey == null ? new Table.PrimaryKey(new IndexId(0), "", List.of()) : primaryKey,
-        shardKey == null ? new ColumnId(0) : shardKey,
-        List.copyOf(indexes),
-        List.copyOf(checks),
+        stored,
+        key,
+        spreadBy,
+        indexes,
+        checks,
         namespace,
-        unsharded ? true : null);
+        placement == TablePlacement.SINGLE ? true : null);
   }
 
-  SchemaChange change() {
-    if (primaryKey == null || shardKey == null) {
+  /** Returns the shard key's column, if that is decided. */
+  Optional<Column> shardKeyColumn() {
+    return Stream.concat(columns.stream(), Stream.ofNullable(rowId))
+        .filter(column -> column.id().equals(shardKey))
+        .findFirst();
+  }
+
+  /** Finishes a table that has no primary key. A later edit may still give it one. */
+  private Table withRowIds(SchemaDraft schema) {
+    if (findColumn(RowIds.NAME).isPresent()) {
       throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "a table without a primary key is not supported",
-          "Table \"" + name + "\" would have none.",
-          "Add a primary key in the same statement or transaction.");
+          SqlState.DUPLICATE_COLUMN,
+          "column name \"" + RowIds.NAME + "\" conflicts with a system column name");
     }
-    Table after = soFar();
+    if (rowId == null) {
+      rowId = RowIds.column(new ColumnId(schema.newId()));
+      new Backfill(this, schema).fill(rowId, RowIds.NEXT);
+    }
+    ColumnId spreadBy = new ShardKeys(schema, this).withoutPrimaryKey(rowId).id();
+    return toTable(
+        Stream.concat(Stream.of(rowId), columns.stream()).toList(),
+        RowIds.key(spreadBy, rowId.id()),
+        spreadBy);
+  }
+
+  SchemaChange change(SchemaDraft schema) {
+    Table after = primaryKey == null ? withRowIds(schema) : soFar();
     return SchemaChange.join(
         List.of(
             SchemaChange.of(

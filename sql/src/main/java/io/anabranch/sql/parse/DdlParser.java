@@ -1,6 +1,8 @@
 package io.anabranch.sql.parse;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
@@ -8,8 +10,10 @@ import io.anabranch.sql.syntax.TableAction;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.TypeName;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 
 /** Reads CREATE, ALTER and DROP, each after its first word. */
@@ -140,19 +144,34 @@ final class DdlParser {
         columns.add(element.column());
       }
     }
-    String shardKey = in.accept("with") ? in.parenthesizedList(this::shardKey).getLast() : null;
+    Map<String, String> options = new HashMap<>();
+    if (in.accept("with")) {
+      for (Map.Entry<String, String> option : in.parenthesizedList(this::tableOption)) {
+        if (options.put(option.getKey(), option.getValue()) != null) {
+          throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "parameter \"" + option.getKey() + "\" specified more than once");
+        }
+      }
+    }
+    String placement = options.get("placement");
     in.refuse("INHERITS", "PARTITION BY", "USING", "WITHOUT OIDS", "ON COMMIT", "TABLESPACE");
     return new Ddl.CreateTable(
-        name, ifNotExists, List.copyOf(columns), List.copyOf(constraints), shardKey);
+        name,
+        ifNotExists,
+        List.copyOf(columns),
+        List.copyOf(constraints),
+        options.get("shard_key"),
+        placement == null ? null : TablePlacement.named(placement));
   }
 
-  private String shardKey() {
+  private Map.Entry<String, String> tableOption() {
     String option = in.label();
-    if (!option.equals("shard_key")) {
+    if (!option.equals("shard_key") && !option.equals("placement")) {
       throw SqlException.unsupported("the storage parameter " + option);
     }
     in.expect("=");
-    return in.at(Token.Kind.STRING) ? in.string() : in.name();
+    return Map.entry(option, in.at(Token.Kind.STRING) ? in.string() : in.name());
   }
 
   private Ddl createIndex(boolean unique) {

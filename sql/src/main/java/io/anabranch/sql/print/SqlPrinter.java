@@ -8,6 +8,7 @@ import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Retyping;
@@ -37,7 +38,7 @@ public final class SqlPrinter {
                         .map(name -> "CREATE SCHEMA " + identifier(name))
                         .toList())),
             Stream.of(lines(schema.types().stream().map(SqlPrinter::createType).toList())),
-            schema.tables().stream().map(SqlPrinter::script),
+            tables(schema).stream(),
             Stream.of(lines(comments)))
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining("\n"));
@@ -71,22 +72,64 @@ public final class SqlPrinter {
         + (text.isEmpty() ? "NULL" : literal(text));
   }
 
+  /** PostgreSQL ignores the setting. A schema whose tables are all sharded does without it. */
+  private static List<String> tables(Schema schema) {
+    boolean saysPlacement =
+        schema.tables().stream().anyMatch(table -> table.placement() == TablePlacement.SINGLE);
+    List<String> parts = new ArrayList<>();
+    TablePlacement said = null;
+    for (Table table : schema.tables()) {
+      if (saysPlacement && table.placement() != said) {
+        said = table.placement();
+        parts.add("SET anabranch.placement = " + literal(said.label()) + ";\n");
+      }
+      parts.add(shardKeyRemark(table) + script(table));
+    }
+    if (saysPlacement) {
+      parts.add("RESET anabranch.placement;\n");
+    }
+    return parts;
+  }
+
+  /** Says in a few words where a table's rows live. */
+  public static String placement(Table table) {
+    return table.placement() == TablePlacement.SINGLE
+        ? "single shard"
+        : "sharded by " + identifier(table.column(table.shardKey()).name());
+  }
+
+  private static String shardKeyRemark(Table table) {
+    return table.placement() == TablePlacement.SINGLE
+        ? ""
+        : "-- " + placement(table).replaceAll("\\R", " ") + "\n";
+  }
+
   /**
    * PostgreSQL refuses {@code WITH (shard_key = ...)}. But a table's shard key is the first column
-   * of its first primary key, so an unusual one is given by a key that is then replaced.
+   * of its first primary key, so an unusual one is given by a key that is then replaced or dropped.
    */
   private static String script(Table table) {
-    if (shardKeyClause(table).isEmpty()) {
-      return lines(statements(table, primaryKey(table), ""));
+    Column shardKey = unusualShardKey(table).orElse(null);
+    if (shardKey == null) {
+      return lines(statements(table, declaredKey(table), ""));
     }
-    String name = table.primaryKey().name();
-    List<String> statements =
-        statements(table, primaryKey(name, List.of(table.column(table.shardKey()))), "");
+    String name = table.hasPrimaryKey() ? table.primaryKey().name() : "anabranch_shard_key";
+    String rest =
+        table.hasPrimaryKey()
+            ? ", ADD " + primaryKey(table)
+            : shardKey.notNull()
+                ? ""
+                : ", ALTER COLUMN " + identifier(shardKey.name()) + " DROP NOT NULL";
+    List<String> statements = statements(table, Stream.of(primaryKey(name, List.of(shardKey))), "");
     statements.add(
         1,
-        "-- That key chose the shard key, which this one keeps.\nALTER TABLE %s DROP CONSTRAINT %s, ADD %s"
-            .formatted(name(table), identifier(name), primaryKey(table)));
+        "-- That key chose the shard key, which this one keeps.\nALTER TABLE %s DROP CONSTRAINT %s%s"
+            .formatted(name(table), identifier(name), rest));
     return lines(statements);
+  }
+
+  private static Stream<String> declaredKey(Table table) {
+    return table.hasPrimaryKey() ? Stream.of(primaryKey(table)) : Stream.empty();
   }
 
   private static String lines(List<String> statements) {
@@ -95,16 +138,21 @@ public final class SqlPrinter {
 
   /** Returns the statements that create a table and its indexes on Anabranch. */
   public static List<String> createTable(Table table) {
-    return statements(
-        table, primaryKey(table), shardKeyClause(table).map(clause -> " " + clause).orElse(""));
+    String options =
+        table.placement() == TablePlacement.SINGLE
+            ? " WITH (placement = 'single')"
+            : unusualShardKey(table)
+                .map(key -> " WITH (shard_key = " + literal(key.name()) + ")")
+                .orElse("");
+    return statements(table, declaredKey(table), options);
   }
 
-  private static List<String> statements(Table table, String key, String options) {
+  private static List<String> statements(Table table, Stream<String> key, String options) {
     String name = name(table);
     Stream<String> elements =
         Stream.of(
-                table.columns().stream().map(column -> column(table, column)),
-                Stream.of(key),
+                table.visibleColumns().stream().map(column -> column(table, column)),
+                key,
                 table.checks().stream().map(check -> check(table, check)))
             .flatMap(part -> part);
     List<String> statements = new ArrayList<>();
@@ -127,11 +175,13 @@ public final class SqlPrinter {
     return statements;
   }
 
-  private static Optional<String> shardKeyClause(Table table) {
-    boolean usual = table.primaryKey().columns().getFirst().equals(table.shardKey());
-    return usual
-        ? Optional.empty()
-        : Optional.of("WITH (shard_key = " + literal(table.column(table.shardKey()).name()) + ")");
+  /** Returns the shard key, unless CREATE TABLE would choose it anyway. */
+  private static Optional<Column> unusualShardKey(Table table) {
+    Column key = table.column(table.shardKey());
+    List<Column> candidates = table.hasPrimaryKey() ? table.keyColumns() : table.visibleColumns();
+    return table.placement() == TablePlacement.SHARDED && candidates.indexOf(key) > 0
+        ? Optional.of(key)
+        : Optional.empty();
   }
 
   /** Returns a column's definition, as in CREATE TABLE. */

@@ -2,6 +2,7 @@ package io.anabranch.sql.syntax;
 
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.SchemaObject;
+import io.anabranch.model.schema.TablePlacement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,8 @@ public sealed interface Ddl extends Statement {
       boolean ifNotExists,
       List<ColumnDefinition> columns,
       List<Constraint> constraints,
-      @Nullable String shardKey)
+      @Nullable String shardKey,
+      @Nullable TablePlacement placement)
       implements Ddl {}
 
   /** CREATE SCHEMA. */

@@ -43,9 +43,9 @@ class SchemaEditorTest {
       quoteCharacter = '`',
       textBlock =
           """
-          CREATE TABLE u (a int) | without a primary key
+          CREATE TABLE u (a int, b int UNIQUE) | without the shard key
           CREATE TABLE u (a int PRIMARY KEY, b int) WITH (shard_key = 'b') | without the shard key
-          ALTER TABLE t DROP CONSTRAINT t_pkey | without a primary key
+          ALTER TABLE t DROP CONSTRAINT t_pkey, DROP k | dropping the shard key
           ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (n) | without the shard key
           ALTER TABLE t ADD UNIQUE (tag) | without the shard key
           CREATE UNIQUE INDEX ON t ((k + 1)) | without the shard key

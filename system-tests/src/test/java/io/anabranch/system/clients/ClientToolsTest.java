@@ -65,6 +65,17 @@ class ClientToolsTest {
   }
 
   @Test
+  void psqlDescribesWhereATableLives() throws Exception {
+    cluster.execute(
+        TestCluster.PRODUCTION,
+        "CREATE TABLE spread (a int, b int) WITH (shard_key = b)",
+        "CREATE TABLE whole (a int) WITH (placement = single)");
+    assertThat(Program.psql(production, "-c", "\\d spread", "-c", "\\d whole").succeeded())
+        .containsSubsequence("sharded by b", "single shard")
+        .doesNotContain("row_id", "Indexes");
+  }
+
+  @Test
   void controlCEndsAWaitForALock() throws Exception {
     cluster.execute(
         TestCluster.PRODUCTION,

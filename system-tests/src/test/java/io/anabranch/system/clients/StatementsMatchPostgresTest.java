@@ -47,7 +47,8 @@ class StatementsMatchPostgresTest {
       })
   void psqlPrintsTheSame(String script) throws Exception {
     URI production = cluster.url(TestCluster.PRODUCTION);
-    assertThat(transcript(production, script))
+    // PostgreSQL has no placement for \d to show.
+    assertThat(transcript(production, script).replaceAll("Tablespace: \"sharded by \\w+\"\n", ""))
         .isEqualTo(transcript(URI.create(postgres.url()), script));
   }
 
