@@ -22,6 +22,7 @@
     <module>raft</module>
     <module>store</module>
     <module>protocol</module>
+    <module>backup</module>
     <module>shard</module>
     <module>branching</module>
     <module>gateway</module>

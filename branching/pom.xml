@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>io.anabranch</groupId>
+      <artifactId>anabranch-backup</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.anabranch</groupId>
       <artifactId>anabranch-shard</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -35,6 +35,21 @@ groups:
         for: 1h
         labels: {severity: info}
         annotations: {summary: "Some production rows do not fit a branch"}
+      - alert: BackupBehind
+        expr: max(anabranch_backup_delay_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The backup has saved nothing for minutes"}
+      - alert: BackupHasProblem
+        expr: max(anabranch_backup_problem) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The backup has a problem; see backup status"}
+      - alert: BackupHasGap
+        expr: sum(increase(anabranch_backup_gaps_total[1h])) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations: {summary: "The backup has a gap, and is taking a new base"}
       - alert: SwapsAborting
         expr: sum(increase(anabranch_catalog_swap_attempts_total{outcome="abort"}[10m])) > 10
         for: 0m

@@ -40,6 +40,9 @@ class ReleasedBytes {
       branching.log.LogEvent branching.log.LogTail branching.mirror.BranchEntry
       branching.mirror.MirrorCommand branching.mirror.MirrorData$FeedPosition
       branching.mirror.MirrorState branching.production.LogTrimmer$Trim
+      branching.production.RoleCommand branching.backup.Exported shard.role.Origin
+      backup.archive.Label backup.archive.Generation backup.archive.BaseFiles backup.archive.Index
+      backup.archive.Index$Counters backup.archive.IndexFile catalog.state.SavedRecords
       branching.production.ProductionData$State catalog.state.Edit$Batch catalog.state.StateFile
       """;
 

@@ -103,6 +103,52 @@ public final class ApiClient {
     return call(Endpoint.DIFF, branch);
   }
 
+  public Backups.Status startBackup(String location, @Nullable Duration keep) {
+    return call(
+        Endpoint.BACKUP_START,
+        "",
+        new Backups.Start(location, keep == null ? null : keep.toSeconds()));
+  }
+
+  public Backups.Status backupStatus() {
+    return call(Endpoint.BACKUP, "");
+  }
+
+  public Backups.Status stopBackup() {
+    return call(Endpoint.BACKUP_STOP, "");
+  }
+
+  /** Has every file of the backup read, and returns what that found. */
+  public Backups.Check verifyBackup(Consumer<Backups.Check> progress) {
+    Backups.Check check = call(Endpoint.BACKUP_VERIFY, "");
+    while (!check.finished()) {
+      progress.accept(check);
+      check =
+          connection.send(
+              Endpoint.BACKUP_CHECK, Long.toString(check.id()), EMPTY, newId(), FOLLOWING_PATIENCE);
+    }
+    return check;
+  }
+
+  /** Starts a restore, follows it to its end, and throws its problem if it has one. */
+  public Backups.Restoring restore(Backups.Restore request, Consumer<Backups.Restoring> progress) {
+    Backups.Restoring restoring = call(Endpoint.RESTORE, "", request);
+    while (!restoring.finished()) {
+      progress.accept(restoring);
+      restoring =
+          connection.send(
+              Endpoint.RESTORING,
+              Long.toString(restoring.id()),
+              EMPTY,
+              newId(),
+              FOLLOWING_PATIENCE);
+    }
+    if (restoring.problem() != null) {
+      throw new ApiException(restoring.problem());
+    }
+    return restoring;
+  }
+
   /** Follows an operation to its end, and throws its problem if it has one. */
   public Operation await(Operation started, Consumer<Operation> progress) {
     Operation operation = started;

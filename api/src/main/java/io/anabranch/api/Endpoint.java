@@ -113,6 +113,20 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
       post("/upgrade/finish", UpgradeStatus.class);
   public static final Endpoint<Empty, AuditLog> AUDIT = get("/audit", AuditLog.class);
 
+  public static final Endpoint<Empty, Backups.Status> BACKUP = get("/backup", Backups.Status.class);
+  public static final Endpoint<Backups.Start, Backups.Status> BACKUP_START =
+      new Endpoint<>(Method.POST, "/backup/start", Backups.Start.class, Backups.Status.class);
+  public static final Endpoint<Empty, Backups.Status> BACKUP_STOP =
+      post("/backup/stop", Backups.Status.class);
+  public static final Endpoint<Empty, Backups.Check> BACKUP_VERIFY =
+      post("/backup/verify", Backups.Check.class);
+  public static final Endpoint<Empty, Backups.Check> BACKUP_CHECK =
+      get("/backup/verify/{name}", Backups.Check.class);
+  public static final Endpoint<Backups.Restore, Backups.Restoring> RESTORE =
+      new Endpoint<>(Method.POST, "/restore", Backups.Restore.class, Backups.Restoring.class);
+  public static final Endpoint<Empty, Backups.Restoring> RESTORING =
+      get("/restore/{name}", Backups.Restoring.class);
+
   private static <R> Endpoint<Empty, R> get(String path, Class<R> answer) {
     return new Endpoint<>(Method.GET, path, Empty.class, answer);
   }

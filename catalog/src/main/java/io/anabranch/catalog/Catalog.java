@@ -249,6 +249,15 @@ public final class Catalog implements AutoCloseable {
           dispatcher.run();
         });
     during(term, "catalog-upgrades", leading::driveUpgrades);
+    for (Runnable duty : leading.backupDuties()) {
+      during(
+          term,
+          "catalog-backups",
+          () -> {
+            staleness.awaitAllClear();
+            duty.run();
+          });
+    }
     for (UserPublisher publisher : UserPublisher.forBothClusters(leader)) {
       during(
           term,

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
 import java.nio.file.FileSystemException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -42,6 +43,8 @@ public final class Main {
           new Entry("merge", () -> new MergeCommand()),
           new Entry("record-migrations", () -> new RecordMigrationsCommand()),
           new Entry("upgrade", () -> new UpgradeCommand()),
+          new Entry("backup", () -> new BackupCommand()),
+          new Entry("restore", () -> new RestoreCommand()),
           new Entry("user", () -> new UserCommand()),
           new Entry("audit", () -> new ClusterCommands.Audit()),
           new Entry("bench", () -> new BenchCommand()),
@@ -96,6 +99,7 @@ public final class Main {
         .setExpandAtFiles(false)
         .setUsageHelpAutoWidth(false)
         .setUsageHelpWidth(100)
+        .registerConverter(Instant.class, Words::parseTime)
         .registerConverter(Size.class, Size::parse)
         .registerConverter(Duration.class, Words::parseDuration);
   }

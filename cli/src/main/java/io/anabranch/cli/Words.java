@@ -5,6 +5,8 @@ import io.anabranch.base.TextTable;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -63,6 +65,18 @@ final class Words {
     return seconds < 10
         ? new BigDecimal(seconds, new MathContext(2)).toPlainString() + " s"
         : seconds(seconds);
+  }
+
+  /** Reads RFC 3339, or an age. */
+  static Instant parseTime(String text) {
+    try {
+      return DURATION.matcher(text).matches()
+          ? Instant.now().minus(parseDuration(text))
+          : Instant.parse(text.replace(' ', 'T'));
+    } catch (DateTimeParseException _) {
+      throw new ConfigException(
+          "'" + text + "' is neither a time such as 2027-01-08T14:03:10Z nor an age such as 10m");
+    }
   }
 
   static Duration parseDuration(String text) {

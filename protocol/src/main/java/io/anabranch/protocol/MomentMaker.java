@@ -33,6 +33,15 @@ public final class MomentMaker {
     this.scheduler = scheduler;
   }
 
+  /** Returns a stamp that nothing which any shard has logged so far is above. */
+  public long highestStamp() {
+    return highest(askAll(new MomentRequests.Look()));
+  }
+
+  private static long highest(List<Looked> shards) {
+    return shards.stream().mapToLong(Looked::stamp).max().orElseThrow();
+  }
+
   /** Begins a moment that holds every commit acknowledged so far, unless a swap is under way. */
   public void begin() {
     List<Looked> shards = askAll(new MomentRequests.Look());
@@ -40,7 +49,7 @@ public final class MomentMaker {
     if (unsealed.size() < MOST_UNSEALED
         && shards.stream()
             .allMatch(shard -> shard.schemaVersion() == version && !shard.amidSwap())) {
-      long stamp = shards.stream().mapToLong(Looked::stamp).max().orElseThrow();
+      long stamp = highest(shards);
       askAll(new MomentRequests.Close(stamp));
       unsealed.add(new Closed(stamp, Instant.ofEpochMilli(scheduler.epochMillis() + 1), version));
     }

@@ -386,6 +386,11 @@ final class RocksStore implements Store, Ledger.Listener {
   }
 
   @Override
+  public Store openBeside(Path other, Loop itsLoop) {
+    return storage.open(other, itsLoop);
+  }
+
+  @Override
   public long checkpoint(Path target) {
     unflushedBytes.set(0);
     rocks.checkpoint(target);

@@ -1,6 +1,7 @@
 package io.anabranch.store;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Loop;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.store.tree.Draft;
 import java.nio.file.Path;
@@ -101,6 +102,9 @@ public interface Store extends StoreReader, AutoCloseable {
 
   /** Returns the position through which the log must be trimmed to meet both limits. */
   long trimPoint(long maxBytes, long oldestEpochMillis);
+
+  /** Opens another store, which shares the node's memory and builders with this one. Blocks. */
+  Store openBeside(Path folder, Loop loop);
 
   /** Links a consistent copy into a new folder and returns its applied index. Blocks. */
   long checkpoint(Path folder);

@@ -30,11 +30,12 @@ class ModuleBoundariesTest {
           Map.entry("raft", "base net"),
           Map.entry("store", "base model"),
           Map.entry("protocol", "base model net"),
+          Map.entry("backup", "base model net protocol"),
           Map.entry("shard", "base model net protocol raft store"),
-          Map.entry("branching", "base model merge net protocol raft store shard"),
+          Map.entry("branching", "base model merge net protocol raft store shard backup"),
           Map.entry("gateway", "base model sql net protocol"),
           Map.entry("api", "base"),
-          Map.entry("catalog", "base model sql merge net protocol raft api"),
+          Map.entry("catalog", "base model sql merge net protocol raft api backup"),
           Map.entry(
               "node", "base model sql net protocol raft store shard branching gateway api catalog"),
           Map.entry("bench", "base model api"),
@@ -76,6 +77,12 @@ class ModuleBoundariesTest {
 
   @Test
   void eachLargeLibraryStaysBehindOneModule() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("io.anabranch.backup.store..")
+        .should()
+        .dependOnClassesThat(resideInAnyPackage("software.amazon.."))
+        .check(PRODUCT);
     noClasses()
         .that()
         .resideOutsideOfPackages("io.anabranch.store..", "io.anabranch.node..")

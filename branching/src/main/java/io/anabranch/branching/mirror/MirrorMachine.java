@@ -9,11 +9,9 @@ import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.log.LogRun;
 import io.anabranch.branching.log.LogTail;
-import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.row.RowChange;
-import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.role.BuildQuorum;
@@ -21,7 +19,6 @@ import io.anabranch.shard.txn.FeedDeletes;
 import io.anabranch.store.Batch;
 import io.anabranch.store.LogExtent;
 import io.anabranch.store.TreeId;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -225,15 +222,7 @@ public final class MirrorMachine {
         reshaping -> {
           Tables source = begin.checkpoint().tables().current();
           Tables local = Tables.create(reshaping.draft(), source.schema());
-          Map<TreeId, TreeId> trees = new HashMap<>();
-          for (Table table : source.schema().tables()) {
-            Placement from = source.placement(table.id());
-            Placement to = local.placement(table.id());
-            trees.put(from.rows(), to.rows());
-            table
-                .indexes()
-                .forEach(index -> trees.put(from.index(index.id()), to.index(index.id())));
-          }
+          Map<TreeId, TreeId> trees = source.treesIn(local);
           reshaping.setSeed(
               new MirrorState.Seed(
                   reshaping.draft().newId(),

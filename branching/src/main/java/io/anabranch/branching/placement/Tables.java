@@ -119,6 +119,18 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
     }
   }
 
+  /** Returns, for each of these trees, the one that holds the same in a copy of these tables. */
+  public Map<TreeId, TreeId> treesIn(Tables copy) {
+    Map<TreeId, TreeId> trees = new HashMap<>();
+    for (Table table : schema.tables()) {
+      Placement from = placement(table.id());
+      Placement to = copy.placement(table.id());
+      trees.put(from.rows(), to.rows());
+      table.indexes().forEach(index -> trees.put(from.index(index.id()), to.index(index.id())));
+    }
+    return trees;
+  }
+
   public Set<TreeId> trees() {
     Set<TreeId> trees = new HashSet<>();
     placements.values().forEach(placement -> trees.addAll(placement.trees()));

@@ -1,17 +1,15 @@
 package io.anabranch.branching.production;
 
-import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.branching.backup.Exported;
 import io.anabranch.branching.log.FeedRequests;
-import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.support.CheckpointTrash;
 import io.anabranch.branching.support.Handlers;
 import io.anabranch.branching.support.Leases;
-import io.anabranch.branching.support.MetaKey;
 import io.anabranch.branching.support.Waiters;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
@@ -24,9 +22,6 @@ import io.anabranch.store.Store;
 import io.anabranch.store.StoreException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -144,21 +139,12 @@ final class CheckpointServer implements AutoCloseable {
   private FeedRequests.Checkpoint checkpoint(Store store, String id) {
     Path folder = root.resolve(id);
     Folders.create(root);
-    Map<Bytes, Bytes> meta =
-        store.export(folder, List.of(ProductionData.TAIL.key(), ProductionData.STATE.key()));
+    Exported exported = ProductionData.export(store, folder);
     leases.grant(id, folder);
     FileManifest manifest = FileManifest.of(id, folder);
     lentBytes.set(manifest.totalBytes());
     Failpoints.reach("seed.checkpointed");
-    return new FeedRequests.Checkpoint(
-        self,
-        manifest,
-        read(meta, ProductionData.TAIL).orElse(LogTail.START),
-        read(meta, ProductionData.STATE).orElse(ProductionData.State.NONE).tables());
-  }
-
-  private static <T> Optional<T> read(Map<Bytes, Bytes> meta, MetaKey<T> key) {
-    return Optional.ofNullable(meta.get(key.key())).map(key::decode);
+    return new FeedRequests.Checkpoint(self, manifest, exported.tail(), exported.tables());
   }
 
   @Override

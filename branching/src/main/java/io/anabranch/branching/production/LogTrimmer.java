@@ -18,7 +18,7 @@ final class LogTrimmer {
   private static final Logger LOG = LoggerFactory.getLogger(LogTrimmer.class);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
-  /** The role's one command of its own, so that every replica keeps the same log. */
+  /** A command in the shard's log, so that every replica keeps the same log. */
   record Trim(long through) {}
 
   private final ShardHost host;

@@ -1,8 +1,11 @@
 package io.anabranch.branching.production;
 
 import com.google.common.collect.Sets;
+import io.anabranch.backup.BackupRequests;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
+import io.anabranch.branching.backup.Exported;
+import io.anabranch.branching.backup.RestoredTables;
 import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.log.LogTail;
@@ -19,9 +22,11 @@ import io.anabranch.store.Forest;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.tree.Draft;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -144,6 +149,36 @@ final class ProductionData {
     state = STATE.read(store).orElse(State.NONE);
     pending = new PendingSwitches(state.tables());
     tail = TAIL.read(store).orElse(LogTail.START);
+  }
+
+  /** Copies a store's trees into a new folder. Blocks. */
+  static Exported export(Store store, Path folder) {
+    Map<Bytes, Bytes> meta = store.export(folder, List.of(TAIL.key(), STATE.key()));
+    return new Exported(
+        Optional.ofNullable(meta.get(TAIL.key())).map(TAIL::decode).orElse(LogTail.START),
+        Optional.ofNullable(meta.get(STATE.key())).map(STATE::decode).orElse(State.NONE).tables());
+  }
+
+  /** Returns the tables that a restore gives, unless the shard already holds anything. */
+  Optional<RestoredTables> tablesOf(BackupRequests.TakeTables restored) {
+    return position() == 0 && restored.position() > 0
+        ? Optional.of(RestoredTables.of(restored.restoreId(), restored.schema()))
+        : Optional.empty();
+  }
+
+  /** Takes staged trees. Positions go on from the backup's, in a log that no old one leads to. */
+  void take(Batch batch, BackupRequests.TakeTables restored) {
+    tablesOf(restored)
+        .ifPresent(taken -> {
+          state =
+              new State(
+                  new ProductionTables(taken.tables(), null, 0, null, null), taken.nextId(), null);
+          pending = new PendingSwitches(state.tables());
+          tail = new LogTail(restored.position(), 0, 0);
+          STATE.write(batch, state);
+          TAIL.write(batch, tail);
+          batch.reshape(taken.forest());
+        });
   }
 
   Store store() {

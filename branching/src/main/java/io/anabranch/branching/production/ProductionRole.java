@@ -1,13 +1,17 @@
 package io.anabranch.branching.production;
 
+import io.anabranch.backup.BackupRequests;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
+import io.anabranch.branching.backup.BackupServer;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.support.Handlers;
 import io.anabranch.branching.support.Waiters;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.net.CallException;
+import io.anabranch.net.Done;
+import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
@@ -23,6 +27,7 @@ import io.anabranch.store.TreeId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +42,11 @@ public final class ProductionRole implements ShardRole {
   private final Handlers handlers;
   private final CheckpointServer checkpoints;
   private final PinServer pins;
+  private final BackupServer backups;
+
+  /** Set when the log says to take a restore's tables, which this replica has lost or never had. */
+  private volatile boolean lacksRestoredTables;
+
   private @Nullable ProductionData data;
 
   /** Set while this replica leads. */
@@ -50,6 +60,14 @@ public final class ProductionRole implements ShardRole {
     new LogServer(host, this::data, waiters, () -> trimmer != null).register(handlers);
     checkpoints = new CheckpointServer(host, transport, this::data, waiters, handlers);
     pins = new PinServer(host, this::data, handlers);
+    backups = new BackupServer(host, waiters, () -> data().position(), ProductionData::export);
+    backups.register(handlers);
+    handlers.serve(
+        BackupRequests.TakeTables.class,
+        Set.of(NodeKind.CATALOG),
+        take ->
+            host.propose(Wire.encode(RoleCommand.class, new RoleCommand(0, take)))
+                .thenApply(_ -> Done.DONE));
   }
 
   private ProductionData data() {
@@ -62,6 +80,7 @@ public final class ProductionRole implements ShardRole {
   @Override
   public void load() {
     data = new ProductionData(host.store());
+    lacksRestoredTables = false;
     pins.close();
   }
 
@@ -161,17 +180,34 @@ public final class ProductionRole implements ShardRole {
 
   @Override
   public Set<TreeId> requires(Bytes command) {
-    return Set.of();
+    Set<TreeId> trees =
+        Optional.ofNullable(Wire.decode(RoleCommand.class, command).restored())
+            .flatMap(data()::tablesOf)
+            .map(restored -> restored.tables().trees())
+            .orElse(Set.of());
+    lacksRestoredTables = !host.store().staged().containsAll(trees);
+    return trees;
+  }
+
+  @Override
+  public boolean wantsSnapshot() {
+    return lacksRestoredTables;
   }
 
   @Override
   public void apply(Batch batch, Bytes command) {
-    batch.trimLog(Wire.decode(LogTrimmer.Trim.class, command).through());
+    RoleCommand decoded = Wire.decode(RoleCommand.class, command);
+    if (decoded.restored() == null) {
+      batch.trimLog(decoded.trimThrough());
+    } else {
+      data().take(batch, decoded.restored());
+    }
   }
 
   @Override
   public void applied() {
     waiters.check();
+    backups.applied();
   }
 
   @Override
@@ -198,6 +234,7 @@ public final class ProductionRole implements ShardRole {
     stopLeading();
     handlers.close();
     checkpoints.close();
+    backups.close();
     pins.close();
   }
 }

@@ -40,6 +40,10 @@ public final class Shards {
     return new Shards(router, scheduler, other);
   }
 
+  public Router router() {
+    return router;
+  }
+
   public int count() {
     return router.shardCount();
   }

@@ -12,6 +12,8 @@ import io.anabranch.api.Role;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.catalog.backup.BackupDuty;
+import io.anabranch.catalog.backup.RestoreDriver;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.Stopped;
 import io.anabranch.catalog.state.CatalogState;
@@ -24,6 +26,7 @@ import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -48,6 +51,7 @@ public final class ApiService {
     private final Term term;
     private final Routes routes = new Routes();
     private final Upgrades upgrades;
+    private final BackupCommands backups;
 
     private Leading(Leader leader) {
       term = leader.term();
@@ -59,6 +63,9 @@ public final class ApiService {
       addBranches(routes, new BranchCommands(leader), new BranchReports(leader));
       addMerges(routes, new MergeCommands(leader), new MergeReports(leader));
       addReverts(routes, new RevertCommands(leader), new BranchCommands(leader));
+      backups =
+          new BackupCommands(leader, new BackupDuty(leader), new RestoreDriver(leader, admin));
+      backups.addTo(routes);
       var recordings = new RecordingCommands(term);
       routes.add(Endpoint.RECORDINGS, REVIEWERS, (_, name, _) -> recordings.show(name));
       routes.add(Endpoint.RECORDED, DEVELOPERS, recordings::recorded);
@@ -67,6 +74,11 @@ public final class ApiService {
       routes.add(Endpoint.UPGRADE, ANYONE, (_, _, _) -> upgrades.status());
       routes.add(
           Endpoint.UPGRADE_FINISH, ADMINISTRATORS, (caller, _, _) -> upgrades.finish(caller));
+    }
+
+    /** Returns the duties that carry out the commands for backups and restores. */
+    public List<Runnable> backupDuties() {
+      return List.of(backups.duty()::run, backups.restores()::run);
     }
 
     /** Logs the built-in administrator, whose token the operator may have replaced. */

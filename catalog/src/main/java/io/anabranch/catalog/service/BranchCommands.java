@@ -49,6 +49,7 @@ final class BranchCommands {
         name,
         draft -> {
           CatalogState state = draft.state();
+          Guards.requireNoRestore(state);
           state
               .findBranch(name)
               .ifPresent(other -> {

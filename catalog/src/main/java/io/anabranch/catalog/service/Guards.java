@@ -73,7 +73,14 @@ final class Guards {
     }
   }
 
+  static void requireNoRestore(CatalogState state) {
+    if (state.backups().restoring().isPresent()) {
+      throw refused("the cluster is being restored from a backup");
+    }
+  }
+
   static void enqueue(Draft draft, Task task) {
+    requireNoRestore(draft.state());
     Branch branch = draft.state().branches().get(task.database());
     if (branch != null) {
       requireRemembered(branch);

@@ -41,7 +41,8 @@ public record CatalogState(
     @Nullable SequencedMap<String, Receipt> requestReceipts,
     @Nullable SequencedMap<String, Integer> requestAttempts,
     @Nullable Loss loss,
-    @Nullable Machines loggedMachines) {
+    @Nullable Machines loggedMachines,
+    @Nullable BackupState backupState) {
   /** The catalog's last number then, and the version of the schema that it took. */
   public record Loss(long lastNumber, long schemaVersion) {}
 
@@ -68,6 +69,7 @@ public record CatalogState(
           empty(),
           empty(),
           null,
+          null,
           null);
 
   /** Returns whether a merge, or its revert, may be among the changes that were given up. */
@@ -82,6 +84,10 @@ public record CatalogState(
 
   public Machines machines() {
     return Objects.requireNonNullElse(loggedMachines, Machines.INITIAL);
+  }
+
+  public BackupState backups() {
+    return backupState == null ? BackupState.NONE : backupState;
   }
 
   public Optional<Branch> findBranch(String name) {

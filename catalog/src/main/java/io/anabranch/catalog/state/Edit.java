@@ -86,6 +86,14 @@ public sealed interface Edit {
   @WireTag(0x5c41e0)
   record RaiseVersion(VersionGate.Level level) implements Edit {}
 
+  /** Replaces what is known of backups. */
+  @WireTag(0xbac030)
+  record PutBackups(BackupState backups) implements Edit {}
+
+  /** Takes a backup's schema and records, and its users beside those that have other names. */
+  @WireTag(0xbac031)
+  record TakeRecords(Schema schema, SavedRecords records) implements Edit {}
+
   /** Adds to the audit log. */
   @WireTag(0x29a7f4)
   record Audit(AuditLog.Entry entry) implements Edit {}

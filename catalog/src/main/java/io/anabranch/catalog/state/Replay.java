@@ -37,6 +37,7 @@ final class Replay {
   private SequencedMap<Long, RevertWindow> windows;
   private SequencedMap<String, Receipt> receipts;
   private SequencedMap<String, Integer> attempts;
+  private @Nullable BackupState backups;
   private long usersVersion;
   private CatalogState.@Nullable Loss loss;
   private @Nullable Machines machines;
@@ -54,6 +55,7 @@ final class Replay {
     windows = from.windows();
     receipts = from.receipts();
     attempts = from.attempts();
+    backups = from.backupState();
     usersVersion = from.usersVersion();
     loss = from.loss();
     machines = from.loggedMachines();
@@ -78,7 +80,8 @@ final class Replay {
         receipts,
         attempts,
         loss,
-        machines);
+        machines,
+        backups);
   }
 
   void apply(Edit edit) {
@@ -113,6 +116,8 @@ final class Replay {
           attempts = bounded(with(attempts, request, attempt), KEPT_RESULTS, _ -> true);
       case Edit.PutReceipt(Receipt receipt) ->
           receipts = bounded(with(receipts, receipt.request(), receipt), KEPT_RESULTS, _ -> true);
+      case Edit.PutBackups(BackupState next) -> backups = next;
+      case Edit.TakeRecords(Schema schema, SavedRecords records) -> take(schema, records);
       case Edit.PutUser(User user) -> {
         users = with(users, user.name(), user);
         usersVersion++;
@@ -126,6 +131,17 @@ final class Replay {
       case Edit.Audit(AuditLog.Entry entry) ->
           audit = bounded(with(audit, entry.sequence(), entry), KEPT_AUDIT_ENTRIES, _ -> true);
     }
+  }
+
+  private void take(Schema schema, SavedRecords records) {
+    production = new ProductionHistory(schema, List.of(), schema);
+    merges = records.merges();
+    windows = records.windows();
+    audit = records.audit();
+    var all = new LinkedHashMap<>(users);
+    all.putAll(records.users());
+    users = Collections.unmodifiableSequencedMap(all);
+    usersVersion++;
   }
 
   private void putMerge(Merge merge) {

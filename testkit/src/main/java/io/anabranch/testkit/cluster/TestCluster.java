@@ -21,6 +21,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +43,13 @@ public final class TestCluster implements AutoCloseable {
 
   private final Path folder = Files.createTempDirectory("anabranch-test-");
   private final Path failpoints = Files.createDirectory(folder.resolve("failpoints"));
+  private final Map<String, String> variables =
+      new HashMap<>(
+          Map.of(
+              "ANABRANCH_DIR",
+              folder.toString(),
+              Failpoints.FOLDER_VARIABLE,
+              failpoints.toString()));
   private final PortRange ports = PortRange.claim();
   private final Map<String, URI> urls = new ConcurrentHashMap<>();
 
@@ -52,7 +60,14 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts a cluster with more options for {@code up}, such as {@code --log-retention 1MB}. */
   public static TestCluster start(int shards, int replicas, String... options) {
+    return startWith(Map.of(), shards, replicas, options);
+  }
+
+  /** Starts a cluster whose nodes have more variables in their environment. */
+  public static TestCluster startWith(
+      Map<String, String> variables, int shards, int replicas, String... options) {
     TestCluster cluster = empty();
+    cluster.variables.putAll(variables);
     var up =
         Stream.of(
             "up",
@@ -105,8 +120,7 @@ public final class TestCluster implements AutoCloseable {
 
   /** Returns what points the command line at this cluster. */
   public Map<String, String> environment() {
-    return Map.of(
-        "ANABRANCH_DIR", folder.toString(), Failpoints.FOLDER_VARIABLE, failpoints.toString());
+    return Map.copyOf(variables);
   }
 
   /** Runs a command with {@code --json}. */

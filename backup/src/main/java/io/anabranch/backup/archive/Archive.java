@@ -1,0 +1,244 @@
+package io.anabranch.backup.archive;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.hash.Hashing;
+import io.anabranch.backup.store.Location;
+import io.anabranch.backup.store.ObjectStore;
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.base.Wire;
+import io.anabranch.net.Done;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/**
+ * Reads and writes the files that {@link Names} lists. Each ends with a checksum of its content and
+ * its name. Methods block and may run on any thread. They fail with {@code XX001} and the name of a
+ * file that is missing or damaged, or with {@code 58030} if the store fails.
+ */
+public final class Archive {
+  /** A client of S3 takes long to make, so all of a node's shards share one. */
+  private static final LoadingCache<Location, Archive> OPEN =
+      CacheBuilder.newBuilder().maximumSize(4).build(CacheLoader.from(Archive::new));
+
+  private interface Access<T> {
+    T run() throws IOException;
+  }
+
+  private final Location location;
+  private final ObjectStore store;
+
+  private Archive(Location location) {
+    this.location = location;
+    this.store = location.open();
+  }
+
+  public static Archive at(Location location) {
+    return OPEN.getUnchecked(location);
+  }
+
+  /** Opens a backup, unless this node finds nothing there, or another cluster's. */
+  public static Archive of(BackupId backup) {
+    Archive archive = at(backup.location());
+    archive.requireOwner(archive.label(), backup.owner());
+    return archive;
+  }
+
+  /** Makes an empty location a backup. One that has the same owner stays as it is. */
+  public void claim(UUID owner, int shards) {
+    Optional<Label> present = findLabel();
+    if (present.isPresent()) {
+      requireOwner(present.get(), owner);
+    } else if (access("read", "", store::isEmpty)) {
+      write(Names.LABEL, Wire.encode(Label.class, new Label(Label.FORMAT, owner, shards)));
+    } else {
+      throw unfit(location + " is not empty, and holds no backup of this cluster");
+    }
+  }
+
+  public Label label() {
+    return findLabel()
+        .orElseThrow(() ->
+            unfit(
+                "there is no backup in "
+                    + location
+                    + (location instanceof Location.Folder
+                        ? "; every node of production and of the catalog must have that same folder"
+                        : "")));
+  }
+
+  private Optional<Label> findLabel() {
+    Optional<Label> label = find(Names.LABEL).map(bytes -> Wire.decodeStart(Label.class, bytes));
+    if (label.isPresent() && label.get().format() > Label.FORMAT) {
+      throw unfit("the backup in " + location + " was made by a later version of Anabranch");
+    }
+    return label;
+  }
+
+  private void requireOwner(Label label, UUID owner) {
+    if (!label.owner().equals(owner)) {
+      throw unfit(location + " holds the backup of another cluster");
+    }
+  }
+
+  public Blob put(String folder, long generation, Bytes content) {
+    var blob = new Blob(generation, Blob.hash(content));
+    write(Names.of(folder, blob), content);
+    return blob;
+  }
+
+  public void put(Generation generation) {
+    write(
+        Names.GENERATIONS + Names.numbers(generation.id()),
+        Wire.encode(Generation.class, generation));
+  }
+
+  public void put(LogFile file, Bytes entries) {
+    write(file.name(), entries);
+  }
+
+  public void put(IndexFile file, Index index) {
+    write(file.name(), Wire.encode(Index.class, index));
+    write(Names.LATEST, Wire.encode(IndexFile.class, file));
+  }
+
+  public Bytes blob(String folder, Blob blob) {
+    return read(Names.of(folder, blob));
+  }
+
+  public Generation generation(long id) {
+    return Wire.decode(Generation.class, read(Names.GENERATIONS + Names.numbers(id)));
+  }
+
+  public BaseFiles files(int shard, Generation.Base base) {
+    return Wire.decode(BaseFiles.class, blob(Names.bases(shard), base.manifest()));
+  }
+
+  public Bytes entries(LogFile file) {
+    return read(file.name());
+  }
+
+  public Index index(IndexFile file) {
+    return Wire.decode(Index.class, read(file.name()));
+  }
+
+  /**
+   * Returns the files that hold a run's entries after one position and through another, in order.
+   */
+  public List<LogFile> log(int shard, long run, long after, long through) {
+    List<LogFile> all = new ArrayList<>();
+    list(
+        Names.log(shard) + Names.numbers(run) + "/",
+        name -> {
+          List<Long> numbers = Names.numbersIn(Names.log(shard), name);
+          if (numbers.size() == 3 && numbers.get(2) > after && numbers.get(1) <= through) {
+            all.add(new LogFile(shard, run, numbers.get(1), numbers.get(2)));
+          }
+        });
+    all.sort(Comparator.comparingLong(LogFile::first));
+    List<LogFile> needed = new ArrayList<>();
+    long reached = after;
+    for (LogFile file : all) {
+      if (reached < through && file.first() <= reached + 1 && file.last() > reached) {
+        needed.add(file);
+        reached = file.last();
+      }
+    }
+    if (reached < through) {
+      throw missing(
+          Names.log(shard) + Names.numbers(run) + "/* that holds position " + (reached + 1));
+    }
+    return needed;
+  }
+
+  public void list(String folder, Consumer<String> names) {
+    access(
+        "list",
+        folder,
+        () -> {
+          store.list(folder, names);
+          return Done.DONE;
+        });
+  }
+
+  void delete(String name) {
+    access(
+        "delete",
+        name,
+        () -> {
+          store.delete(name);
+          return Done.DONE;
+        });
+  }
+
+  Optional<Bytes> find(String name) {
+    return access("read", name, () -> store.get(name))
+        .map(stored -> {
+          int length = stored.length - Long.BYTES;
+          if (length < 0
+              || ByteBuffer.wrap(stored).getLong(length) != checksum(name, stored, length)) {
+            throw damaged(name);
+          }
+          return Bytes.wrap(Arrays.copyOf(stored, length));
+        });
+  }
+
+  private Bytes read(String name) {
+    return find(name).orElseThrow(() -> missing(name));
+  }
+
+  private void write(String name, Bytes content) {
+    ByteBuffer stored = ByteBuffer.allocate(content.length() + Long.BYTES);
+    stored.put(content.array()).putLong(checksum(name, content.array(), content.length()));
+    access(
+        "write",
+        name,
+        () -> {
+          Failpoints.reach("backup.writing");
+          store.put(name, stored.array());
+          return Done.DONE;
+        });
+  }
+
+  private static long checksum(String name, byte[] content, int length) {
+    return Hashing.farmHashFingerprint64().hashBytes(content, 0, length).asLong()
+        ^ Hashing.farmHashFingerprint64().hashString(name, StandardCharsets.UTF_8).asLong();
+  }
+
+  private <T> T access(String verb, String name, Access<T> access) {
+    try {
+      return access.run();
+    } catch (IOException e) {
+      throw new SqlException(
+          SqlState.IO_ERROR,
+          "could not %s %s%s: %s"
+              .formatted(verb, name.isEmpty() ? "" : name + " in ", location, e));
+    }
+  }
+
+  public SqlException damaged(String name) {
+    return new SqlException(
+        SqlState.DATA_CORRUPTED, "the file %s in %s is damaged".formatted(name, location));
+  }
+
+  SqlException missing(String name) {
+    return new SqlException(
+        SqlState.DATA_CORRUPTED, "the file %s is missing from %s".formatted(name, location));
+  }
+
+  static SqlException unfit(String message) {
+    return new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message);
+  }
+}

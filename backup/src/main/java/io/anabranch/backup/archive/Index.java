@@ -1,0 +1,32 @@
+package io.anabranch.backup.archive;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Some moments that can be restored. It is written after all that they need.
+ *
+ * @param age how long the backup had run, by clocks that nobody sets
+ * @param saved by shard
+ */
+public record Index(Duration age, List<LogEnd> saved, List<Point> points) {
+  /**
+   * One moment.
+   *
+   * @param positions by shard, where the entries with the stamp or a lower one end
+   * @param lastNumber no id that the catalog had given out is higher
+   * @param records the catalog's, in its own encoding
+   */
+  public record Point(
+      long stamp,
+      Instant time,
+      List<Long> positions,
+      long lastNumber,
+      Blob counters,
+      Blob records) {}
+
+  /** What {@link Point#counters} holds. */
+  public record Counters(Map<Long, Long> byId) {}
+}

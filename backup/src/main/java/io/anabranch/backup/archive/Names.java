@@ -1,0 +1,61 @@
+package io.anabranch.backup.archive;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/**
+ * The layout of a backup. Only {@link #LATEST} is ever given other content.
+ *
+ * <pre>
+ * backup                                 {@link Label}
+ * latest                                 the newest {@link IndexFile}
+ * moments/GENERATION/NUMBER-RUN-TIMES    {@link Index}
+ * generations/GENERATION                 {@link Generation}
+ * records/GENERATION/HASH                counters, and the catalog's records
+ * shard-N/bases/GENERATION/HASH          {@link BaseFiles}, and the pieces that they list
+ * shard-N/log/RUN/FIRST-LAST             entries of the change log
+ * </pre>
+ */
+public final class Names {
+  public static final String RECORDS = "records/";
+  static final String LABEL = "backup";
+  static final String LATEST = "latest";
+  static final String MOMENTS = "moments/";
+  static final String GENERATIONS = "generations/";
+
+  private static final Splitter PARTS = Splitter.onPattern("[/-]");
+
+  private Names() {}
+
+  public static String bases(int shard) {
+    return "shard-" + shard + "/bases/";
+  }
+
+  static String log(int shard) {
+    return "shard-" + shard + "/log/";
+  }
+
+  public static String of(String folder, Blob blob) {
+    return folder + numbers(blob.generation()) + "/" + blob.sha256();
+  }
+
+  static String numbers(long... values) {
+    return Arrays.stream(values)
+        .mapToObj(value -> Strings.padStart(Long.toString(value), 10, '0'))
+        .collect(Collectors.joining("-"));
+  }
+
+  /** Returns the numbers with which a name goes on after its folder. */
+  static List<Long> numbersIn(String folder, String name) {
+    return PARTS
+        .splitToStream(name.substring(folder.length()))
+        .map(Longs::tryParse)
+        .takeWhile(Objects::nonNull)
+        .toList();
+  }
+}

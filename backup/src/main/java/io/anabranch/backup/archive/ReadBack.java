@@ -1,0 +1,103 @@
+package io.anabranch.backup.archive;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.net.Done;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Reads every file that any moment of a backup needs, and notes those that are missing or damaged.
+ */
+public final class ReadBack {
+  private static final int MOST_PROBLEMS = 100;
+
+  private final Archive archive;
+  private final AtomicLong files = new AtomicLong();
+  private final Set<String> problems = new LinkedHashSet<>();
+
+  public ReadBack(Archive archive) {
+    this.archive = archive;
+  }
+
+  /** Returns how many files have been found sound so far. Any thread. */
+  public long files() {
+    return files.get();
+  }
+
+  /** Returns the problems, or throws if the store fails. */
+  public List<String> run() {
+    read(() -> Timeline.read(archive)).ifPresent(this::check);
+    return List.copyOf(problems);
+  }
+
+  private void check(Timeline timeline) {
+    IntStream.range(0, timeline.files().size() - 1)
+        .forEach(place ->
+            attempt(() -> {
+              timeline.requireSuccessor(place);
+              return Done.DONE;
+            }));
+    timeline.files().stream()
+        .collect(Collectors.groupingBy(IndexFile::generation, TreeMap::new, Collectors.toList()))
+        .forEach(this::checkGeneration);
+  }
+
+  private void checkGeneration(long id, List<IndexFile> indexes) {
+    Set<Blob> records = new HashSet<>();
+    Map<Integer, Long> ends = new HashMap<>();
+    for (IndexFile file : indexes) {
+      for (Index.Point point : read(() -> archive.index(file).points()).orElse(List.of())) {
+        records.addAll(List.of(point.counters(), point.records()));
+        for (int shard = 0; shard < point.positions().size(); shard++) {
+          ends.merge(shard, point.positions().get(shard), Math::max);
+        }
+      }
+    }
+    records.forEach(blob -> read(() -> archive.blob(Names.RECORDS, blob)));
+    List<Generation.Base> bases = read(() -> archive.generation(id).bases()).orElse(List.of());
+    for (int shard = 0; shard < bases.size(); shard++) {
+      checkShard(shard, bases.get(shard), indexes.getFirst().run(), ends.getOrDefault(shard, 0L));
+    }
+  }
+
+  private void checkShard(int shard, Generation.Base base, long run, long through) {
+    for (Blob piece : read(() -> archive.files(shard, base).pieces()).orElse(List.of())) {
+      read(() -> archive.blob(Names.bases(shard), piece));
+    }
+    for (LogFile file :
+        attempt(() -> archive.log(shard, run, base.position(), through)).orElse(List.of())) {
+      read(() -> archive.entries(file));
+    }
+  }
+
+  private <T> Optional<T> read(Supplier<T> oneFile) {
+    Optional<T> content = attempt(oneFile);
+    content.ifPresent(_ -> files.incrementAndGet());
+    return content;
+  }
+
+  private <T> Optional<T> attempt(Supplier<T> step) {
+    try {
+      return Optional.of(step.get());
+    } catch (SqlException e) {
+      if (e.state() != SqlState.DATA_CORRUPTED) {
+        throw e;
+      }
+      if (problems.size() < MOST_PROBLEMS) {
+        problems.add(e.getMessage());
+      }
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.anabranch.backup.archive;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+
+/**
+ * Deletes what no kept generation needs. A new base takes over pieces only from the newest finished
+ * one, so what is unused here stays unused, and a sweep is safe however late it runs.
+ */
+public record Sweep(Archive archive) {
+  /** Takes the first index of each generation that stays, oldest first. */
+  public void keep(List<IndexFile> beginnings) {
+    List<Generation> kept =
+        beginnings.stream().map(file -> archive.generation(file.generation())).toList();
+    Generation oldest = kept.getFirst();
+    // Moments go first and in order, so that what a crash leaves of them can still be restored.
+    Timeline.read(archive).files().stream()
+        .filter(file -> file.generation() < oldest.id())
+        .forEach(file -> archive.delete(file.name()));
+    for (String folder : List.of(Names.RECORDS, Names.GENERATIONS)) {
+      delete(folder, (_, numbers) -> numbers.getFirst() < oldest.id());
+    }
+    for (int shard = 0; shard < oldest.bases().size(); shard++) {
+      sweepBases(shard, kept);
+      sweepLog(shard, beginnings.getFirst().run(), oldest.bases().get(shard).position());
+    }
+  }
+
+  private void sweepBases(int shard, List<Generation> kept) {
+    String folder = Names.bases(shard);
+    Set<String> used = new HashSet<>();
+    for (Generation generation : kept) {
+      Generation.Base base = generation.bases().get(shard);
+      used.add(Names.of(folder, base.manifest()));
+      archive.files(shard, base).pieces().forEach(piece -> used.add(Names.of(folder, piece)));
+    }
+    delete(
+        folder,
+        (name, numbers) -> numbers.getFirst() <= kept.getLast().id() && !used.contains(name));
+  }
+
+  private void sweepLog(int shard, long run, long through) {
+    delete(
+        Names.log(shard),
+        (_, numbers) ->
+            numbers.size() == 3
+                && (numbers.getFirst() < run
+                    || (numbers.getFirst() == run && numbers.getLast() <= through)));
+  }
+
+  private void delete(String folder, BiPredicate<String, List<Long>> unused) {
+    archive.list(
+        folder,
+        name -> {
+          List<Long> numbers = Names.numbersIn(folder, name);
+          if (!numbers.isEmpty() && unused.test(name, numbers)) {
+            archive.delete(name);
+          }
+        });
+  }
+}

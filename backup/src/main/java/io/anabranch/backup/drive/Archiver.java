@@ -1,0 +1,266 @@
+package io.anabranch.backup.drive;
+
+import io.anabranch.backup.archive.Archive;
+import io.anabranch.backup.archive.BackupId;
+import io.anabranch.backup.archive.Blob;
+import io.anabranch.backup.archive.Generation;
+import io.anabranch.backup.archive.Index;
+import io.anabranch.backup.archive.IndexFile;
+import io.anabranch.backup.archive.LogEnd;
+import io.anabranch.backup.archive.Names;
+import io.anabranch.backup.archive.Sweep;
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.Wire;
+import io.anabranch.net.CallException;
+import io.anabranch.net.Done;
+import io.anabranch.protocol.Moment;
+import io.anabranch.protocol.MomentMaker;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one backup current. All that it knows is in the store, so the next leader of the catalog
+ * goes on from the last index.
+ */
+public final class Archiver {
+  private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
+
+  /** Each round costs a file for every shard that has had writes. */
+  private static final Duration PERIOD = Duration.ofSeconds(2);
+
+  private static final Duration LONGEST_SILENT_DELAY = Duration.ofSeconds(30);
+  private static final Duration AFTER_FAILED_SWEEP = Duration.ofSeconds(30);
+
+  private final BackupId backup;
+  private final long startNumber;
+  private final Replicas replicas;
+  private final Scheduler scheduler;
+  private final BackupHost host;
+  private final Lock deletions;
+  private final MomentQueue queue;
+
+  private volatile @Nullable Coverage coverage;
+  private volatile @Nullable String failure;
+  private volatile @Nullable String gap;
+  private volatile @Nullable String sweepFailure;
+  private volatile long savedAtNanos;
+  private boolean resumed;
+  private @Nullable Run run;
+  private Map<Bytes, Blob> lastRecords = Map.of();
+  private List<IndexFile> swept = List.of();
+
+  /**
+   * Prepares to drive a backup.
+   *
+   * @param startNumber the catalog's when the backup was started. An earlier run is not continued.
+   * @param deletions held while files are deleted
+   */
+  public Archiver(
+      BackupId backup, long startNumber, Replicas replicas, BackupHost host, Lock deletions) {
+    this.backup = backup;
+    this.startNumber = startNumber;
+    this.replicas = replicas;
+    this.scheduler = replicas.scheduler();
+    this.host = host;
+    this.deletions = deletions;
+    this.queue = new MomentQueue(new MomentMaker(replicas.router(), scheduler), scheduler, host);
+    this.savedAtNanos = scheduler.nanos();
+  }
+
+  /** Starts its threads, which end when the backup is no longer wanted. */
+  public void start() {
+    repeat("backup-moments", queue::step);
+    repeat("backup-saves", this::saveStep);
+    repeat("backup-sweeps", this::sweepStep);
+  }
+
+  public Optional<Coverage> coverage() {
+    return Optional.ofNullable(coverage);
+  }
+
+  /** Returns whether a time since the backup was started can be restored. */
+  private boolean hasBegun() {
+    return coverage().filter(held -> held.reaches(startNumber)).isPresent();
+  }
+
+  /** Returns how long it is since a moment was last saved, or since this began. */
+  public Duration delay() {
+    return Duration.ofNanos(scheduler.nanos() - savedAtNanos);
+  }
+
+  public Optional<String> problem() {
+    return Stream.of(failure, gap, queue.problem().orElse(null), sweepFailure)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .or(() ->
+            hasBegun() && delay().compareTo(LONGEST_SILENT_DELAY) > 0
+                ? Optional.of(
+                    "nothing has been saved for %d s: the store is slow, or a large transaction is being committed"
+                        .formatted(delay().toSeconds()))
+                : Optional.empty());
+  }
+
+  private void repeat(String name, Runnable step) {
+    scheduler.spawn(
+        name,
+        () -> {
+          while (host.isWanted()) {
+            try {
+              step.run();
+            } catch (RuntimeException unexpected) {
+              if (host.isWanted()) {
+                LOG.error("The backup failed, and goes on", unexpected);
+                failure = "internal error; see the catalog leader's log";
+                scheduler.sleep(PERIOD);
+              }
+            }
+          }
+          return Done.DONE;
+        });
+  }
+
+  private void saveStep() {
+    CompletableFuture<Void> next = scheduler.after(PERIOD);
+    try {
+      save(Archive.of(backup));
+      failure = run == null ? null : run.problem().orElse(null);
+    } catch (SqlException | CallException e) {
+      if (failure == null) {
+        LOG.warn("The backup is held up: {}", e.getMessage());
+      }
+      failure = e.getMessage();
+    }
+    scheduler.await(next);
+  }
+
+  private void save(Archive archive) {
+    if (!resumed) {
+      resume(archive);
+      resumed = true;
+    }
+    List<MomentQueue.Entry> moments = queue.waiting();
+    if (moments.isEmpty()) {
+      return;
+    }
+    Moment newest = moments.getLast().moment();
+    Run present = run == null ? begin(newest) : run;
+    run = present;
+    Optional<String> broken = present.saveLog(newest);
+    if (broken.isPresent()) {
+      run = null;
+      gap = broken.get() + ". No later time can be restored until a new base is whole";
+      host.reportGap(broken.get());
+      return;
+    }
+    present
+        .generationFor(moments.getFirst().moment())
+        .ifPresent(generation -> publish(archive, present, generation, moments));
+    queue.removeThrough(moments.getLast());
+    present.renewBase(
+        coverage()
+            .map(held -> held.newest().age().minus(held.generations().getLast().age()))
+            .orElse(Duration.ZERO));
+  }
+
+  private void resume(Archive archive) {
+    Coverage held = Coverage.read(archive).orElse(null);
+    coverage = held;
+    if (held != null && hasBegun()) {
+      IndexFile last = held.newestFile();
+      run =
+          new Run(
+              last.run(),
+              backup,
+              replicas,
+              host,
+              held.newest().saved(),
+              archive.generation(last.generation()));
+    }
+  }
+
+  private Run begin(Moment from) {
+    List<LogEnd> ends =
+        from.positions().stream().map(position -> new LogEnd(position, null)).toList();
+    return new Run(host.nextNumber(), backup, replicas, host, ends, null);
+  }
+
+  private void publish(
+      Archive archive, Run present, Generation generation, List<MomentQueue.Entry> moments) {
+    Coverage before = coverage;
+    long now = scheduler.nanos();
+    var index =
+        new Index(
+            before == null ? Duration.ZERO : before.newest().age().plusNanos(now - savedAtNanos),
+            present.saved(),
+            moments.stream().map(entry -> point(archive, generation.id(), entry)).toList());
+    var file =
+        IndexFile.of(
+            generation.id(),
+            before == null ? 1 : before.newestFile().number() + 1,
+            present.id(),
+            index);
+    archive.put(file, index);
+    coverage = Coverage.after(before, file, index).keeping(host.keep());
+    savedAtNanos = now;
+    gap = null;
+  }
+
+  /** Saves a moment's records, unless the moment before had the same. */
+  private Index.Point point(Archive archive, long generation, MomentQueue.Entry entry) {
+    Moment moment = entry.moment();
+    Map<Bytes, Blob> used = new HashMap<>();
+    Function<Bytes, Blob> save =
+        content -> {
+          Blob known = lastRecords.get(content);
+          return known != null && known.generation() == generation
+              ? known
+              : archive.put(Names.RECORDS, generation, content);
+        };
+    Blob counters =
+        used.computeIfAbsent(
+            Wire.encode(Index.Counters.class, new Index.Counters(moment.counters())), save);
+    Blob records = used.computeIfAbsent(entry.records().encoded().get(), save);
+    lastRecords = used;
+    return new Index.Point(
+        moment.stamp(),
+        moment.time(),
+        moment.positions(),
+        entry.records().lastNumber(),
+        counters,
+        records);
+  }
+
+  private void sweepStep() {
+    scheduler.sleep(PERIOD);
+    List<IndexFile> kept = coverage().map(Coverage::beginnings).orElse(List.of());
+    if (kept.equals(swept)) {
+      return;
+    }
+    deletions.lock();
+    try {
+      new Sweep(Archive.of(backup)).keep(kept);
+      swept = kept;
+      sweepFailure = null;
+    } catch (SqlException e) {
+      sweepFailure = "old files cannot be deleted: " + e.getMessage();
+    } finally {
+      deletions.unlock();
+    }
+    if (sweepFailure != null) {
+      scheduler.sleep(AFTER_FAILED_SWEEP);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.anabranch.backup.drive;
+
+import io.anabranch.base.Bytes;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** What a backup needs of the catalog. Any thread may call it. */
+public interface BackupHost {
+  /**
+   * The catalog's part of a moment.
+   *
+   * @param encoded is called only if the moment is saved
+   */
+  record Records(long lastNumber, Supplier<Bytes> encoded) {}
+
+  /** Returns false once the backup is stopped, or another replica drives it. */
+  boolean isWanted();
+
+  /** Returns for how long moments are kept. */
+  Duration keep();
+
+  /** Returns a number above all that any leader has given. */
+  long nextNumber();
+
+  /**
+   * Returns the records as they are now, unless production's schema has another version in them.
+   */
+  Optional<Records> records(long schemaVersion);
+
+  void reportGap(String reason);
+}

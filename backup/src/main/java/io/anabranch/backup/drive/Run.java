@@ -1,0 +1,189 @@
+package io.anabranch.backup.drive;
+
+import com.google.common.collect.Comparators;
+import io.anabranch.backup.BackupRequests;
+import io.anabranch.backup.archive.Archive;
+import io.anabranch.backup.archive.BackupId;
+import io.anabranch.backup.archive.Generation;
+import io.anabranch.backup.archive.LogEnd;
+import io.anabranch.base.Futures;
+import io.anabranch.base.SqlException;
+import io.anabranch.net.CallException;
+import io.anabranch.protocol.Moment;
+import io.anabranch.protocol.MomentMaker;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stretch of a backup in which no shard's log has a gap. The log is saved from its start on, also
+ * while a base is being sent. It is for one thread.
+ */
+final class Run {
+  private static final Duration LONGEST_BETWEEN_BASES = Duration.ofDays(1);
+
+  /** Each try flushes a replica's store. */
+  private static final Duration AFTER_FAILED_BASE = Duration.ofSeconds(10);
+
+  /** Starting a base again on another replica may cost hours. */
+  private static final int BASE_TRIES = 10;
+
+  /** A generation, which serves the moments from a stamp on. */
+  private record Fresh(Generation generation, long fromStamp) {}
+
+  private final long id;
+  private final BackupId backup;
+  private final Replicas replicas;
+  private final BackupHost host;
+  private final Senders logSenders;
+  private final Senders baseSenders;
+  private final Map<Integer, String> baseProblems = new ConcurrentHashMap<>();
+  private final List<LogEnd> saved;
+  private @Nullable Generation generation;
+  private @Nullable CompletableFuture<Fresh> next;
+  private volatile boolean ended;
+
+  Run(
+      long id,
+      BackupId backup,
+      Replicas replicas,
+      BackupHost host,
+      List<LogEnd> saved,
+      @Nullable Generation generation) {
+    this.id = id;
+    this.backup = backup;
+    this.replicas = replicas;
+    this.host = host;
+    this.logSenders = new Senders(replicas, 1);
+    this.baseSenders = new Senders(replicas, BASE_TRIES);
+    this.saved = new CopyOnWriteArrayList<>(saved);
+    this.generation = generation;
+  }
+
+  long id() {
+    return id;
+  }
+
+  List<LogEnd> saved() {
+    return List.copyOf(saved);
+  }
+
+  /** Returns why a base is not getting on. */
+  Optional<String> problem() {
+    return baseProblems.values().stream().findFirst();
+  }
+
+  /**
+   * Saves every shard's log through a moment. Returns why the run has ended, if a log has a gap.
+   */
+  Optional<String> saveLog(Moment through) {
+    Optional<String> gap =
+        replicas
+            .scheduler()
+            .await(replicas.onEachShard(shard -> saveLog(shard, through.positions().get(shard))))
+            .stream()
+            .flatMap(Optional::stream)
+            .findFirst();
+    ended = gap.isPresent();
+    return gap;
+  }
+
+  private Optional<String> saveLog(int shard, long through) {
+    LogEnd after = saved.get(shard);
+    if (after.position() > through) {
+      return Optional.of("shard " + shard + " has lost writes that the backup holds");
+    }
+    if (after.position() < through) {
+      var order = new BackupRequests.SendLog(backup, id, after, through);
+      BackupRequests.Report report = logSenders.carryOut(shard, order, this::isWanted);
+      if (report instanceof BackupRequests.Gap(String reason)) {
+        return Optional.of("shard " + shard + " " + reason);
+      }
+      saved.set(shard, ((BackupRequests.LogSent) report).end());
+    }
+    return Optional.empty();
+  }
+
+  /** Starts to send a base, if there is none or the last is old. */
+  void renewBase(Duration ageOfLast) {
+    Duration period = Comparators.min(host.keep().dividedBy(2), LONGEST_BETWEEN_BASES);
+    if (next != null || (generation != null && ageOfLast.compareTo(period) < 0)) {
+      return;
+    }
+    long number = host.nextNumber();
+    Generation previous = generation;
+    next =
+        replicas
+            .scheduler()
+            .spawnVirtual(
+                "backup-base",
+                () -> {
+                  List<Generation.Base> bases =
+                      replicas
+                          .scheduler()
+                          .await(replicas.onEachShard(shard -> sendBase(shard, number, previous)));
+                  var made = new Generation(number, bases);
+                  return persist(
+                      0,
+                      () -> {
+                        Archive.of(backup).put(made);
+                        // A base holds whatever its shard had logged, so no earlier moment can use
+                        // it.
+                        return new Fresh(
+                            made,
+                            new MomentMaker(replicas.router(), replicas.scheduler())
+                                .highestStamp());
+                      });
+                });
+  }
+
+  private Generation.Base sendBase(int shard, long number, @Nullable Generation previous) {
+    var order =
+        new BackupRequests.SendBase(
+            backup,
+            number,
+            saved.get(shard).position(),
+            previous == null ? null : previous.bases().get(shard));
+    return persist(
+        shard,
+        () ->
+            ((BackupRequests.BaseSent) baseSenders.carryOut(shard, order, this::isWanted)).base());
+  }
+
+  private <T> T persist(int shard, Supplier<T> step) {
+    while (isWanted()) {
+      try {
+        T result = step.get();
+        baseProblems.remove(shard);
+        return result;
+      } catch (SqlException | CallException e) {
+        baseProblems.put(shard, String.valueOf(e.getMessage()));
+        replicas.scheduler().sleep(AFTER_FAILED_BASE);
+      }
+    }
+    throw new CancellationException();
+  }
+
+  /** Returns the newest generation that serves a moment and all later ones. */
+  Optional<Generation> generationFor(Moment moment) {
+    CompletableFuture<Fresh> sent = next;
+    if (sent != null
+        && sent.isDone()
+        && (sent.isCompletedExceptionally() || sent.resultNow().fromStamp() <= moment.stamp())) {
+      next = null;
+      generation = Futures.join(sent).generation();
+    }
+    return Optional.ofNullable(generation);
+  }
+
+  private boolean isWanted() {
+    return !ended && host.isWanted();
+  }
+}

@@ -1,0 +1,68 @@
+package io.anabranch.backup.store;
+
+import io.anabranch.base.DurableFiles;
+import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Objects as files, which only their owner can read. */
+record FolderStore(Path root) implements ObjectStore {
+  @Override
+  public void put(String name, byte[] content) throws IOException {
+    Path file = root.resolve(name);
+    DurableFiles.createFolder(Objects.requireNonNull(file.getParent()));
+    DurableFiles.write(file, content);
+  }
+
+  @Override
+  public Optional<byte[]> get(String name) throws IOException {
+    try {
+      return Optional.of(Files.readAllBytes(root.resolve(name)));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public void list(String prefix, Consumer<String> names) throws IOException {
+    // A name with a dot in front is a write that has not finished.
+    try (DirectoryStream<Path> children = Files.newDirectoryStream(root.resolve(prefix), "[!.]*")) {
+      for (Path child : children) {
+        if (Files.isDirectory(child)) {
+          list(prefix + child.getFileName() + "/", names);
+        } else {
+          names.accept(prefix + child.getFileName());
+        }
+      }
+    } catch (NoSuchFileException _) {
+      // Nothing has that prefix.
+    }
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Path file = root.resolve(name);
+    Files.deleteIfExists(file);
+    try {
+      Files.deleteIfExists(Objects.requireNonNull(file.getParent()));
+    } catch (DirectoryNotEmptyException _) {
+      // The folder goes with its last file.
+    }
+  }
+
+  @Override
+  public boolean isEmpty() throws IOException {
+    try (Stream<Path> children = Files.list(root)) {
+      return children.findAny().isEmpty();
+    } catch (NoSuchFileException _) {
+      return true;
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package io.anabranch.backup.store;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Named objects that are written whole. Names have {@code /} between their parts. Methods block,
+ * may run on any thread, and fail with {@link IOException} if the store does.
+ */
+public interface ObjectStore {
+  /** Writes or replaces an object atomically, and returns once that is durable. */
+  void put(String name, byte[] content) throws IOException;
+
+  Optional<byte[]> get(String name) throws IOException;
+
+  /** Gives, in any order, the names under a prefix that ends with {@code /}. */
+  void list(String prefix, Consumer<String> names) throws IOException;
+
+  /** Removes an object, if it exists. */
+  void delete(String name) throws IOException;
+
+  boolean isEmpty() throws IOException;
+}

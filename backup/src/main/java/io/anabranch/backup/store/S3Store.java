@@ -1,0 +1,104 @@
+package io.anabranch.backup.store;
+
+import io.anabranch.net.Done;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+
+/** Objects under a prefix of a bucket. */
+public final class S3Store implements ObjectStore {
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  private final S3Client client;
+  private final String bucket;
+  private final String root;
+
+  /** Takes the keys from the node's environment, and looks nowhere else. */
+  S3Store(Location.S3 location) {
+    this(location, EnvironmentVariableCredentialsProvider.create());
+  }
+
+  public S3Store(Location.S3 location, AwsCredentialsProvider keys) {
+    bucket = location.bucket();
+    root = location.prefix().isEmpty() ? "" : location.prefix() + "/";
+    client =
+        S3Client.builder()
+            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .defaultsMode(DefaultsMode.STANDARD)
+            .credentialsProvider(keys)
+            .region(Region.of(location.region()))
+            .endpointOverride(location.endpoint())
+            .forcePathStyle(location.endpoint() != null)
+            // SeaweedFS now and then misreads a checksum that trails the body, so it goes in a
+            // header.
+            .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
+            .overrideConfiguration(limits -> limits.apiCallTimeout(PATIENCE))
+            .build();
+  }
+
+  @Override
+  public void put(String name, byte[] content) throws IOException {
+    call(() ->
+        client.putObject(
+            put -> put.bucket(bucket).key(root + name), RequestBody.fromBytes(content)));
+  }
+
+  @Override
+  public Optional<byte[]> get(String name) throws IOException {
+    return call(() -> {
+      try {
+        return Optional.of(
+            client
+                .getObjectAsBytes(get -> get.bucket(bucket).key(root + name))
+                .asByteArrayUnsafe());
+      } catch (NoSuchKeyException _) {
+        return Optional.empty();
+      }
+    });
+  }
+
+  @Override
+  public void list(String prefix, Consumer<String> names) throws IOException {
+    call(() -> {
+      client
+          .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(root + prefix))
+          .contents()
+          .forEach(object -> names.accept(object.key().substring(root.length())));
+      return Done.DONE;
+    });
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    call(() -> client.deleteObject(delete -> delete.bucket(bucket).key(root + name)));
+  }
+
+  @Override
+  public boolean isEmpty() throws IOException {
+    return call(() ->
+        client
+            .listObjectsV2(list -> list.bucket(bucket).prefix(root).maxKeys(1))
+            .contents()
+            .isEmpty());
+  }
+
+  private static <T> T call(Supplier<T> request) throws IOException {
+    try {
+      return request.get();
+    } catch (SdkException | UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.anabranch.backup.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.anabranch.backup.store.Location;
+import io.anabranch.base.Bytes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which moment a time means, with clocks that jump, gaps and lost files. */
+class TimelineTest {
+  @TempDir Path folder;
+  private long indexes;
+
+  @Test
+  void aClockThatJumpsEitherWayHidesNoOtherMoment() {
+    add(1, 100, 101);
+    add(1, 9000, 102);
+    add(1, 103, 5);
+    add(1, 104, 105);
+    add(1, 6, 106);
+
+    for (long time = 100; time <= 106; time++) {
+      assertThat(at(time).time()).isEqualTo(Instant.ofEpochSecond(time));
+    }
+    assertThat(Timeline.read(archive()).latest().point().time())
+        .isEqualTo(Instant.ofEpochSecond(106));
+  }
+
+  @Test
+  void aTimeOutsideOrInAGapIsRefused() {
+    add(1, 10, 20);
+    add(1, 30, 40);
+    add(2, 70, 80);
+
+    assertThat(at(29).time()).isEqualTo(Instant.ofEpochSecond(20));
+    assertThat(at(40).time()).isEqualTo(Instant.ofEpochSecond(40));
+    assertThatThrownBy(() -> at(9)).hasMessage("the backup begins at 1970-01-01T00:00:10Z");
+    assertThatThrownBy(() -> at(41))
+        .hasMessage("the backup has a gap from 1970-01-01T00:00:40Z to 1970-01-01T00:01:10Z");
+    assertThatThrownBy(() -> at(81)).hasMessage("the backup ends at 1970-01-01T00:01:20Z");
+  }
+
+  @Test
+  void aLostIndexIsNotPassedOver() throws IOException {
+    add(1, 10, 20);
+    Files.delete(folder.resolve(add(1, 30, 40).name()));
+    add(1, 50, 60);
+
+    assertThatThrownBy(() -> at(35)).hasMessageContaining("moments/*/0000000002-* is missing");
+  }
+
+  private Index.Point at(long seconds) {
+    return Timeline.read(archive()).at(Instant.ofEpochSecond(seconds)).point();
+  }
+
+  private IndexFile add(long run, long... seconds) {
+    var none = new Blob(run, Bytes.EMPTY);
+    var index =
+        new Index(
+            Duration.ZERO,
+            List.of(),
+            Arrays.stream(seconds)
+                .mapToObj(time ->
+                    new Index.Point(time, Instant.ofEpochSecond(time), List.of(), 0, none, none))
+                .toList());
+    IndexFile file = IndexFile.of(run, ++indexes, run, index);
+    archive().put(file, index);
+    return file;
+  }
+
+  private Archive archive() {
+    return Archive.at(Location.parse(folder.toString()));
+  }
+}

@@ -1,0 +1,7 @@
+package io.anabranch.branching.backup;
+
+import io.anabranch.branching.log.LogTail;
+import io.anabranch.branching.placement.ProductionTables;
+
+/** What a copy of a shard's trees holds, and where in its log it was taken. A base stores this. */
+public record Exported(LogTail tail, ProductionTables tables) {}

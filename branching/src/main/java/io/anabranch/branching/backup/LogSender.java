@@ -1,0 +1,48 @@
+package io.anabranch.branching.backup;
+
+import io.anabranch.backup.BackupRequests;
+import io.anabranch.backup.archive.Archive;
+import io.anabranch.backup.archive.LogEnd;
+import io.anabranch.backup.archive.LogFile;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.branching.log.LogEntry;
+import io.anabranch.branching.log.LogRun;
+import io.anabranch.shard.query.MemoryAccount;
+import io.anabranch.store.Store;
+import java.util.List;
+
+/** Saves a stretch of the change log, and checks that it goes on from what is saved. */
+record LogSender(int shard) implements Job.Work<BackupRequests.SendLog> {
+  private static final int FILE_BYTES = 2 << 20;
+
+  @Override
+  public BackupRequests.Report run(BackupRequests.SendLog order, Store store, Runnable heed) {
+    Archive archive = Archive.of(order.backup());
+    LogEnd end = order.after();
+    while (end.position() < order.through()) {
+      heed.run();
+      long first = end.position() + 1;
+      List<LogEntry> entries =
+          MemoryAccount.LARGE_ROWS.run(() -> store.readLog(first, FILE_BYTES)).stream()
+              .limit(order.through() - end.position())
+              .map(LogEntry::new)
+              .toList();
+      if (entries.isEmpty()) {
+        return new BackupRequests.Gap("trimmed its change log before the backup had saved it");
+      }
+      for (LogEntry entry : entries) {
+        if (!entry.intact()) {
+          throw new SqlException(SqlState.IO_ERROR, "its change log is damaged");
+        }
+        if (end.checksum() != null && end.checksum() != entry.previousChecksum()) {
+          return new BackupRequests.Gap("has lost writes that the backup holds");
+        }
+        end = new LogEnd(entry.position(), entry.tail().checksum());
+      }
+      archive.put(
+          new LogFile(shard, order.run(), first, end.position()), LogRun.of(entries).bytes());
+    }
+    return new BackupRequests.LogSent(end);
+  }
+}

@@ -1,0 +1,119 @@
+package io.anabranch.branching.backup;
+
+import io.anabranch.backup.BackupRequests;
+import io.anabranch.backup.archive.Archive;
+import io.anabranch.backup.archive.BaseFiles;
+import io.anabranch.backup.archive.Blob;
+import io.anabranch.backup.archive.LogFile;
+import io.anabranch.backup.archive.Names;
+import io.anabranch.base.DurableFiles;
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.Folders;
+import io.anabranch.base.Loop;
+import io.anabranch.base.Wire;
+import io.anabranch.branching.log.LogEntry;
+import io.anabranch.branching.log.LogEvent;
+import io.anabranch.branching.log.LogRun;
+import io.anabranch.branching.log.LogTail;
+import io.anabranch.branching.placement.Tables;
+import io.anabranch.branching.support.Checkpoints;
+import io.anabranch.shard.role.ShardHost;
+import io.anabranch.store.Store;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Makes the tables of a moment from a backup, and stages them in the replica's store, where nothing
+ * reads them yet. The files that it has fetched outlast a crash.
+ */
+record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests.Rebuild> {
+  @Override
+  public BackupRequests.Report run(BackupRequests.Rebuild order, Store store, Runnable heed) {
+    Archive archive = Archive.of(order.backup());
+    BaseFiles files = archive.files(host.shard(), order.base());
+    Exported exported = Wire.decode(Exported.class, files.tables());
+    List<LogFile> log =
+        archive.log(host.shard(), order.run(), order.base().position(), order.through());
+
+    Path base = Folders.create(folder.resolve(order.base().manifest().sha256().toString()));
+    Folders.list(folder).stream().filter(left -> !left.equals(base)).forEach(Folders::delete);
+    files.files().forEach(file -> fetch(archive, file, base, heed));
+    Failpoints.reach("restore.fetched");
+
+    Path result = folder.resolve("result");
+    Tables tables;
+    long entries;
+    try (Loop loop = host.scheduler().loop("restore-" + host.shard());
+        var replay = new Replay(store, folder.resolve("replay"), loop, host.scheduler(), heed)) {
+      replay.begin(base, exported.tables());
+      LogTail tail = exported.tail();
+      for (LogFile file : log) {
+        heed.run();
+        tail = apply(replay, archive, file, tail, order);
+      }
+      tables = replay.export(result);
+      entries = replay.entries();
+    }
+    heed.run();
+    host.scheduler().await(CompletableFuture.runAsync(store::discardStaged, host.loop()));
+    Checkpoints.stage(
+        store,
+        result,
+        Set.of(),
+        tables.treesIn(RestoredTables.of(order.restoreId(), tables.schema()).tables()));
+    Folders.delete(folder);
+    return new BackupRequests.Rebuilt(tables.schema(), entries);
+  }
+
+  private void fetch(Archive archive, BaseFiles.File file, Path base, Runnable heed) {
+    Path whole = base.resolve(file.entry().name());
+    if (Files.exists(whole)) {
+      return;
+    }
+    Path part = folder.resolve("part");
+    try {
+      try (OutputStream out = Files.newOutputStream(part)) {
+        for (Blob piece : file.pieces()) {
+          heed.run();
+          out.write(archive.blob(Names.bases(host.shard()), piece).array());
+        }
+      }
+      DurableFiles.sync(part);
+      DurableFiles.move(part, whole);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Applies those of a file's entries that the moment holds, and returns the new end of the log.
+   */
+  private static LogTail apply(
+      Replay replay, Archive archive, LogFile file, LogTail from, BackupRequests.Rebuild order) {
+    LogTail tail = from;
+    List<LogEvent> events = new ArrayList<>();
+    for (LogEntry entry : new LogRun(archive.entries(file)).entries()) {
+      if (!entry.intact()) {
+        throw archive.damaged(file.name());
+      }
+      if (entry.position() > from.position() && entry.position() <= order.through()) {
+        if (!entry.follows(tail)) {
+          throw archive.damaged(file.name());
+        }
+        tail = entry.tail();
+        if (entry.origin().stamp() <= order.stamp()) {
+          events.add(entry.event());
+        }
+      }
+    }
+    replay.apply(events);
+    return tail;
+  }
+}

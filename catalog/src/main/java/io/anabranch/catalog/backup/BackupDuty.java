@@ -1,0 +1,205 @@
+package io.anabranch.catalog.backup;
+
+import io.anabranch.api.Backups;
+import io.anabranch.backup.archive.Archive;
+import io.anabranch.backup.archive.BackupId;
+import io.anabranch.backup.archive.ReadBack;
+import io.anabranch.backup.drive.Archiver;
+import io.anabranch.backup.drive.Coverage;
+import io.anabranch.backup.drive.Replicas;
+import io.anabranch.base.Futures;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.catalog.drive.Leader;
+import io.anabranch.catalog.state.BackupState;
+import io.anabranch.catalog.state.Term;
+import io.anabranch.net.Done;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Drives whichever backup is running, and reports on it, for one term. */
+public final class BackupDuty {
+  private static final Duration LONG_WAIT = Duration.ofMinutes(1);
+  private static final Duration LOOKUP_PATIENCE = Duration.ofSeconds(3);
+  private static final Duration REPORT_AFTER = Duration.ofSeconds(1);
+
+  private record Driven(BackupState.Backup backup, Archiver archiver) {}
+
+  private record Reading(
+      long id, BackupId backup, ReadBack progress, CompletableFuture<List<String>> problems) {}
+
+  private final Leader leader;
+  private final Term term;
+
+  /** Keeps old files from being deleted while they are read back. */
+  private final Lock deletions = new ReentrantLock();
+
+  private final Map<BackupId, CompletableFuture<Optional<Coverage>>> lookups =
+      new ConcurrentHashMap<>();
+  private volatile @Nullable Driven driven;
+  private volatile @Nullable Reading reading;
+
+  public BackupDuty(Leader leader) {
+    this.leader = leader;
+    this.term = leader.term();
+  }
+
+  static Replicas replicasOf(Leader leader) {
+    return new Replicas(
+        leader.production().router(),
+        leader.scheduler(),
+        shard -> leader.topology().production().get(shard));
+  }
+
+  /** Runs until the term ends. */
+  public void run() {
+    Counter gaps = Metrics.counter("anabranch.backup.gaps");
+    List<Gauge> gauges =
+        List.of(
+            gauge("delay.seconds", present -> present.archiver().delay().toSeconds()),
+            gauge("problem", present -> problem(present.backup()).isPresent() ? 1 : 0));
+    try {
+      while (term.isActive()) {
+        term.awaitUntil(state -> state.backups().running().isPresent(), LONG_WAIT)
+            .backups()
+            .running()
+            .ifPresent(backup -> drive(backup, gaps));
+      }
+    } finally {
+      gauges.forEach(Metrics.globalRegistry::remove);
+    }
+  }
+
+  private Gauge gauge(String name, Function<Driven, Number> value) {
+    return Gauge.builder(
+            "anabranch.backup." + name, () -> Optional.ofNullable(driven).map(value).orElse(0))
+        .register(Metrics.globalRegistry);
+  }
+
+  private void drive(BackupState.Backup backup, Counter gaps) {
+    var host = new CatalogHost(term, backup.number(), gaps);
+    var archiver = new Archiver(backup.id(), backup.number(), replicasOf(leader), host, deletions);
+    driven = new Driven(backup, archiver);
+    archiver.start();
+    while (host.isWanted()) {
+      term.awaitUntil(state -> !host.isWanted(state), LONG_WAIT);
+    }
+    driven = null;
+  }
+
+  public Backups.Status status() {
+    BackupState.Backup backup = term.state().backups().backup();
+    if (backup == null) {
+      return new Backups.Status(Backups.State.NONE, null, null, null, null);
+    }
+    try {
+      return status(
+          backup,
+          archiver(backup).flatMap(Archiver::coverage).or(() -> stored(backup.id())),
+          problem(backup));
+    } catch (SqlException e) {
+      return status(backup, Optional.empty(), Optional.ofNullable(e.getMessage()));
+    }
+  }
+
+  private Optional<Archiver> archiver(BackupState.Backup backup) {
+    return Optional.ofNullable(driven)
+        .filter(present -> present.backup().number() == backup.number())
+        .map(Driven::archiver);
+  }
+
+  private Optional<String> problem(BackupState.Backup backup) {
+    return archiver(backup).flatMap(Archiver::problem).or(() -> damage(backup.id()));
+  }
+
+  /** Asks the store on another thread, so that one which hangs holds up no command. */
+  private Optional<Coverage> stored(BackupId backup) {
+    CompletableFuture<Optional<Coverage>> answer =
+        lookups.computeIfAbsent(
+            backup,
+            _ ->
+                leader.scheduler().spawn("backup-lookup", () -> Coverage.read(Archive.of(backup))));
+    leader
+        .scheduler()
+        .await(
+            CompletableFuture.anyOf(answer, leader.scheduler().after(LOOKUP_PATIENCE))
+                .exceptionally(_ -> Done.DONE));
+    if (!answer.isDone()) {
+      throw new SqlException(SqlState.IO_ERROR, backup.location() + " has not answered yet");
+    }
+    lookups.remove(backup, answer);
+    return Futures.join(answer);
+  }
+
+  private static Backups.Status status(
+      BackupState.Backup backup, Optional<Coverage> coverage, Optional<String> problem) {
+    boolean begun = coverage.filter(held -> held.reaches(backup.number())).isPresent();
+    Backups.State whileRunning = begun ? Backups.State.RUNNING : Backups.State.STARTING;
+    return new Backups.Status(
+        backup.running() ? whileRunning : Backups.State.STOPPED,
+        backup.id().location().toString(),
+        coverage.map(held -> held.earliest().toString()).orElse(null),
+        coverage.map(held -> held.latest().toString()).orElse(null),
+        problem.orElse(null));
+  }
+
+  /** Returns the first thing that the last reading found. */
+  private Optional<String> damage(BackupId backup) {
+    return Optional.ofNullable(reading)
+        .filter(last -> last.backup().equals(backup) && !last.problems().isCompletedExceptionally())
+        .flatMap(last -> last.problems().getNow(List.of()).stream().findFirst());
+  }
+
+  /**
+   * Reports on the reading that began with this number or after it. If there is none, as under a
+   * new leader, it begins once no other runs.
+   */
+  public Backups.Check check(long id, BackupId backup) {
+    Reading present = readingFor(id, backup);
+    leader
+        .scheduler()
+        .await(CompletableFuture.anyOf(present.problems(), leader.scheduler().after(REPORT_AFTER)));
+    boolean finished = present.id() >= id && present.problems().isDone();
+    return new Backups.Check(
+        id,
+        finished,
+        present.progress().files(),
+        finished ? Futures.join(present.problems()) : List.of());
+  }
+
+  private synchronized Reading readingFor(long id, BackupId backup) {
+    Reading last = reading;
+    if (last != null && (last.id() >= id || !last.problems().isDone())) {
+      return last;
+    }
+    var progress = new ReadBack(Archive.of(backup));
+    var next =
+        new Reading(
+            term.state().lastNumber(),
+            backup,
+            progress,
+            leader.scheduler().spawn("backup-check", () -> read(progress)));
+    reading = next;
+    return next;
+  }
+
+  private List<String> read(ReadBack files) {
+    deletions.lock();
+    try {
+      return files.run();
+    } finally {
+      deletions.unlock();
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package io.anabranch.catalog.state;
+
+import com.google.common.collect.Maps;
+import io.anabranch.api.AuditLog;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/** The catalog's part of a backup's moment. Branches, and work that is under way, are left out. */
+public record SavedRecords(
+    SequencedMap<String, User> users,
+    SequencedMap<Long, Merge> merges,
+    SequencedMap<Long, RevertWindow> windows,
+    SequencedMap<Long, AuditLog.Entry> audit) {
+  /** Leaves out the merges that have not ended. */
+  public SavedRecords settled() {
+    return new SavedRecords(
+        users,
+        new LinkedHashMap<>(Maps.filterValues(merges, merge -> !merge.isOpen())),
+        new LinkedHashMap<>(Maps.filterValues(windows, RevertWindow::isSwapped)),
+        audit);
+  }
+}

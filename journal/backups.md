@@ -1,0 +1,46 @@
+# Backing up and restoring
+
+## The problem
+
+There was no backup. [Moments](moments.md) say which entries of the logs make one instant. What was left was who sends what, who remembers how far it has come, and how a new cluster takes it in.
+Other databases have reported success after failed writes to the store, skipped files in a resumed restore, and restored half of an import. Those became the tests.
+
+## Who drives
+
+| option | verdict |
+| --- | --- |
+| Each shard archives by itself, with its progress in its Raft state | Works without the catalog. But moments need one place that hears all shards, users and merges live in the catalog, and expiry needs all shards' bases. Rejected on paper. |
+| One archiver node pulls everything, as a mirror does | All bytes pass through one machine. Rejected on paper. |
+| **The catalog's leader gives orders that hold all they need, and progress lives only in the store** | Chosen. A replica keeps no state, so members can change, and a worker process can take the orders over. While the catalog is down no moments are fixed. |
+
+An index file is written after everything that it needs, so a crash anywhere leaves only unused files. Nothing is overwritten with other content, but for the pointer to the newest index, which only serves to notice
+that this index is lost. So a deposed leader that writes on does no harm, and the store needs no locks or conditional writes.
+
+The log is sent from before the base is taken, and while it is being sent. Otherwise a base that takes hours would outlast the log's retention, and never become usable.
+
+## Sharing pieces between bases
+
+Files are cut into pieces of 2 MB that are named by their hash. File names would not do, since an export numbers its files anew. Small pieces also keep the store's interface to whole objects.
+
+The first plan was "skip a piece if the store has it", with a sweep of unlisted pieces. A sweep by a paused leader could then delete a piece just after a new base had counted on it. Now a base takes pieces only from the
+newest finished base, and puts new ones under its own number. A piece that is once unused stays unused, so a sweep is safe however late it runs.
+
+Expiry counts the time that the backup has run, on monotonic clocks. By the wall clock, one jump forward would have deleted all but the newest base.
+
+## Restoring
+
+| option | verdict |
+| --- | --- |
+| Replay through the new cluster's Raft logs | Half-restored tables would be in production's state, and need a gate in every path that reads. Everything is written twice. Rejected on paper. |
+| Install a whole store as a Raft snapshot | Brings along prepared transactions, receipts and switch ids of the old history. Rejected on paper. |
+| **Each replica rebuilds in a store of its own, stages the trees, and one log entry takes them** | Chosen. It is the mirror's path: the same trees, builder and staging. The base is fetched once for each replica. |
+
+The trees' ids follow from the restore's id. With fixed ids, a replica could have taken trees that a failed restore to another time had left. A replica that lacks them at that entry asks for a snapshot.
+
+## What went wrong
+
+- An index's name first held only its earliest time. A clock that jumps back inside one index then hides that index's other moments from the search. Names now hold both ends.
+- The first test against SeaweedFS passed, but the server's log showed two refused uploads, which the retries had hidden. A test of 1,010 uploads with no retries then failed.
+  By default the client sends its checksum after a chunked body. With the checksum in a header, none of the 1,010 failed. We did not look for the cause inside the server.
+
+Nothing here has been measured for speed yet.

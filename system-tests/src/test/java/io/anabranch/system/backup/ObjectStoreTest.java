@@ -1,0 +1,56 @@
+package io.anabranch.system.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.backup.store.Location;
+import io.anabranch.backup.store.ObjectStore;
+import io.anabranch.backup.store.S3Store;
+import io.anabranch.base.Bytes;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Both kinds of store keep one contract. */
+class ObjectStoreTest {
+  /** More than S3 lists in one answer. */
+  private static final int OBJECTS = 1010;
+
+  @TempDir Path folder;
+
+  @Test
+  void aFolder() throws IOException {
+    check(Location.parse(folder + "/new").open());
+  }
+
+  @Test
+  void aBucket() throws IOException {
+    try (var s3 = new S3Server(folder)) {
+      check(
+          new S3Store((Location.S3) Location.parse(s3.location("backups")), S3Server.CREDENTIALS));
+    }
+  }
+
+  private static void check(ObjectStore store) throws IOException {
+    assertThat(store.isEmpty()).isTrue();
+    assertThat(store.get("a/0/0")).isEmpty();
+    List<String> names = IntStream.range(0, OBJECTS).mapToObj(n -> "a/" + n % 3 + "/" + n).toList();
+    for (String name : names) {
+      store.put(name, Bytes.utf8(name).array());
+    }
+    store.put("ab", new byte[] {1});
+    store.put("ab", new byte[] {2});
+    store.delete("a/0/0");
+    store.delete("a/0/0");
+
+    List<String> listed = new ArrayList<>();
+    store.list("a/", listed::add);
+    store.list("absent/", listed::add);
+    assertThat(listed).containsExactlyInAnyOrderElementsOf(names.subList(1, OBJECTS));
+    assertThat(store.get("ab").orElseThrow()).containsExactly(2);
+    assertThat(store.isEmpty()).isFalse();
+  }
+}
