@@ -40,6 +40,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | Entry | Decision |
 | --- | --- |
 | [own-raft](own-raft.md) | Our own Raft, and not a library |
+| [one-history](one-history.md) | Shards remember how far each other had come, and orders carry their history |
 | [restart-gate](restart-gate.md) | A restarted replica does not trust its disk |
 | [placing-leaders](placing-leaders.md) | One policy places leaders |
 | [warming-followers](warming-followers.md) | A follower warms up before it leads |

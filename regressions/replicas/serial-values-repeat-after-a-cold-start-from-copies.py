@@ -46,7 +46,8 @@ def main():
     for node in NODES:
         shutil.copytree(f"{cluster.data(node)}/shard-0", f"{cluster.dir}/copy-{node}")
     cluster.must("up")
-    cluster.sql("production", "INSERT INTO t (tenant) SELECT i FROM generate_series(1, 3000) i")
+    # One commit for each row, since a shard that lacks its part of a shared commit answers nothing.
+    cluster.sql("production", *(f"INSERT INTO t (tenant) VALUES ({i})" for i in range(1, 3001)))
     time.sleep(2)
     for attempt in range(1, 4):
         stop(cluster)

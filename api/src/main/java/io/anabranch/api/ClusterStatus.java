@@ -26,7 +26,7 @@ public record ClusterStatus(List<Node> nodes) {
    * @param pid 0 if it does not answer
    * @param up whether it runs and has caught up
    * @param warming whether it would still be slow as a leader
-   * @param problem why it is not up
+   * @param problem why it is not up, or why a shard that it leads refuses statements
    * @param startedAt given only by the node's own monitor port
    */
   public record Node(
@@ -42,6 +42,9 @@ public record ClusterStatus(List<Node> nodes) {
       @Nullable String startedAt) {
     /** Returns how it is, in a few words. */
     public String describe() {
+      if (up && problem != null) {
+        return "up, but " + problem;
+      }
       if (up) {
         return warming ? "up, warming" : "up";
       }

@@ -18,9 +18,13 @@ public final class DurableFiles {
   /** Replaces a file atomically. Only its owner can read the new one. */
   public static void write(Path file, byte[] content) throws IOException {
     Path draft = Files.createTempFile(parent(file), "." + file.getFileName(), ".draft");
-    Files.write(draft, content);
-    sync(draft);
-    move(draft, file);
+    try {
+      Files.write(draft, content);
+      sync(draft);
+      move(draft, file);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
   }
 
   public static void move(Path from, Path to) throws IOException {

@@ -10,6 +10,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.type.Type;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
+import io.anabranch.net.Mark;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
@@ -141,6 +142,28 @@ final class FakeShards {
     };
   }
 
+  /** Returns what takes the shards' schemas and switches back to the present ones. */
+  synchronized Runnable backUpSchemas() {
+    List<Runnable> restores =
+        shards.stream()
+            .flatMap(shard ->
+                Stream.of(backUp(shard.schemas), backUp(shard.switches), backUp(shard.lastSwaps)))
+            .toList();
+    return () -> {
+      synchronized (this) {
+        restores.forEach(Runnable::run);
+      }
+    };
+  }
+
+  private static <K, V> Runnable backUp(Map<K, V> map) {
+    Map<K, V> present = Map.copyOf(map);
+    return () -> {
+      map.clear();
+      map.putAll(present);
+    };
+  }
+
   /** Returns what gives the shards their present branches again. */
   synchronized Runnable backUpBranches() {
     Map<DatabaseId, BranchOnShard> present = Map.copyOf(shards.getFirst().branches);
@@ -185,6 +208,7 @@ final class FakeShards {
     private final Map<Long, Schema> markers = new ConcurrentHashMap<>();
     private final Map<DatabaseId, BranchOnShard> branches = new HashMap<>();
     private final Map<DatabaseId, Long> steps = new HashMap<>();
+    private final Map<DatabaseId, Long> lastSwaps = new HashMap<>();
     private final Map<DatabaseId, String> names = new HashMap<>();
 
     private ShardRequests.Notice notice = ShardRequests.Notice.NONE;
@@ -204,10 +228,13 @@ final class FakeShards {
               new ShardRequests.CatalogMarks(
                   schema(DatabaseId.PRODUCTION).version(),
                   notice.version(),
-                  notice.content().hashCode(),
                   Stream.concat(switches.keySet().stream(), steps.values().stream())
                       .reduce(0L, Math::max),
-                  Map.copyOf(Maps.filterKeys(names, branches::containsKey))));
+                  Map.copyOf(Maps.filterKeys(names, branches::containsKey)),
+                  Map.copyOf(lastSwaps),
+                  Map.of()));
+      serve(ShardRequests.ReadMark.class, _ -> Mark.START);
+      serve(ShardRequests.Witness.class, _ -> Done.DONE);
       serve(ShardRequests.ReadNotice.class, _ -> notice);
       serveSwitches();
       serveCuts();
@@ -328,6 +355,7 @@ final class FakeShards {
       if (change.phase == Phase.ARMED && change.armedAttempt == finish.attempt()) {
         change.phase = finish.outcome() == Outcome.COMMIT ? Phase.SWAPPED : Phase.READY;
         if (change.phase == Phase.SWAPPED) {
+          lastSwaps.put(finish.database(), finish.switchId());
           schemas.put(finish.database(), change.plan.change().applyTo(schema(finish.database())));
         }
       }

@@ -67,6 +67,83 @@ class RestoreTest extends CatalogFixture {
   }
 
   @Test
+  void aNewBranchIsNotTakenForOneThatTheCatalogHasForgotten() {
+    Runnable restore = catalog.backUp();
+    catalog.createBranch(admin, "old");
+    DatabaseId old = catalog.branches.branches().iterator().next();
+    catalog.network.lose((_, to) -> to.name().startsWith(NodeKind.BRANCH_SHARD.toString()));
+    restore.run();
+
+    catalog
+        .scheduler
+        .after(Duration.ofSeconds(3))
+        .thenRun(() -> catalog.network.lose((_, _) -> false));
+    catalog.createBranch(admin, "new");
+    admin.await(admin.dropBranch("new"), _ -> {});
+
+    assertThat(catalog.branches.branches()).containsExactly(old);
+    assertThat(admin.branchStatus("old").problem()).contains("branch drop old");
+  }
+
+  @Test
+  void aCatalogOfAnotherHistoryChangesNothingThoughItsCountersAreLevel() {
+    Runnable firstCatalog = catalog.backUp();
+    Runnable firstShards = catalog.production.backUpSchemas();
+    catalog.ddl("production", "CREATE TABLE one (id int PRIMARY KEY)");
+    Runnable shardsWithOne = catalog.production.backUpSchemas();
+    firstShards.run();
+    firstCatalog.run();
+    catalog.ddl("production", "CREATE TABLE other (id int PRIMARY KEY)");
+    Runnable shardsWithOther = catalog.production.backUpSchemas();
+
+    shardsWithOne.run();
+
+    catalog.await(() -> catalog.problem().isPresent());
+    assertSqlError(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "older than production",
+        () -> catalog.ddl("production", "CREATE TABLE one (id int PRIMARY KEY)"));
+    shardsWithOther.run();
+    catalog.ddl("production", "CREATE TABLE one (id int PRIMARY KEY)");
+  }
+
+  @Test
+  void usersOfAnotherHistoryAreNoticedThoughAsManyChangesWereMade() {
+    admin.addUser("ana", List.of(Role.APPLICATION));
+    Runnable firstCatalog = catalog.backUp();
+    Runnable firstShards = catalog.production.backUpUsers();
+    admin.addUser("bob", List.of(Role.APPLICATION));
+    Runnable shardsWithBob = catalog.production.backUpUsers();
+    firstCatalog.run();
+    firstShards.run();
+    catalog.ddl("production", "CREATE TABLE u (id int PRIMARY KEY)");
+    admin.removeUser("ana");
+
+    shardsWithBob.run();
+
+    catalog.await(() ->
+        catalog.problem().filter(problem -> problem.contains("changes of users")).isPresent());
+  }
+
+  @Test
+  void aBranchWithAnEditOfAnotherHistoryIsNotMerged() {
+    catalog.createBranch(admin, "b");
+    Runnable firstCatalog = catalog.backUp();
+    Runnable firstShards = catalog.branches.backUpSchemas();
+    catalog.ddl("b", "ALTER TABLE t ADD COLUMN one int");
+    Runnable shardsWithOne = catalog.branches.backUpSchemas();
+    firstShards.run();
+    firstCatalog.run();
+    catalog.ddl("b", "ALTER TABLE t ADD COLUMN other int");
+
+    shardsWithOne.run();
+
+    catalog.await(
+        () -> String.valueOf(admin.branchStatus("b").problem()).contains("branch drop b"));
+    assertProblem(Kind.REFUSED, "older than the schema of branch b", () -> admin.requestMerge("b"));
+  }
+
+  @Test
   void aResumeThatTheCatalogHasForgottenIsLearnedFromTheShards() {
     catalog.createBranch(admin, "b");
     admin.await(admin.pauseBranch("b"), _ -> {});

@@ -145,13 +145,14 @@ final class TestCatalog implements AutoCloseable {
 
   /** Copies the folders of the stopped replicas, and returns what puts the copies back. */
   Runnable backUp() {
+    String suffix = "-copy-" + UUID.randomUUID();
     replicas.values().forEach(Catalog::close);
-    ids.forEach(id -> copy(folder.resolve(id.name()), folder.resolve(id.name() + "-copy")));
+    ids.forEach(id -> copy(folder.resolve(id.name()), folder.resolve(id.name() + suffix)));
     ids.forEach(this::start);
     return () -> {
       replicas.values().forEach(Catalog::close);
       ids.forEach(id -> Folders.delete(folder.resolve(id.name())));
-      ids.forEach(id -> copy(folder.resolve(id.name() + "-copy"), folder.resolve(id.name())));
+      ids.forEach(id -> copy(folder.resolve(id.name() + suffix), folder.resolve(id.name())));
       ids.forEach(this::start);
     };
   }

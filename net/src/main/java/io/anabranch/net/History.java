@@ -8,6 +8,15 @@ public interface History {
   /** Returns a mark that covers all that this member has answered as leader. */
   Mark latest();
 
+  /** Returns whether a leader that has committed in its term has the entry behind it. */
+  boolean holds(Mark mark);
+
+  /**
+   * Returns, on such a leader, the term in which the group last started from its disks alone, or by
+   * an override. Only there can it have left an earlier history. It is 0 if that is forgotten.
+   */
+  long startTerm();
+
   /** Returns why a caller that has seen the mark is not served, or nothing if it is. */
   Optional<CompletableFuture<CallException>> objection(Mark seen);
 }

@@ -76,7 +76,7 @@ public final class Node implements java.io.Closeable {
     transport.serve(
         shard,
         ShardRequests.IsLossAccepted.class,
-        Set.of(NodeKind.CATALOG, NodeKind.PRODUCTION_GATEWAY),
+        Set.of(NodeKind.CATALOG, NodeKind.PRODUCTION_GATEWAY, transport.kind()),
         (_, _) -> CompletableFuture.completedFuture(Done.DONE));
   }
 
@@ -164,7 +164,12 @@ public final class Node implements java.io.Closeable {
     Service current = service;
     if (current == null || stopping) {
       return new Health(
-          pid, config.dataDir().toString(), stopping ? "stopping" : "starting", false, List.of());
+          pid,
+          config.dataDir().toString(),
+          stopping ? "stopping" : "starting",
+          null,
+          false,
+          List.of());
     }
     var replicas =
         current.replicas().entrySet().stream()
@@ -180,6 +185,7 @@ public final class Node implements java.io.Closeable {
         replaced.getAsBoolean()
             ? "another machine has replaced this node"
             : current.problem().orElse(null),
+        current.refusal().orElse(null),
         current.warming(),
         replicas);
   }
@@ -198,7 +204,7 @@ public final class Node implements java.io.Closeable {
             .map(replica ->
                 new ClusterStatus.Replica(replica.shard(), replica.leader(), replica.settled()))
             .toList(),
-        health.problem(),
+        health.trouble(),
         startedAt.toString());
   }
 }

@@ -22,6 +22,11 @@ interface Service extends java.io.Closeable {
     return problem().isEmpty();
   }
 
+  /** Returns why a shard that it leads answers no statement of production's, if one does not. */
+  default Optional<String> refusal() {
+    return Optional.empty();
+  }
+
   /** Returns why the node is not ready for work, if it is not. */
   default Optional<String> problem() {
     return replicas().entrySet().stream()

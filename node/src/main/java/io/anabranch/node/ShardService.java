@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.rocksdb.NativeLibraryLoader;
 
@@ -72,6 +73,11 @@ record ShardService(List<ShardServer> servers, WarmUp warmUp, Storage storage, S
     return servers.stream()
         .filter(server -> server.shard() == shard)
         .allMatch(ShardServer::settled);
+  }
+
+  @Override
+  public Optional<String> refusal() {
+    return servers.stream().flatMap(server -> server.refusal().stream()).findFirst();
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.Done;
+import io.anabranch.net.Mark;
 import io.anabranch.net.Request;
 import java.util.Map;
 
@@ -56,16 +57,24 @@ public final class ShardRequests {
    * What no catalog that gave those orders can be behind.
    *
    * @param schemaVersion production's, or 0 on a branch shard
-   * @param noticeHash tells two notices of one version apart
    * @param highestNumber the highest id of a switch, a cut, a step or a branch
    * @param branches the names of those that the shard was told to make, and not to drop
+   * @param lastSwaps the id of the switch that gave each database its schema
+   * @param refusals why the shard does not serve a database, for each that it does not
    */
   public record CatalogMarks(
       long schemaVersion,
       long noticeVersion,
-      int noticeHash,
       long highestNumber,
-      Map<DatabaseId, String> branches) {}
+      Map<DatabaseId, String> branches,
+      Map<DatabaseId, Long> lastSwaps,
+      Map<DatabaseId, String> refusals) {}
+
+  /** Reads how far a shard's log has come, if it agrees with all others on the database. */
+  public record ReadMark(DatabaseId database) implements Request<Mark> {}
+
+  /** Has a shard remember how far the others had come once all had obeyed an order. */
+  public record Witness(DatabaseId database, Map<Integer, Mark> marks) implements Request<Done> {}
 
   /** Reads the change, as production's shards made it, that led on from a version. */
   public record ReadChange(long fromVersion) implements Request<SchemaChange> {}

@@ -52,13 +52,34 @@ final class LeadersHistory implements History {
   }
 
   @Override
+  public boolean holds(Mark mark) {
+    Landmarks known = landmarks;
+    return known != null && holds(mark, latest, known);
+  }
+
+  @Override
+  public long startTerm() {
+    Landmarks known = landmarks;
+    List<Position> positions = known == null ? List.of() : known.positions();
+    for (int i = positions.size() - 1; i > 0; i--) {
+      Position before = positions.get(i - 1);
+      Position after = positions.get(i);
+      if (after.index() == before.index() + 1
+          && TermJumps.jumpMayLieBetween(before.term(), after.term())) {
+        return after.term();
+      }
+    }
+    return 0;
+  }
+
+  @Override
   public Optional<CompletableFuture<CallException>> objection(Mark seen) {
     Landmarks known = landmarks;
     Mark own = latest;
     if (known == null) {
       return Optional.of(CompletableFuture.completedFuture(notLeader()));
     }
-    if (!seen.isAfter(own) && (seen.term() == own.term() || !known.contradict(at(seen)))) {
+    if (holds(seen, own, known)) {
       return Optional.empty();
     }
     // A leader that has been deposed, and does not know yet, lacks later entries too.
@@ -69,6 +90,10 @@ final class LeadersHistory implements History {
                 failure == null
                     ? new CallException.HistoryLost("has lost writes that it had confirmed")
                     : notLeader()));
+  }
+
+  private static boolean holds(Mark seen, Mark own, Landmarks known) {
+    return !seen.isAfter(own) && (seen.term() == own.term() || !known.contradict(at(seen)));
   }
 
   private CallException notLeader() {

@@ -5,6 +5,7 @@ import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.CallException;
+import io.anabranch.net.History;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Peer;
 import io.anabranch.net.Transport;
@@ -41,6 +42,7 @@ public final class Raft<R> implements RaftGroup<R> {
   private final RaftLog log;
   private final Applier<R> applier;
   private final Replica replica;
+  private final LeadersHistory history;
   private final List<Transport.Registration> registrations;
   private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -88,7 +90,7 @@ public final class Raft<R> implements RaftGroup<R> {
     var files =
         new FileTransfer(transport, scheduler, FileTransfer.Purpose.SNAPSHOT, config.group());
     applier = new Applier<>(machine, loop, strand, log, applied);
-    var history = new LeadersHistory(this::readBarrier, () -> status().leader());
+    history = new LeadersHistory(this::readBarrier, () -> status().leader());
     replica =
         new Replica(config, transport, scheduler, strand, log, applier, machine, files, history);
     Set<NodeKind> kinds = Set.of(transport.kind());
@@ -239,6 +241,11 @@ public final class Raft<R> implements RaftGroup<R> {
   @Override
   public void overrideGate() {
     strand.execute(replica.admission::override);
+  }
+
+  @Override
+  public History history() {
+    return history;
   }
 
   @Override

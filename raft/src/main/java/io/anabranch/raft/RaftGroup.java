@@ -2,6 +2,7 @@ package io.anabranch.raft;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
+import io.anabranch.net.History;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -83,6 +84,8 @@ public interface RaftGroup<R> extends AutoCloseable {
   void overrideGate();
 
   RaftStatus status();
+
+  History history();
 
   /**
    * Hands over if leading, after up to 20 s for a warm successor, and stops. Waits by the

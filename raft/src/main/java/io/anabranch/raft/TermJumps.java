@@ -22,7 +22,7 @@ public final class TermJumps {
    * a copy of one that runs elsewhere, or be copied while it was down.
    */
   static long afterColdStart(long term, Scheduler scheduler) {
-    return term + 2 + scheduler.random().nextLong(SPREAD);
+    return term + FEW_ELECTIONS + 1 + scheduler.random().nextLong(SPREAD);
   }
 
   /**
@@ -35,7 +35,7 @@ public final class TermJumps {
         + scheduler.random().nextLong(SPREAD);
   }
 
-  /** Tells a jump from a few elections, but for one cold start in 70,000. */
+  /** Tells a jump from a few elections. */
   public static boolean jumpMayLieBetween(long earlierTerm, long laterTerm) {
     return laterTerm - earlierTerm > FEW_ELECTIONS;
   }

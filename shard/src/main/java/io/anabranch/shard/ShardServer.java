@@ -5,6 +5,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.raft.Raft;
 import io.anabranch.raft.RaftGroup;
@@ -21,6 +22,7 @@ import io.anabranch.store.TreeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -82,6 +84,12 @@ public final class ShardServer implements AutoCloseable {
   /** Returns whether this replica has everything that its leader has, and no leftovers. */
   public boolean settled() {
     return status().caughtUp() && replica.store().settled() && replica.role().settled();
+  }
+
+  /** Returns why this replica, as the leader, answers no statement of production's. Any thread. */
+  public Optional<String> refusal() {
+    return Optional.ofNullable(replica.leader())
+        .map(leader -> leader.term().agreement().refusals().get(DatabaseId.PRODUCTION));
   }
 
   public RaftGroup<?> raft() {

@@ -6,6 +6,7 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.HistoryId;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.protocol.BranchRequests.BranchReport;
 import io.anabranch.protocol.BranchRequests.Inspect;
@@ -13,7 +14,6 @@ import io.anabranch.protocol.BranchRequests.Rename;
 import io.anabranch.protocol.BranchRequests.ShardReport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests.CatalogMarks;
-import io.anabranch.protocol.ShardRequests.Notice;
 import io.anabranch.protocol.ShardRequests.ReadCatalogMarks;
 import java.time.Duration;
 import java.util.HashMap;
@@ -29,8 +29,8 @@ final class BranchClusterCheck {
   /** Stands for the creator of a branch that only its shards knew. */
   static final String FINDER = "(restore)";
 
-  /** No real catalog is further behind, and the branch cluster must not use up a counter. */
-  private static final long LONGEST_LEAP = 1L << 32;
+  /** No real catalog has counted further, and the branch cluster must not use up the counter. */
+  private static final long HIGHEST_COUNT = 1L << 30;
 
   private final Leader leader;
   private final Term term;
@@ -55,24 +55,30 @@ final class BranchClusterCheck {
     term.confirm();
     correctNames(before, shards, patience);
     term.update(draft -> {
-      long lastNumber = draft.state().lastNumber();
-      Notice users = UserPublisher.forBranches(leader).notice(draft.state());
+      CatalogState after = draft.state();
       for (CatalogMarks marks : shards) {
-        skipNumbers(draft, marks.highestNumber());
-        replaceUsers(draft, users, marks);
-        listStrays(draft, before, lastNumber, marks);
+        skipPast(draft, marks.highestNumber());
+        if (marks.noticeVersion() > draft.state().usersVersion()
+            && skipPast(draft, marks.noticeVersion())) {
+          draft.add(new Edit.RenumberUsers(draft.nextOrder()));
+        }
+        marks
+            .branches()
+            .forEach((id, name) -> {
+              if (isStray(before, after, id)) {
+                listAsForgotten(draft, id, name);
+              }
+            });
+        marks
+            .lastSwaps()
+            .forEach((id, order) -> {
+              if (!after.gave(order)) {
+                markForgotten(draft, id);
+              }
+            });
       }
     });
     return shards.size() == leader.branches().count();
-  }
-
-  /** Lists the dropped branches that have come back with older copies of their shards. */
-  void lookForStrays(Duration patience) {
-    CatalogState before = term.state();
-    List<CatalogMarks> shards = leader.branches().askWhoever(new ReadCatalogMarks(), patience);
-    correctNames(before, shards, patience);
-    term.update(draft ->
-        shards.forEach(marks -> listStrays(draft, before, draft.state().lastNumber(), marks)));
   }
 
   /**
@@ -90,7 +96,7 @@ final class BranchClusterCheck {
             String wanted =
                 listed != null
                     ? listed.name()
-                    : isStray(before, state.lastNumber(), id) ? strayName(state, id, name) : name;
+                    : isStray(before, state, id) ? strayName(state, id, name) : name;
             // A catalog that gets its later folders back knows the branch by its first name again.
             if (!wanted.equals(name) && List.of(wanted, name).contains(forgottenName(id))) {
               names.put(id, wanted);
@@ -104,8 +110,8 @@ final class BranchClusterCheck {
   }
 
   /** A branch that was made or dropped while the shards were asked is no stray. */
-  private static boolean isStray(CatalogState before, long lastNumberAfter, DatabaseId id) {
-    boolean isNew = id.value() > before.lastNumber() && id.value() <= lastNumberAfter;
+  private static boolean isStray(CatalogState before, CatalogState after, DatabaseId id) {
+    boolean isNew = !before.gave(id.value()) && after.gave(id.value());
     return !isNew && !before.branches().containsKey(id);
   }
 
@@ -121,38 +127,19 @@ final class BranchClusterCheck {
     return "forgotten-" + id.value();
   }
 
-  private static void listStrays(
-      Draft draft, CatalogState before, long lastNumberAfter, CatalogMarks marks) {
-    marks
-        .branches()
-        .forEach((id, name) -> {
-          if (isStray(before, lastNumberAfter, id)) {
-            listAsForgotten(draft, id, name);
-          }
-        });
-  }
-
-  private void skipNumbers(Draft draft, long used) {
-    long last = draft.state().lastNumber();
-    if (used > last && used - last < LONGEST_LEAP) {
-      term.skipNumbersThrough(used);
+  /** Returns whether the next order will be above this one. */
+  private boolean skipPast(Draft draft, long order) {
+    long count = HistoryId.countOf(order);
+    if (count > draft.state().lastNumber() && count < HIGHEST_COUNT) {
+      term.skipNumbersThrough(count);
       draft.nextNumber();
     }
-  }
-
-  private static void replaceUsers(Draft draft, Notice ours, CatalogMarks marks) {
-    long held = marks.noticeVersion();
-    long version = draft.state().usersVersion();
-    boolean same = held == ours.version() && marks.noticeHash() == ours.content().hashCode();
-    if (held > 0 && held >= version && held - version < LONGEST_LEAP && !same) {
-      draft.add(new Edit.RenumberUsers(held + 1));
-    }
+    return count <= draft.state().lastNumber();
   }
 
   private static void listAsForgotten(Draft draft, DatabaseId id, String name) {
     CatalogState state = draft.state();
     if (id.value() <= DatabaseId.PRODUCTION.value()
-        || id.value() > state.lastNumber()
         || state.branches().containsKey(id)
         || state.branches().size() >= 2 * CatalogState.MAX_BRANCHES) {
       return;
@@ -185,19 +172,25 @@ final class BranchClusterCheck {
         shards.stream()
             .flatMap(shard -> shard.branches().stream())
             .forEach(report -> {
-              markIfForgotten(draft, report);
+              markIfAhead(draft, report);
               recallResume(before, draft, report);
             }));
     return shards.size() == leader.branches().count();
   }
 
-  private static void markIfForgotten(Draft draft, BranchReport report) {
+  private static void markIfAhead(Draft draft, BranchReport report) {
     Branch branch = draft.state().branches().get(report.branch());
     if (branch != null
-        && !branch.isForgotten()
         && report.schemaVersion()
             > StalenessCheck.highestVersion(
                 draft.state(), branch.id(), branch.definition().version())) {
+      markForgotten(draft, branch.id());
+    }
+  }
+
+  private static void markForgotten(Draft draft, DatabaseId id) {
+    Branch branch = draft.state().branches().get(id);
+    if (branch != null && !branch.isForgotten()) {
       draft.put(branch.asForgotten());
       Failure forgotten = Failure.refused(Refusals.forgottenBranch(branch));
       draft

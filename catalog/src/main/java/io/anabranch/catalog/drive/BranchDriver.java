@@ -18,6 +18,7 @@ import io.anabranch.protocol.BranchRequests.BranchReport;
 import io.anabranch.protocol.BranchRequests.Feeding;
 import io.anabranch.protocol.BranchRequests.MirrorReport;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.ShardRequests.ReadCatalogMarks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -63,6 +64,7 @@ final class BranchDriver {
       leader.checkCancelled(task);
     }
     shards.askAll(new BranchRequests.Open(id));
+    shards.witnessEachOther(id);
     term.update(draft -> draft.end(task.done()));
   }
 
@@ -116,7 +118,12 @@ final class BranchDriver {
         cut instanceof CutMaker.Missed(String why)
             ? why
             : "a shard of the branch cluster was rebuilding, or being copied again";
-    return patience.missed("a cut", obstacle);
+    return leader
+        .objection(
+            DatabaseId.PRODUCTION,
+            leader.production().askWhoever(new ReadCatalogMarks(), StalenessCheck.PATIENCE))
+        .map(Failure::refused)
+        .or(() -> patience.missed("a cut", obstacle));
   }
 
   private void showCut(String verb, int tries) {
@@ -293,7 +300,7 @@ final class BranchDriver {
         term.decide(draft -> {
           draft.add(new Edit.RemoveBranch(id));
           return draft.state().branches().isEmpty() && !Keeping.holdsMirror(draft.state())
-              ? OptionalLong.of(draft.nextNumber())
+              ? OptionalLong.of(draft.nextOrder())
               : OptionalLong.empty();
         });
     release.ifPresent(step -> shards.askAll(new BranchRequests.ReleaseMirror(step)));
@@ -301,6 +308,7 @@ final class BranchDriver {
   }
 
   private void finish(Branch.Phase phase) {
+    shards.witnessEachOther(id);
     term.update(draft -> {
       draft.put(draft.state().branch(id).with(phase));
       draft.end(task.done());
@@ -308,6 +316,6 @@ final class BranchDriver {
   }
 
   private long nextStep() {
-    return term.decide(Draft::nextNumber);
+    return term.decide(Draft::nextOrder);
   }
 }

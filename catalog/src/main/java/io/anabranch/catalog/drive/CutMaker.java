@@ -53,7 +53,7 @@ final class CutMaker {
    */
   Result tryCut(LongFunction<Request<Done>> announcement, Runnable atCut) {
     return turnstile.hold(() -> {
-      long cutId = leader.term().decide(Draft::nextNumber);
+      long cutId = leader.term().decide(Draft::nextOrder);
       leader.branches().askAll(announcement.apply(cutId));
       Failpoints.reach("catalog.cut.announced");
       Result result =

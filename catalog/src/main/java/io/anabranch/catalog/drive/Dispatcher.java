@@ -9,6 +9,7 @@ import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
+import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -113,6 +114,9 @@ public final class Dispatcher {
           countStart(task);
           counted = true;
           continue;
+        }
+        if (!task.database().equals(DatabaseId.PRODUCTION)) {
+          staleness.requireBranchClusterHeard();
         }
         runOnce(task);
       } catch (CallException unreachable) {

@@ -7,8 +7,11 @@ import io.anabranch.catalog.state.Term;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Topology;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.ShardRequests.CatalogMarks;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** What the drivers and the API share during one term. */
 public record Leader(
@@ -23,6 +26,22 @@ public record Leader(
     BranchRoom branchRoom) {
   public Shards shardsOf(DatabaseId database) {
     return database.equals(DatabaseId.PRODUCTION) ? production : branches;
+  }
+
+  /** Returns why a database takes no order, if its shards say that they are of another history. */
+  public Optional<String> objection(DatabaseId database, List<CatalogMarks> shards) {
+    for (CatalogMarks marks : shards) {
+      if (marks.refusals().containsKey(database)) {
+        return Optional.of(marks.refusals().get(database));
+      }
+      if (!term.state().gave(marks.lastSwaps().getOrDefault(database, 0L))) {
+        // A later leader's orders would look the same.
+        term.confirm();
+        return Optional.of(
+            "a shard has had a change of schema that the catalog does not know; see: anabranch status");
+      }
+    }
+    return Optional.empty();
   }
 
   /** Throws {@link Stopped} if the task has been cancelled. */

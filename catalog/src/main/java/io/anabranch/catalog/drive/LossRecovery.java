@@ -135,7 +135,7 @@ final class LossRecovery {
       obstacle = "shard %d has a schema that the others never had".formatted(shard);
       return false;
     }
-    long id = term.decide(Draft::nextNumber);
+    long id = term.decide(Draft::nextOrder);
     var plan = new SwitchPlan(from.version(), change, null);
     Progress progress = shards.ask(shard, new SwitchRequests.Begin(PRODUCTION, id, plan));
     long attempt = 0;
@@ -145,7 +145,7 @@ final class LossRecovery {
             progress =
                 shards.ask(shard, new SwitchRequests.Watch(PRODUCTION, id, Shards.POLL_MILLIS));
         case READY -> {
-          attempt = term.decide(Draft::nextNumber);
+          attempt = term.decide(Draft::nextOrder);
           progress =
               shards.ask(shard, new SwitchRequests.Arm(PRODUCTION, id, attempt, from.version()));
         }

@@ -93,7 +93,7 @@ final class MergeDriver implements SwitchDriver.Owner {
       if (change.isEmpty()) {
         complete(draft, diff, SwitchReport.NONE);
       } else {
-        long id = draft.nextNumber();
+        long id = draft.nextOrder();
         SwitchPlan planned =
             new ProductionQueue(now).beside(id, Keeping.planMerge(draft, mergeId, change, seed));
         draft.put(task, new Switch(id, DatabaseId.PRODUCTION, planned, List.of()));

@@ -95,7 +95,7 @@ final class RevertDriver implements SwitchDriver.Owner {
       }
     }
     if (ahead.isEmpty()) {
-      long id = draft.nextNumber();
+      long id = draft.nextOrder();
       draft.put(task, new Switch(id, DatabaseId.PRODUCTION, queue.beside(id, plan), List.of()));
     }
     return ahead.isEmpty();

@@ -128,7 +128,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     leader.branchRoom().require(state, branch.definition(), anchor);
     var plan =
         SwitchPlan.rebase(branch.definition().version(), diff.forBranch(), anchor, unwritten);
-    draft.put(task, new Switch(draft.nextNumber(), database, plan, List.of()));
+    draft.put(task, new Switch(draft.nextOrder(), database, plan, List.of()));
   }
 
   void reset() {
@@ -205,7 +205,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
               || !queue.mayPlan(task, change)) {
             return false;
           }
-          long id = draft.nextNumber();
+          long id = draft.nextOrder();
           SwitchPlan plan =
               SwitchPlan.direct(
                   edited.fromVersion(), Keeping.stored(draft.state(), change), mustBeEmpty);
@@ -325,7 +325,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
   }
 
   private void plan(SwitchPlan plan, List<SqlNotice> notices) {
-    term.update(draft -> draft.put(task, new Switch(draft.nextNumber(), database, plan, notices)));
+    term.update(draft -> draft.put(task, new Switch(draft.nextOrder(), database, plan, notices)));
   }
 
   @Override

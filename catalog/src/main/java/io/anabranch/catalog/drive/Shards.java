@@ -1,14 +1,17 @@
 package io.anabranch.catalog.drive;
 
 import io.anabranch.base.Scheduler;
+import io.anabranch.net.Mark;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
+import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.SwitchRequests;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -113,6 +116,19 @@ public final class Shards {
         .stream()
         .map(scheduler::await)
         .toList();
+  }
+
+  /**
+   * Has the shards remember of each other that they have obeyed an order, so that none can lose it
+   * alone and unseen. One that does not answer holds nothing up.
+   */
+  void witnessEachOther(DatabaseId database) {
+    if (count() > 1) {
+      var marks = new TreeMap<Integer, Mark>();
+      poll(new ShardRequests.ReadMark(database), patience)
+          .forEach(answer -> answer.value().ifPresent(mark -> marks.put(answer.shard(), mark)));
+      poll(new ShardRequests.Witness(database, marks), patience);
+    }
   }
 
   /** Has large transactions give way. It is asked again and again, so no answer is waited for. */

@@ -19,14 +19,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares the catalog with the shards, since either may have been emptied or put back from older
- * copies. A catalog that is older than production would use ids and versions a second time, so it
- * must change nothing. Production that is older than the catalog can take no change of schema.
+ * copies. A catalog that meets an order of another history on production's shards must change
+ * nothing. Production that is older than the catalog can take no change of schema.
  */
 public final class StalenessCheck {
   private static final Logger LOG = LoggerFactory.getLogger(StalenessCheck.class);
 
   /** The catalog must work while a shard is down, so it waits only this long. */
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  static final Duration PATIENCE = Duration.ofSeconds(1);
 
   /** A shard with many branches needs longer for its report, so later tries wait up to this. */
   private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(16);
@@ -47,6 +47,7 @@ public final class StalenessCheck {
   private final CompletableFuture<Done> firstLookAtOrders = new CompletableFuture<>();
   private volatile boolean heardAny;
   private volatile boolean heardAll;
+  private volatile boolean heardBranchCluster;
   private volatile @Nullable String olderCatalog;
   private volatile @Nullable String olderProduction;
 
@@ -59,7 +60,7 @@ public final class StalenessCheck {
 
   /** Watches production until the term ends. */
   public void watchProduction() {
-    while (olderCatalog == null) {
+    while (true) {
       try {
         look();
       } finally {
@@ -67,20 +68,18 @@ public final class StalenessCheck {
       }
       term.awaitUntil(_ -> false, heardAll ? PERIOD : RETRY_PAUSE);
     }
-    awaitEndOfTerm();
   }
 
   /**
    * Mends production that is older than the catalog, if the operator says so, until the term ends.
    */
   public void recoverProduction() {
-    awaitAllClear();
-    while (olderCatalog == null) {
+    while (true) {
+      awaitAllClear();
       if (!productionIsOlder() || !recovery.step()) {
         term.awaitUntil(_ -> false, PERIOD);
       }
     }
-    awaitEndOfTerm();
   }
 
   /** Any thread. */
@@ -94,26 +93,37 @@ public final class StalenessCheck {
     awaitEndOfTerm();
   }
 
-  /**
-   * Learns of the orders to the branch cluster that the catalog has forgotten. Going on from those
-   * would hide that it is older than production, so every shard of that must have denied it.
-   */
+  /** Watches the branch cluster for orders of another history, until the term ends. */
   public void checkBranchOrders() {
-    untilDone(
-        patience ->
-            branchCluster.lookAtOrders(
-                    patience,
-                    () -> {
-                      leader.scheduler().await(firstLook);
-                      return heardAll && olderCatalog == null;
-                    })
-                || olderCatalog != null,
-        firstLookAtOrders);
-    while (olderCatalog == null) {
+    untilDone(this::lookAtOrders, firstLookAtOrders);
+    while (true) {
       term.awaitUntil(_ -> false, STRAY_PERIOD);
-      branchCluster.lookForStrays(PATIENCE);
+      lookAtOrders(PATIENCE);
     }
-    awaitEndOfTerm();
+  }
+
+  private boolean lookAtOrders(Duration patience) {
+    boolean all =
+        branchCluster.lookAtOrders(
+            patience,
+            () -> {
+              leader.scheduler().await(firstLook);
+              return mayAct();
+            });
+    if (all) {
+      heardBranchCluster = true;
+    }
+    return all;
+  }
+
+  /**
+   * A shard ignores an order below those that it has had, so none is given before all are known.
+   */
+  void requireBranchClusterHeard() {
+    leader.scheduler().await(firstLookAtOrders);
+    if (!heardBranchCluster) {
+      throw new CallException.NotDelivered("a shard of the branch cluster does not answer");
+    }
   }
 
   private void untilDone(Predicate<Duration> look, CompletableFuture<Done> first) {
@@ -157,7 +167,7 @@ public final class StalenessCheck {
   /** Returns why production's schema cannot change. It waits for nothing of the branch cluster. */
   public Optional<String> lookAgain() {
     leader.scheduler().await(firstLook);
-    if (olderCatalog == null && (!heardAll || olderProduction != null)) {
+    if (!heardAll || problem().isPresent()) {
       look();
     }
     requireHeard();
@@ -167,15 +177,16 @@ public final class StalenessCheck {
   /** Returns only if the catalog may act. */
   public void awaitAllClear() {
     leader.scheduler().await(firstLook);
-    while (!heardAny) {
+    while (!mayAct()) {
       term.awaitUntil(_ -> false, RETRY_PAUSE);
-    }
-    if (olderCatalog != null) {
-      awaitEndOfTerm();
     }
   }
 
-  /** Each command raises the catalog's counters, and could so hide for good that it is older. */
+  private boolean mayAct() {
+    return heardAny && olderCatalog == null;
+  }
+
+  /** An older catalog would confirm commands that are lost when its latest folders come back. */
   private void requireHeard() {
     leader.scheduler().await(firstLook);
     if (!heardAny) {
@@ -196,24 +207,29 @@ public final class StalenessCheck {
     // The state must cover every order that the shards had, also those of a later leader.
     term.confirm();
     CatalogState state = term.state();
-    shards.stream()
-        .flatMap(marks -> forgotten(state, marks).stream())
-        .findFirst()
-        .ifPresent(what -> {
-          olderCatalog =
-              "the catalog is older than production, which has had "
-                  + what
-                  + " since. It changes nothing until its replicas have their latest data folders back";
-          LOG.error("Refusing all changes: {}", olderCatalog);
-        });
-    long lowest = shards.stream().mapToLong(CatalogMarks::schemaVersion).min().orElse(recorded);
     boolean all = shards.size() == leader.production().count();
+    Optional<String> forgotten =
+        shards.stream()
+            .flatMap(marks -> forgotten(state, marks).stream())
+            .findFirst()
+            .map(
+                "the catalog is older than production, which has had %s since. It changes nothing until its replicas have their latest data folders back"
+                    ::formatted);
+    if (forgotten.isPresent() && olderCatalog == null) {
+      LOG.error("Refusing all changes: {}", forgotten.get());
+    }
+    if (forgotten.isPresent() || all) {
+      olderCatalog = forgotten.orElse(null);
+    }
+    Optional<String> refusal =
+        shards.stream().flatMap(marks -> marks.refusals().values().stream()).findFirst();
+    long lowest = shards.stream().mapToLong(CatalogMarks::schemaVersion).min().orElse(recorded);
     if (lowest < recorded) {
       olderProduction =
           "production is older than the catalog: a shard's schema is at version %d, and not %d. The schema cannot change until that shard has its latest data folders back, the catalog and all shards have copies of one moment, or each such shard has a node that was started with --accept-data-loss"
               .formatted(lowest, recorded);
-    } else if (all) {
-      olderProduction = null;
+    } else if (refusal.isPresent() || all) {
+      olderProduction = refusal.orElse(null);
     }
     if (!shards.isEmpty()) {
       heardAny = true;
@@ -225,13 +241,14 @@ public final class StalenessCheck {
 
   private static Optional<String> forgotten(CatalogState state, CatalogMarks marks) {
     if (marks.schemaVersion()
-        > highestVersion(state, DatabaseId.PRODUCTION, state.production().current().version())) {
+            > highestVersion(state, DatabaseId.PRODUCTION, state.production().current().version())
+        || !marks.lastSwaps().values().stream().allMatch(state::gave)) {
       return Optional.of("schema changes");
     }
-    if (marks.noticeVersion() > state.usersVersion()) {
+    if (!state.hadUsers(marks.noticeVersion())) {
       return Optional.of("changes of users");
     }
-    return marks.highestNumber() > state.lastNumber()
+    return !state.gave(marks.highestNumber())
         ? Optional.of("commands for branches or merges")
         : Optional.empty();
   }

@@ -16,6 +16,7 @@ import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.ShardRequests.ReadCatalogMarks;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
@@ -244,6 +245,11 @@ final class SwitchDriver {
   }
 
   private List<Progress> begin(Switch change) {
+    leader
+        .objection(database, shards.askAll(new ReadCatalogMarks()))
+        .ifPresent(reason -> {
+          throw new Stopped(Failure.refused(reason));
+        });
     try {
       List<Progress> reports =
           shards.askAll(new SwitchRequests.Begin(database, change.id(), change.plan()));
@@ -309,7 +315,7 @@ final class SwitchDriver {
 
   private Switch openAttempt() {
     return term.decide(draft -> {
-      Switch opened = current().attempting(draft.nextNumber());
+      Switch opened = current().attempting(draft.nextOrder());
       draft.put(task, opened);
       return opened;
     });
@@ -327,6 +333,9 @@ final class SwitchDriver {
         show(
             shards.askAll(
                 new SwitchRequests.Finish(database, change.id(), change.openAttempt(), outcome)));
+    if (outcome == Outcome.COMMIT) {
+      shards.witnessEachOther(database);
+    }
     Failpoints.reach("catalog.switch.finished");
     term.update(draft -> {
       if (outcome == Outcome.COMMIT) {

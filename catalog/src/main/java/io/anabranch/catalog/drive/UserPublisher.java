@@ -65,10 +65,17 @@ public final class UserPublisher {
     var read = new ShardRequests.ReadNotice(/* withContent= */ false);
     while (leader.term().awaitUntil(next -> next.usersVersion() != version, CHECK).usersVersion()
         == version) {
-      if (shards.askWhoever(read, PATIENCE).stream().anyMatch(held -> held.version() < version)) {
+      if (shards.askWhoever(read, PATIENCE).stream()
+          .anyMatch(held -> isToBeReplaced(held, version))) {
         return;
       }
     }
+  }
+
+  /** Users of another history stay with production, where they show that the catalog is wrong. */
+  private boolean isToBeReplaced(ShardRequests.Notice held, long version) {
+    return held.version() < version
+        && (shards.equals(leader.branches()) || leader.term().state().hadUsers(held.version()));
   }
 
   /** Returns whether every shard took the users within a second. */

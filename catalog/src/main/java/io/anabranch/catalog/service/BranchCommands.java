@@ -73,7 +73,7 @@ final class BranchCommands {
               });
           var branch =
               new Branch(
-                  new DatabaseId(draft.nextNumber()),
+                  new DatabaseId(draft.nextOrder()),
                   name,
                   new Act(caller.name(), draft.now()),
                   lifetime == null ? null : draft.now().plusSeconds(lifetime),

@@ -30,6 +30,8 @@ import io.anabranch.protocol.BranchRequests.ShardReport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.ShardRequests;
+import io.anabranch.protocol.ShardRequests.CatalogMarks;
+import io.anabranch.protocol.ShardRequests.ReadCatalogMarks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,15 +68,20 @@ final class BranchReports {
         !state.branches().isEmpty() && shards.size() < leader.branches().count()
             ? outage().orElse(null)
             : null;
+    List<CatalogMarks> marks = marks(shards);
     return new BranchList(
         state.branches().values().stream()
             .filter(branch -> branch.phase() != Branch.Phase.DROPPING)
-            .map(branch -> entry(state, branch, shards, outage))
+            .map(branch -> entry(state, branch, shards, marks, outage))
             .toList());
   }
 
   private BranchList.Entry entry(
-      CatalogState state, Branch branch, List<ShardReport> shards, @Nullable String outage) {
+      CatalogState state,
+      Branch branch,
+      List<ShardReport> shards,
+      List<CatalogMarks> marks,
+      @Nullable String outage) {
     List<BranchReport> reports = reportsOn(branch, shards);
     BranchState fed = stateOf(state, branch, reports);
     boolean complete = shards.size() == leader.branches().count() && !isLost(branch, shards);
@@ -89,7 +96,7 @@ final class BranchReports {
         complete && reports.stream().noneMatch(BranchReport::misfitsTrail)
             ? reports.stream().mapToLong(BranchReport::misfitRows).sum()
             : null,
-        outage != null ? outage : problem(state, branch, fed, shards));
+        outage != null ? outage : problem(state, branch, fed, shards, marks));
   }
 
   /** Returns why a shard does not answer, if one of its replicas knows. */
@@ -98,6 +105,13 @@ final class BranchReports {
         .map(BranchRequests.Outage::reason)
         .filter(Objects::nonNull)
         .findFirst();
+  }
+
+  /** Asks only if all shards have just answered, so that a silent one is not waited for twice. */
+  private List<CatalogMarks> marks(List<ShardReport> answered) {
+    return answered.size() < leader.branches().count()
+        ? List.of()
+        : leader.branches().askWhoever(new ReadCatalogMarks(), LIST_PATIENCE);
   }
 
   private List<ShardReport> inspect() {
@@ -109,7 +123,11 @@ final class BranchReports {
   }
 
   private @Nullable String problem(
-      CatalogState state, Branch branch, BranchState fed, List<ShardReport> shards) {
+      CatalogState state,
+      Branch branch,
+      BranchState fed,
+      List<ShardReport> shards,
+      List<CatalogMarks> marks) {
     int count = leader.branches().count();
     if (shards.size() < count) {
       return "no answer from %d of %d branch shards".formatted(count - shards.size(), count);
@@ -131,6 +149,10 @@ final class BranchReports {
       if (report.building().failure() != null) {
         return "a build failed, and will be tried again: " + report.building().failure();
       }
+    }
+    Optional<String> objection = leader.objection(branch.id(), marks);
+    if (objection.isPresent()) {
+      return objection.get();
     }
     if (fed == BranchState.NEEDS_REBASE) {
       String tables =
@@ -185,7 +207,7 @@ final class BranchReports {
         branch.created().user(),
         expiry(branch),
         reports.stream().mapToLong(ShardReport::diskBytes).sum(),
-        problem(state, branch, fed, reports),
+        problem(state, branch, fed, reports, marks(reports)),
         rebased == null
             ? null
             : new BranchStatus.Rebased(rebased.time().toString(), rebased.tables()));

@@ -142,6 +142,7 @@ public final class Nodes {
         0,
         member.dataDir(),
         "it does not answer",
+        null,
         false,
         IntStream.range(0, groups.size())
             .filter(shard -> groups.get(shard).contains(member.id()))
@@ -174,7 +175,7 @@ public final class Nodes {
             .map(replica ->
                 new ClusterStatus.Replica(replica.shard(), replica.leader(), replica.settled()))
             .toList(),
-        health.problem(),
+        health.trouble(),
         null);
   }
 }

@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  *     rises
  * @param soleSwitches by database, in the state file of a release that ran one at a time
  * @param switchesByTask null in such a file, until it is {@linkplain #upgraded upgraded}
- * @param usersVersion rises with each change to the users
+ * @param usersVersion the order of the last change to the users
  * @param loss the last time that it gave up changes which all shards had lost, if it has
+ * @param histories null in the state file of a release whose orders were plain counts
  */
 public record CatalogState(
     long lastNumber,
@@ -42,7 +43,8 @@ public record CatalogState(
     @Nullable SequencedMap<String, Integer> requestAttempts,
     @Nullable Loss loss,
     @Nullable Machines loggedMachines,
-    @Nullable BackupState backupState) {
+    @Nullable BackupState backupState,
+    @Nullable Histories histories) {
   /** The catalog's last number then, and the version of the schema that it took. */
   public record Loss(long lastNumber, long schemaVersion) {}
 
@@ -70,7 +72,23 @@ public record CatalogState(
           empty(),
           null,
           null,
-          null);
+          null,
+          Histories.NONE);
+
+  @Override
+  public Histories histories() {
+    return histories == null ? Histories.NONE : histories;
+  }
+
+  /** Returns whether an {@linkplain Draft#nextOrder order} is of this catalog's own history. */
+  public boolean gave(long order) {
+    return HistoryId.countOf(order) <= lastNumber && histories().fits(order);
+  }
+
+  /** Returns whether this catalog has had a version of the users. */
+  public boolean hadUsers(long version) {
+    return version <= usersVersion && (HistoryId.of(version).isEmpty() || gave(version));
+  }
 
   /** Returns whether a merge, or its revert, may be among the changes that were given up. */
   public boolean mayBeLost(long mergeId) {

@@ -17,9 +17,11 @@ public final class Draft {
   private final Replay replay;
   private final Instant now;
   private final LongSupplier numbers;
+  private final HistoryId history;
   private final List<Edit> edits = new ArrayList<>();
 
-  Draft(CatalogState state, Instant now, LongSupplier numbers) {
+  Draft(CatalogState state, Instant now, LongSupplier numbers, HistoryId history) {
+    this.history = history;
     this.numbers = numbers;
     this.replay = new Replay(state);
     this.now = now;
@@ -33,8 +35,20 @@ public final class Draft {
     return now;
   }
 
-  /** Returns a number above all that were given before. */
+  /**
+   * Returns an id for what shards keep of the catalog's work: a branch, a switch, an attempt, a
+   * cut, a step or a version of the users. It is above all earlier ones, and no other history has
+   * it.
+   */
+  public long nextOrder() {
+    return history.order(nextNumber());
+  }
+
+  /** Returns a number above all that were given before, for a merge or an object of a schema. */
   public long nextNumber() {
+    if (!state().histories().endsWith(history)) {
+      add(new Edit.BeginHistory(history));
+    }
     long number = numbers.getAsLong();
     if (!edits.isEmpty() && edits.getLast() instanceof Edit.Count) {
       edits.removeLast();
@@ -148,6 +162,9 @@ public final class Draft {
   public void add(Edit edit) {
     edits.add(edit);
     replay.apply(edit);
+    if (edit instanceof Edit.PutUser || edit instanceof Edit.RemoveUser) {
+      add(new Edit.RenumberUsers(nextOrder()));
+    }
   }
 
   List<Edit> edits() {

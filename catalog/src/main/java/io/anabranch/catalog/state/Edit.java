@@ -18,6 +18,10 @@ public sealed interface Edit {
   @WireTag(0xaf68f8)
   record Count(long lastNumber) implements Edit {}
 
+  /** Gives the counts from here on the id of a new leader's history. */
+  @WireTag(0x41d7a4)
+  record BeginHistory(HistoryId id) implements Edit {}
+
   /** Records a switch of production. */
   @WireTag(0xae09b1)
   record ChangeProduction(SchemaChange change) implements Edit {}

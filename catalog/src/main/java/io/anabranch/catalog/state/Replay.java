@@ -28,6 +28,7 @@ final class Replay {
   private static final int CHARACTERS_PER_TEXT = 64;
 
   private long lastNumber;
+  private Histories histories;
   private ProductionHistory production;
   private SequencedMap<DatabaseId, Branch> branches;
   private SequencedMap<Long, Merge> merges;
@@ -46,6 +47,7 @@ final class Replay {
 
   Replay(CatalogState from) {
     lastNumber = from.lastNumber();
+    histories = from.histories();
     production = from.production();
     branches = from.branches();
     merges = from.merges();
@@ -81,12 +83,15 @@ final class Replay {
         attempts,
         loss,
         machines,
-        backups);
+        backups,
+        histories);
   }
 
   void apply(Edit edit) {
     switch (edit) {
       case Edit.Count(long number) -> lastNumber = number;
+      case Edit.BeginHistory(HistoryId id) ->
+          histories = histories.then(new Histories.Span(lastNumber + 1, id));
       case Edit.ChangeProduction(SchemaChange change) ->
           production = trimmed(production.then(change));
       case Edit.ReplaceProduction(Schema schema) -> {

@@ -78,7 +78,7 @@ public final class Term {
    */
   public <T> T decide(Function<Draft, T> decision) {
     return updates.hold(() -> {
-      var draft = new Draft(state(), now(), this::reserveNumber);
+      var draft = new Draft(state(), now(), this::reserveNumber, HistoryId.ofTerm(number));
       T result = decision.apply(draft);
       if (!draft.edits().isEmpty()) {
         await(raft.propose(number, Wire.encode(Edit.Batch.class, new Edit.Batch(draft.edits()))));

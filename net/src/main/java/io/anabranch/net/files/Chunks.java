@@ -69,11 +69,11 @@ final class Chunks {
     }
   }
 
-  static int checksum(FileChannel file, long offset, int length) throws IOException {
-    return checksum(fill(ByteBuffer.allocate(length), file, offset));
+  static ByteBuffer read(FileChannel file, long offset, int length) throws IOException {
+    return fill(ByteBuffer.allocate(length), file, offset);
   }
 
-  private static int checksum(ByteBuffer bytes) {
+  static int checksum(ByteBuffer bytes) {
     var crc = new CRC32C();
     crc.update(bytes);
     return (int) crc.getValue();

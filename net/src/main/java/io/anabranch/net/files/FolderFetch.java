@@ -159,9 +159,7 @@ final class FolderFetch {
         long offset = asked;
         int length = (int) Math.min(Chunks.BYTES, file.bytes() - offset);
         Integer held =
-            offset + length <= resumable
-                ? onDisk(() -> Chunks.checksum(channel, offset, length))
-                : null;
+            offset + length <= resumable ? onDisk(() -> resume(channel, offset, length)) : null;
         inFlight.add(
             source.ask(
                 new Chunks.Read(
@@ -184,6 +182,17 @@ final class FolderFetch {
           scheduler.budget().admit(priority.get(), Cost.COPY, next.read().length());
       scheduler.await(CompletableFuture.anyOf(paid, result));
     }
+  }
+
+  /**
+   * Writes a piece of an earlier try again, and returns its checksum. A sync that failed leaves its
+   * pages in the cache as if they were on the disk, so they read right and no later sync writes
+   * them.
+   */
+  private static int resume(FileChannel channel, long offset, int length) throws IOException {
+    ByteBuffer piece = Chunks.read(channel, offset, length);
+    write(channel, offset, piece.duplicate());
+    return Chunks.checksum(piece);
   }
 
   private static Done write(FileChannel channel, long offset, ByteBuffer buffer)

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -139,6 +140,21 @@ class FileTransferTest {
     Files.write(draft, held);
     fetch("a", SOURCE);
     assertCopied();
+  }
+
+  /** After a failed sync, the page cache has bytes that no later sync writes. */
+  @Test
+  void aDraftThatReadsRightIsStillWrittenAgain() throws IOException {
+    fetchPart();
+    Path draft = parent.resolve("copy.partial/pieces/large");
+    Files.write(draft, Files.readAllBytes(original.resolve("large")));
+    FileTime longAgo = FileTime.fromMillis(0);
+    Files.setLastModifiedTime(draft, longAgo);
+
+    fetch("a", SOURCE);
+
+    assertCopied();
+    assertThat(Files.getLastModifiedTime(parent.resolve("copy/large"))).isGreaterThan(longAgo);
   }
 
   @Test

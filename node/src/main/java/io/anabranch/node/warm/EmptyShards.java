@@ -7,6 +7,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.type.Type;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
+import io.anabranch.net.Mark;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
@@ -102,7 +103,7 @@ final class EmptyShards {
           case TOGETHER_UNLESS_HOT -> Vote.State.DEFERRED;
           case LAST -> Vote.State.COMMITTED;
         };
-    return new Vote(state, 0, 1, SEEN);
+    return new Vote(state, 0, 1, SEEN, Mark.START);
   }
 
   private StatementRequests.Answer write(Statement statement) {

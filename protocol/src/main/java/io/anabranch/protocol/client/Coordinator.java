@@ -1,10 +1,13 @@
 package io.anabranch.protocol.client;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.CallException;
+import io.anabranch.net.Mark;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.sql.CommitRequests.Commit;
 import io.anabranch.protocol.sql.CommitRequests.Conclude;
@@ -89,11 +92,12 @@ final class Coordinator {
     Step step = Objects.requireNonNull(steps.get(shard));
     List<Integer> others = steps.keySet().stream().filter(other -> other != shard).toList();
     boolean askedBefore = votes.containsKey(shard);
+    Map<Integer, Mark> voted = marks();
     return cluster
         .router()
         .callWith(
             shard,
-            again -> new Commit(step, others, turn, seen, again || askedBefore),
+            again -> new Commit(step, others, turn, seen, again || askedBefore, voted),
             Router.PATIENCE);
   }
 
@@ -144,6 +148,10 @@ final class Coordinator {
     cluster.sawStamp(stamp);
   }
 
+  private Map<Integer, Mark> marks() {
+    return ImmutableMap.copyOf(Maps.transformValues(votes, Vote::mark));
+  }
+
   private void abortExcept(int refusing) {
     cluster.awaitAtMost(
         Transaction.UNDO_WAIT,
@@ -154,7 +162,7 @@ final class Coordinator {
   }
 
   private CompletableFuture<SortedMap<Integer, Long>> conclude() {
-    var request = new Conclude(id, true, cutId, stamp);
+    var request = new Conclude(id, true, cutId, stamp, marks());
     var positions = new ArrayList<CompletableFuture<Map.Entry<Integer, Long>>>();
     votes.forEach((shard, vote) ->
         positions.add(

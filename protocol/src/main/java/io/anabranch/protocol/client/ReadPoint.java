@@ -2,6 +2,7 @@ package io.anabranch.protocol.client;
 
 import static java.util.concurrent.Future.State.SUCCESS;
 
+import com.google.common.collect.Maps;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.sql.Arguments;
@@ -117,7 +118,10 @@ public final class ReadPoint implements AutoCloseable {
       throw StampRequests.tooOld(shard);
     }
     read.add(shard);
-    return new ReadAt(stamp, oneShard);
+    return new ReadAt(
+        stamp,
+        oneShard,
+        List.copyOf(Maps.filterValues(confirmations, call -> call.state() == SUCCESS).keySet()));
   }
 
   /** Returns what a shard needs to lock rows that a query has found there as of this point. */

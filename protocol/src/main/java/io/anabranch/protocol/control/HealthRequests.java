@@ -15,13 +15,20 @@ public final class HealthRequests {
    * One process.
    *
    * @param problem why it is not up yet, or null once it has caught up
+   * @param refusal why a shard that it leads answers no statement of production's, if one does not
    */
   public record Health(
       long pid,
       String dataDir,
       @Nullable String problem,
+      @Nullable String refusal,
       boolean warming,
-      List<ReplicaHealth> replicas) {}
+      List<ReplicaHealth> replicas) {
+    /** Returns what an operator should be told, if anything. */
+    public @Nullable String trouble() {
+      return problem == null ? refusal : problem;
+    }
+  }
 
   /** One Raft replica on the node. The catalog's group is shard 0. */
   public record ReplicaHealth(int shard, boolean leader, boolean settled) {}

@@ -1,11 +1,13 @@
 package io.anabranch.protocol.sql;
 
 import io.anabranch.base.WireTag;
+import io.anabranch.net.Mark;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.ShardRequests.Position;
 import io.anabranch.protocol.sql.StatementRequests.Seen;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What gateways send to commit a transaction. Every request may be repeated.
@@ -35,17 +37,29 @@ public final class CommitRequests {
    *
    * @param others the transaction's other shards
    * @param repeated whether an earlier copy may have arrived
+   * @param votes where the others' votes are logged, if this is the last
    */
-  public record Commit(Step step, List<Integer> others, Turn turn, Seen seen, boolean repeated)
-      implements Request<Vote> {}
+  public record Commit(
+      Step step,
+      List<Integer> others,
+      Turn turn,
+      Seen seen,
+      boolean repeated,
+      Map<Integer, Mark> votes)
+      implements Request<Vote> {
+    public Commit(Step step, List<Integer> others, Turn turn, Seen seen, boolean repeated) {
+      this(step, others, turn, seen, repeated, Map.of());
+    }
+  }
 
   /**
    * A shard's answer to {@link Commit}.
    *
    * @param stamp the vote's stamp, or the commit's as long as a shard may have yet to learn it
    * @param position the commit's position, if it is applied here and wrote anything
+   * @param mark a place in the shard's log at or after the vote
    */
-  public record Vote(State state, long stamp, long position, Seen seen) {
+  public record Vote(State state, long stamp, long position, Seen seen, Mark mark) {
     public enum State {
       /** It must be asked again, as the last. */
       @WireTag(0x1a6c73)
@@ -61,9 +75,16 @@ public final class CommitRequests {
    * Tells a shard the outcome. The answer is its position, if it wrote.
    *
    * @param cutId the newest cut that any vote came after
+   * @param votes the places in the shards' logs that the outcome rests on
    */
-  public record Conclude(TransactionId transaction, boolean commit, long cutId, long stamp)
+  public record Conclude(
+      TransactionId transaction, boolean commit, long cutId, long stamp, Map<Integer, Mark> votes)
       implements Request<Position> {
+    /** Makes an outcome that rests on no other shard's vote. */
+    public Conclude(TransactionId transaction, boolean commit, long cutId, long stamp) {
+      this(transaction, commit, cutId, stamp, Map.of());
+    }
+
     public static Conclude abort(TransactionId transaction) {
       return new Conclude(transaction, false, 0, 0);
     }

@@ -42,9 +42,14 @@ public final class StampRequests {
    * @param stamp the highest stamp shown, or {@link #NEWEST} for the shard to choose it
    * @param oneShard whether the statement reads no other shard. It then sees every transaction that
    *     had prepared here by that stamp and commits, whatever stamp the commit gets.
+   * @param beside the shards whose rows may be shown together with these
    */
-  public record ReadAt(long stamp, boolean oneShard) {
+  public record ReadAt(long stamp, boolean oneShard, List<Integer> beside) {
     public static final long NEWEST = -1;
+
+    public ReadAt(long stamp, boolean oneShard) {
+      this(stamp, oneShard, List.of());
+    }
   }
 
   /**

@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.net.Mark;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.sql.Reply;
@@ -20,6 +21,7 @@ import io.anabranch.shard.txn.ShardTransaction.Stage;
 import io.anabranch.shard.txn.Transactions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,7 @@ public final class Committer {
       ShardTransaction transaction, @Nullable Reply reply, List<Integer> others) {
     return whenAdmitted(
         transaction,
+        others,
         !others.isEmpty(),
         changes -> {
           long startNanos = term.nanos();
@@ -110,6 +113,7 @@ public final class Committer {
     }
     return whenAdmitted(
         transaction,
+        others,
         rider == null,
         changes -> {
           List<LockKey> otherLocks =
@@ -140,10 +144,16 @@ public final class Committer {
   }
 
   /** Logs the outcome of a prepared transaction, and ends it. */
-  CompletableFuture<Void> conclude(ShardTransaction transaction, boolean commits, long stamp) {
+  CompletableFuture<Void> conclude(
+      ShardTransaction transaction, boolean commits, long stamp, Map<Integer, Mark> votes) {
     CompletableFuture<Long> applied =
         term.propose(
-            new ShardCommand.Conclude(transaction.id(), commits, term.epochMillis(), stamp),
+            new ShardCommand.Conclude(
+                transaction.id(),
+                commits,
+                term.epochMillis(),
+                stamp,
+                term.agreement().votes(votes)),
             isBrief(transaction));
     // A swap ahead of this entry would leave the next writer with rows in the old layout.
     List<LockKey> passedOn =
@@ -168,6 +178,7 @@ public final class Committer {
   /** Any wait starts the checks over, since the log must take what was checked in the same task. */
   private CompletableFuture<Long> whenAdmitted(
       ShardTransaction transaction,
+      List<Integer> others,
       boolean votes,
       Function<List<RowChange>, CompletableFuture<Long>> log) {
     if (transaction.stage() == Stage.ENDED) {
@@ -178,12 +189,15 @@ public final class Committer {
     if (fresh && !isBrief(transaction)) {
       // The request may have borrowed the network's thread.
       return term.onLoop(CompletableFuture.completedFuture(null))
-          .thenCompose(_ -> whenAdmitted(transaction, votes, log));
+          .thenCompose(_ -> whenAdmitted(transaction, others, votes, log));
     }
     List<RowChange> changes = List.of();
     CompletableFuture<Void> obstacle;
     try {
       obstacle = obstacle(transaction, votes);
+      if (obstacle == null && votes && !term.agreement().allows(transaction.database(), others)) {
+        obstacle = term.after(Term.TICK);
+      }
       if (obstacle == null) {
         changes = transaction.writes().changes();
         obstacle = lackOfRoom(transaction, changes);
@@ -195,7 +209,7 @@ public final class Committer {
       return CompletableFuture.failedFuture(term.shard().report(e));
     }
     if (obstacle != null) {
-      return obstacle.thenCompose(_ -> whenAdmitted(transaction, votes, log));
+      return obstacle.thenCompose(_ -> whenAdmitted(transaction, others, votes, log));
     }
     transaction.logged();
     transactions.earlyReleases().logged(transaction);

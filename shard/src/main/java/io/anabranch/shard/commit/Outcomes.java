@@ -3,6 +3,7 @@ package io.anabranch.shard.commit;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Futures;
 import io.anabranch.net.CallException;
+import io.anabranch.net.Mark;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.CommitRequests.Conclude;
 import io.anabranch.protocol.sql.TransactionId;
@@ -18,7 +19,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -57,6 +60,10 @@ public final class Outcomes {
 
   /** Tells another shard what became of a transaction here. */
   public CompletableFuture<Verdict> inquire(Inquire inquiry) {
+    // A transaction of a branch that was dropped must still come to an end.
+    if (term.shard().role().database(inquiry.database()) != null) {
+      term.agreement().require(inquiry.database(), List.of(inquiry.from()));
+    }
     ShardTransaction known = transactions.find(inquiry.transaction());
     if (known != null) {
       known.awaitedElsewhere();
@@ -126,7 +133,7 @@ public final class Outcomes {
   }
 
   private Verdict verdict(State state, long stamp) {
-    return new Verdict(state, stamp, cuts.seen().cutId(), cuts.heldId());
+    return new Verdict(state, stamp, cuts.seen().cutId(), cuts.heldId(), term.agreement().mark());
   }
 
   /** Waits for each prepared transaction, until it ends or a verdict shows that it comes later. */
@@ -168,16 +175,26 @@ public final class Outcomes {
    * Asks the other shards, and concludes as soon as their verdicts allow. Gives those that came.
    */
   private CompletableFuture<List<Verdict>> poll(ShardTransaction transaction, Prepared record) {
-    var inquiry = new Inquire(transaction.id());
+    if (!term.agreement().isSettled(record.database(), record.others())) {
+      // The others may have forgotten long ago that it committed.
+      return CompletableFuture.completedFuture(List.of());
+    }
+    var inquiry = new Inquire(transaction.id(), record.database(), term.shard().shard());
+    var heard = new TreeMap<Integer, Mark>();
     List<CompletableFuture<Verdict>> calls =
         record.others().stream()
             .map(shard ->
                 term.call(shard, inquiry, PATIENCE)
                     .thenApply(verdict -> {
+                      heard.put(shard, verdict.mark());
                       if (verdict.state() == State.COMMITTED) {
-                        conclude(transaction, commitOf(transaction, record, List.of(verdict)));
+                        conclude(
+                            transaction, commitOf(transaction, record, List.of(verdict), heard));
                       } else if (verdict.state() == State.ABORTED) {
-                        conclude(transaction, Conclude.abort(transaction.id()));
+                        conclude(
+                            transaction,
+                            new Conclude(
+                                transaction.id(), false, 0, 0, Map.of(shard, verdict.mark())));
                       }
                       return verdict;
                     }))
@@ -186,19 +203,23 @@ public final class Outcomes {
         .thenApply(verdicts -> {
           if (verdicts.size() == calls.size()
               && verdicts.stream().allMatch(verdict -> verdict.state() == State.PREPARED)) {
-            conclude(transaction, commitOf(transaction, record, verdicts));
+            conclude(transaction, commitOf(transaction, record, verdicts, heard));
           }
           return verdicts;
         });
   }
 
   private static Conclude commitOf(
-      ShardTransaction transaction, Prepared record, List<Verdict> verdicts) {
+      ShardTransaction transaction,
+      Prepared record,
+      List<Verdict> verdicts,
+      Map<Integer, Mark> heard) {
     return new Conclude(
         transaction.id(),
         true,
         verdicts.stream().mapToLong(Verdict::markedCut).reduce(0, Math::max),
-        verdicts.stream().mapToLong(Verdict::stamp).reduce(record.stamp(), Math::max));
+        verdicts.stream().mapToLong(Verdict::stamp).reduce(record.stamp(), Math::max),
+        new TreeMap<>(heard));
   }
 
   private void conclude(ShardTransaction transaction, Conclude outcome) {

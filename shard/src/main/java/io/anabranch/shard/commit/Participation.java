@@ -54,7 +54,15 @@ public final class Participation {
     ShardTransaction transaction = transactions.enter(request.step());
     if (request.turn() == Turn.TOGETHER_UNLESS_HOT && committer.releaseEarly(transaction)) {
       return CompletableFuture.completedFuture(
-          new Vote(Vote.State.DEFERRED, 0, StatementRequests.NO_POSITION, cuts.seen()));
+          new Vote(
+              Vote.State.DEFERRED,
+              0,
+              StatementRequests.NO_POSITION,
+              cuts.seen(),
+              term.agreement().mark()));
+    }
+    if (!request.votes().isEmpty()) {
+      term.agreement().witness(transaction.database(), request.votes());
     }
     return request.turn() == Turn.LAST
         ? commit(transaction, request.others())
@@ -92,7 +100,7 @@ public final class Participation {
   private CompletableFuture<Void> conclude(ShardTransaction transaction, Conclude request) {
     Failpoints.reach("commit.concluding");
     return committer
-        .conclude(transaction, request.commit(), request.stamp())
+        .conclude(transaction, request.commit(), request.stamp(), request.votes())
         .thenRun(() -> Failpoints.reach("commit.concluded"));
   }
 
@@ -154,10 +162,20 @@ public final class Participation {
   }
 
   private Vote prepared(long stamp) {
-    return new Vote(Vote.State.PREPARED, stamp, StatementRequests.NO_POSITION, cuts.seen());
+    return new Vote(
+        Vote.State.PREPARED,
+        stamp,
+        StatementRequests.NO_POSITION,
+        cuts.seen(),
+        term.agreement().mark());
   }
 
   private Vote committed(TransactionId id, long position) {
-    return new Vote(Vote.State.COMMITTED, term.state().stampOf(id), position, cuts.seen());
+    return new Vote(
+        Vote.State.COMMITTED,
+        term.state().stampOf(id),
+        position,
+        cuts.seen(),
+        term.agreement().mark());
   }
 }

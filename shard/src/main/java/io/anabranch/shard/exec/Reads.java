@@ -65,7 +65,7 @@ public final class Reads {
 
   /**
    * Returns the swap that a statement must wait for, or null. A schema newer than this shard's
-   * proves that the armed attempt was decided COMMIT, since only a shard that swapped can show it.
+   * shows that the armed attempt has been decided.
    */
   @Nullable CompletableFuture<Void> switchToAwait(
       Statement statement, @Nullable ShardTransaction transaction) {

@@ -1,5 +1,6 @@
 package io.anabranch.shard.leader;
 
+import com.google.common.collect.Streams;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.net.CallException;
@@ -100,6 +101,7 @@ public final class Leader {
     switches = new Switches(term, transactions, gates, cuts, survey, riders);
     counters = new Counters(term);
     moments = new Moments(term, counters);
+    term.agreement().start();
     gates.resume();
     term.later(this::tick);
   }
@@ -204,6 +206,7 @@ public final class Leader {
 
   private void tick() {
     term.schedule(Term.TICK, this::tick);
+    term.agreement().tick();
     statements.tick();
     orphans.tick();
     succession.tick();
@@ -224,8 +227,9 @@ public final class Leader {
 
   private void purgeDroppedDatabases() {
     ShardState state = term.state();
-    Stream.concat(
+    Streams.concat(
             state.switches().keySet().stream(),
+            state.shared().databases(),
             Stream.concat(
                     state.counters().all().keySet().stream(),
                     state.counterAliases().all().keySet().stream())

@@ -24,11 +24,13 @@ import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.state.DatabaseSwitches;
 import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.term.Agreement;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.shard.term.Term;
 import io.anabranch.store.StoreException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -193,7 +195,18 @@ public final class LeaderEndpoints {
   private void serveShards(Set<NodeKind> shards) {
     serve(
         PeerRequests.Inquire.class, shards, (leader, request) -> leader.outcomes.inquire(request));
-    serve(PeerRequests.ListPrepared.class, shards, (leader, _) -> leader.decisions.listPrepared());
+    serve(
+        PeerRequests.ListPrepared.class,
+        shards,
+        (leader, request) -> leader.decisions.listPrepared(request));
+    serve(
+        PeerRequests.Compare.class,
+        shards,
+        (leader, request) -> leader.term.agreement().answer(request));
+    serve(
+        PeerRequests.Waive.class,
+        shards,
+        (leader, request) -> leader.term.agreement().waive(request));
     serve(PeerRequests.ReadCounters.class, shards, (leader, _) -> leader.counters.read());
     serve(
         PeerRequests.CopyCounters.class,
@@ -247,19 +260,33 @@ public final class LeaderEndpoints {
 
     serve(ShardRequests.PostNotice.class, catalog, LeaderEndpoints::post);
     read(ShardRequests.ReadCatalogMarks.class, catalog, (term, _) -> marks(term));
+    read(ShardRequests.ReadMark.class, catalog, (term, _) -> term.agreement().mark());
+    serve(
+        ShardRequests.Witness.class,
+        catalog,
+        (leader, request) -> leader.term.agreement().witness(request.database(), request.marks()));
   }
 
   private static ShardRequests.CatalogMarks marks(Term term) {
     ShardRole role = term.shard().role();
     Database production = role.database(DatabaseId.PRODUCTION);
+    var lastSwaps = new LinkedHashMap<DatabaseId, Long>();
+    term.state()
+        .switches()
+        .forEach((database, switches) -> {
+          if (switches.history().plan() != null) {
+            lastSwaps.put(database, switches.history().switchId());
+          }
+        });
     return new ShardRequests.CatalogMarks(
         production == null ? 0 : production.schema().version(),
         term.state().notice().version(),
-        term.state().notice().content().hashCode(),
         term.state().switches().values().stream()
             .mapToLong(DatabaseSwitches::newest)
             .reduce(Math.max(term.state().marker().cutId(), role.lastStep()), Math::max),
-        role.branchNames());
+        role.branchNames(),
+        lastSwaps,
+        term.agreement().refusals());
   }
 
   private CompletableFuture<SwitchRequests.Sizes> measure(
@@ -316,7 +343,7 @@ public final class LeaderEndpoints {
     };
   }
 
-  private void requireNoOutage(Request<?> request) {
+  private void admit(Agreement agreement, Request<?> request) {
     DatabaseId database =
         switch (request) {
           case StatementRequests.Autocommit autocommit -> autocommit.statement().database();
@@ -328,6 +355,19 @@ public final class LeaderEndpoints {
     String outage = database == null ? null : shard.role().outage(database);
     if (outage != null) {
       throw new CallException.NotDelivered(outage);
+    }
+    if (database != null) {
+      agreement.require(
+          database,
+          request instanceof StatementRequests.Query query && query.at() != null
+              ? query.at().beside()
+              : List.of());
+    }
+    switch (request) {
+      case SwitchRequests.Arm arm -> agreement.requireAll(arm.database());
+      case ShardRequests.ReadMark read -> agreement.requireAll(read.database());
+      case CutRequests.Hold _, MomentRequests.Look _ -> agreement.requireAll(DatabaseId.PRODUCTION);
+      default -> {}
     }
   }
 
@@ -410,7 +450,7 @@ public final class LeaderEndpoints {
                       }
                       present.serve(
                           () -> {
-                            requireNoOutage(request);
+                            admit(present.term.agreement(), request);
                             return handler.apply(present, request);
                           },
                           answer);

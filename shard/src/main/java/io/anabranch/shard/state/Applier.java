@@ -1,6 +1,7 @@
 package io.anabranch.shard.state;
 
 import io.anabranch.model.row.RowChange;
+import io.anabranch.net.Mark;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.sql.StatementRequests;
@@ -12,6 +13,7 @@ import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -76,6 +78,12 @@ public final class Applier {
       case ShardCommand.Advance advance -> advance(store, batch, index, advance.stamp());
       case ShardCommand.LogOrigins _ -> state.logOrigins(batch);
       case ShardCommand.Forget forget -> forget(batch, forget);
+      case ShardCommand.Witness witness ->
+          state.shared().witness(batch, witness.database(), witness.marks());
+      case ShardCommand.Compared compared ->
+          state.shared().compared(batch, compared.shard(), compared.found());
+      case ShardCommand.Waive waive ->
+          state.shared().waive(batch, waive.shard(), waive.databases());
       case ShardCommand.Mark mark -> mark(batch, mark);
       case ShardCommand.Post post -> post(batch, post.notice());
       case ShardCommand.Purge purge -> purge(batch, purge.database());
@@ -137,7 +145,9 @@ public final class Applier {
       state
           .decisions()
           .put(
-              batch, commit.transaction(), new ShardState.Decision(commit.others(), state.stamp()));
+              batch,
+              commit.transaction(),
+              new ShardState.Decision(commit.others(), state.stamp(), commit.database()));
     }
     return position;
   }
@@ -157,7 +167,14 @@ public final class Applier {
     if (conclude.commit() && prepared.vote() != null) {
       state
           .decisions()
-          .put(batch, id, new ShardState.Decision(prepared.others(), conclude.stamp()));
+          .put(
+              batch,
+              id,
+              new ShardState.Decision(prepared.others(), conclude.stamp(), prepared.database()));
+    }
+    if (conclude.votes() instanceof ShardCommand.Votes(var others, int shard, long term)) {
+      state.shared().witness(batch, prepared.database(), others);
+      state.shared().witness(batch, prepared.database(), Map.of(shard, new Mark(term, index)));
     }
     if (conclude.commit() && role.database(prepared.database()) != null) {
       // A transaction that rides a switch has no votes, and like the swap has the stamp of its
@@ -223,6 +240,7 @@ public final class Applier {
   private void purge(Batch batch, DatabaseId database) {
     if (role.database(database) == null) {
       state.forgetSwitches(batch, database);
+      state.shared().purge(batch, database);
       new CounterApplier(state).purge(batch, database);
     }
   }

@@ -68,10 +68,32 @@ public sealed interface ShardCommand {
    * Commits or aborts a prepared transaction, whose outcome is certain.
    *
    * @param stamp the stamp of the commit; null in entries from before there were stamps
+   * @param votes null unless the outcome rests on other shards' logs
    */
   @WireTag(0x8b2d04)
-  record Conclude(TransactionId transaction, boolean commit, long epochMillis, @Nullable Long stamp)
+  record Conclude(
+      TransactionId transaction,
+      boolean commit,
+      long epochMillis,
+      @Nullable Long stamp,
+      @Nullable Votes votes)
       implements Transactional {}
+
+  /** Where the other shards have logged their votes, and which shard and term concludes. */
+  record Votes(Map<Integer, io.anabranch.net.Mark> others, int shard, long term) {}
+
+  /** Notes how far other shards' logs must reach for what follows in this one to be right. */
+  @WireTag(0x41d7a1)
+  record Witness(DatabaseId database, Map<Integer, io.anabranch.net.Mark> marks)
+      implements Transactional {}
+
+  /** Notes what a comparison with another shard has shown. */
+  @WireTag(0x41d7a2)
+  record Compared(int shard, SharedHistory.Comparison found) implements Transactional {}
+
+  /** Forgets what another shard has lost, on the operator's word. */
+  @WireTag(0x41d7a3)
+  record Waive(int shard, List<DatabaseId> databases) implements Transactional {}
 
   /**
    * Raises the shard's stamp, which is that of every commit that is decided here until the next

@@ -27,8 +27,10 @@ public final class ShardState {
    * Says that a transaction committed, for as long as one of its other shards may have to ask.
    *
    * @param stamp null in records from before there were stamps
+   * @param database null in records from before shards compared their histories
    */
-  public record Decision(List<Integer> others, @Nullable Long stamp) {}
+  public record Decision(
+      List<Integer> others, @Nullable Long stamp, @Nullable DatabaseId database) {}
 
   /** Names one counter. */
   public record CounterKey(DatabaseId database, long counterId) {}
@@ -70,6 +72,7 @@ public final class ShardState {
   private final MetaTable<TransactionId, Long> drainStamps =
       new MetaTable<>('y', TransactionId.class, Long.class);
   private final PastSwaps pastSwaps = new PastSwaps();
+  private final SharedHistory shared = new SharedHistory();
 
   public void load(StoreReader store) {
     List.of(
@@ -82,6 +85,8 @@ public final class ShardState {
             switches,
             pastSwaps.kept,
             pastSwaps.changes,
+            shared.marks,
+            shared.comparisons,
             counters,
             counterAliases,
             countersCompared,
@@ -199,6 +204,10 @@ public final class ShardState {
     }
     SoleSwitch sole = soleSwitches.get(database);
     return sole == null ? DatabaseSwitches.NONE : sole.upgraded();
+  }
+
+  public SharedHistory shared() {
+    return shared;
   }
 
   public PastSwaps pastSwaps() {

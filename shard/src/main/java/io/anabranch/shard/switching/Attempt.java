@@ -77,6 +77,7 @@ final class Attempt {
   private final FitCheck check;
   private final CompletableFuture<Void> over = new CompletableFuture<>();
   private Stage stage = Stage.CHECKING;
+  private boolean inherited;
   private boolean objecting;
   private boolean metWrites;
 
@@ -189,6 +190,7 @@ final class Attempt {
 
   /** Takes over an attempt that an earlier leader armed. */
   void resume() {
+    inherited = true;
     prepared().forEach(transaction -> check.reclaim(transaction, transaction.writes().changes()));
     armed();
   }
@@ -256,6 +258,18 @@ final class Attempt {
               term.schedule(Term.TICK, this::object);
             }
           });
+    }
+  }
+
+  /**
+   * A newer schema on another shard proves COMMIT to the leader that voted. A vote that was read
+   * from the disk may be of any age, and the newer schema that of a later switch.
+   */
+  void sawNewerSchema() {
+    if (inherited) {
+      object();
+    } else {
+      finish(Outcome.COMMIT);
     }
   }
 

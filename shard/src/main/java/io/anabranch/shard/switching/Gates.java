@@ -2,7 +2,6 @@ package io.anabranch.shard.switching;
 
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
-import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.shard.commit.CommitGate;
 import io.anabranch.shard.state.SwitchRecord;
 import io.anabranch.shard.term.Term;
@@ -111,7 +110,7 @@ public final class Gates implements CommitGate {
               + term.shard().shard()
               + " does not know the schema that the statement was planned on.");
     }
-    attempt.finish(Outcome.COMMIT);
+    attempt.sawNewerSchema();
     return attempt.over();
   }
 

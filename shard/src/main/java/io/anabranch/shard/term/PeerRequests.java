@@ -2,8 +2,10 @@ package io.anabranch.shard.term;
 
 import io.anabranch.base.WireTag;
 import io.anabranch.net.Done;
+import io.anabranch.net.Mark;
 import io.anabranch.net.Message;
 import io.anabranch.net.Request;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.state.ShardState.CounterKey;
 import io.anabranch.shard.state.TreeDigests;
@@ -11,6 +13,7 @@ import io.anabranch.shard.state.TreeProgress;
 import io.anabranch.store.TreeId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the shards of one cluster, and the replicas of one shard, send each other. */
@@ -18,7 +21,8 @@ public final class PeerRequests {
   private PeerRequests() {}
 
   /** Asks another of a prepared transaction's shards for its vote. */
-  public record Inquire(TransactionId transaction) implements Request<Verdict> {}
+  public record Inquire(TransactionId transaction, DatabaseId database, int from)
+      implements Request<Verdict> {}
 
   /**
    * What one shard knows of a transaction.
@@ -26,8 +30,9 @@ public final class PeerRequests {
    * @param stamp that of its vote, or of the commit
    * @param markedCut the newest cut whose marker it has logged
    * @param heldCut the cut for which it holds votes back, or 0
+   * @param mark a place in its log at or after its vote
    */
-  public record Verdict(State state, long stamp, long markedCut, long heldCut) {
+  public record Verdict(State state, long stamp, long markedCut, long heldCut, Mark mark) {
     public enum State {
       /** It has not voted, and still may. */
       @WireTag(0xef002a)
@@ -43,9 +48,25 @@ public final class PeerRequests {
   }
 
   /** Asks which transactions a shard has prepared and not concluded. */
-  public record ListPrepared() implements Request<PreparedIds> {}
+  public record ListPrepared(int from) implements Request<PreparedIds> {}
 
-  public record PreparedIds(List<TransactionId> transactions) {}
+  /**
+   * The answer to {@link ListPrepared}.
+   *
+   * @param concluded where the shard last concluded a shared commit of each database
+   * @param refused the databases for which its answer proves nothing
+   */
+  public record PreparedIds(
+      Set<TransactionId> transactions, Map<DatabaseId, Mark> concluded, Set<DatabaseId> refused) {}
+
+  /** Tells a shard how far its log must reach, and asks the same in return. */
+  public record Compare(int from, Witnessed witnessed) implements Request<Witnessed> {}
+
+  /** What one shard knows of another's log, by database. */
+  public record Witnessed(Map<DatabaseId, Mark> marks) {}
+
+  /** Says that the operator has accepted what the sender has lost of some databases. */
+  public record Waive(int from, List<DatabaseId> databases) implements Request<Done> {}
 
   /** Asks for a shard's copy of the counters. */
   public record ReadCounters() implements Request<CounterValues> {}

@@ -37,6 +37,7 @@ public final class Term {
   private CompletableFuture<Long> lastRenaming = lastProposal;
 
   private final Stamps stamps = new Stamps(this);
+  private final Agreement agreement = new Agreement(this);
   private long bytesInFlight;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
@@ -59,6 +60,10 @@ public final class Term {
 
   public Stamps stamps() {
     return stamps;
+  }
+
+  public Agreement agreement() {
+    return agreement;
   }
 
   public long nanos() {

@@ -10,6 +10,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.net.Mark;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
@@ -38,6 +39,8 @@ import io.anabranch.store.Storage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -68,7 +71,7 @@ class CommitPathTest {
   private final Loop loop = scheduler.loop("test");
   private final Storage storage = Storage.start(64 << 20, scheduler);
   private final MemoryNetwork network = new MemoryNetwork(scheduler);
-  private volatile Verdict verdictThere = new Verdict(State.OPEN, 0, 0, 0);
+  private volatile Verdict verdictThere = new Verdict(State.OPEN, 0, 0, 0, Mark.START);
   private volatile List<TransactionId> preparedThere = List.of();
   private final AtomicInteger askedThere = new AtomicInteger();
   private Supplier<CompletableFuture<Void>> gate = () -> null;
@@ -91,7 +94,8 @@ class CommitPathTest {
         OTHER,
         PeerRequests.ListPrepared.class,
         NodeKind.ANY,
-        (_, _) -> answer(new PeerRequests.PreparedIds(preparedThere)));
+        (_, _) ->
+            answer(new PeerRequests.PreparedIds(Set.copyOf(preparedThere), Map.of(), Set.of())));
 
     var router =
         new Router(
@@ -233,7 +237,8 @@ class CommitPathTest {
     run(shard.raft()::applyAll);
     run(() -> transactions.rollBack(ID));
 
-    CompletableFuture<Verdict> verdict = get(() -> outcomes.inquire(new PeerRequests.Inquire(ID)));
+    CompletableFuture<Verdict> verdict =
+        get(() -> outcomes.inquire(new PeerRequests.Inquire(ID, DatabaseId.PRODUCTION, 1)));
     run(() -> {});
     assertThat(verdict).as("while the log still holds a copy").isNotDone();
     run(shard.raft()::applyAll);
@@ -248,17 +253,19 @@ class CommitPathTest {
     tickUntil(() -> askedThere.get() > 1);
     assertThat(pending()).isEmpty();
 
-    verdictThere = new Verdict(State.PREPARED, 9, 0, 0);
+    verdictThere = new Verdict(State.PREPARED, 9, 0, 0, Mark.START);
     tickUntil(() -> position() == 1);
-    assertThat(get(() -> outcomes.inquire(new PeerRequests.Inquire(ID))).join())
-        .isEqualTo(new Verdict(State.COMMITTED, 9, 0, 0));
+    assertThat(
+            get(() -> outcomes.inquire(new PeerRequests.Inquire(ID, DatabaseId.PRODUCTION, 1)))
+                .join())
+        .isEqualTo(new Verdict(State.COMMITTED, 9, 0, 0, Mark.START));
     assertThat(rowIsFree()).isTrue();
   }
 
   @Test
   void aPreparedTransactionAbortsOnceAnotherVoteIsFenced() {
     prepare();
-    verdictThere = new Verdict(State.ABORTED, 0, 0, 0);
+    verdictThere = new Verdict(State.ABORTED, 0, 0, 0, Mark.START);
     tickUntil(this::rowIsFree);
 
     assertThat(position()).isZero();
@@ -276,7 +283,7 @@ class CommitPathTest {
     changeLeader(true);
     assertThat(rowIsFree()).isFalse();
 
-    verdictThere = new Verdict(decided, 0, 0, 0);
+    verdictThere = new Verdict(decided, 0, 0, 0, Mark.START);
     tickUntil(() -> get(() -> shard.state().prepared().all().isEmpty()));
     assertThat(position()).isEqualTo(position);
   }
@@ -298,14 +305,14 @@ class CommitPathTest {
   @Test
   void aCutWaitsForAPreparedTransactionUnlessAnotherShardHoldsItsVoteForThatCut() {
     prepare();
-    verdictThere = new Verdict(State.OPEN, 0, 0, 6);
+    verdictThere = new Verdict(State.OPEN, 0, 0, 6, Mark.START);
     CompletableFuture<Void> settled = get(() -> outcomes.settleBeforeCut(7));
     tickUntil(() -> askedThere.get() > 5 || settled.isDone());
     assertThat(settled.state()).isNotEqualTo(Future.State.SUCCESS);
 
-    verdictThere = new Verdict(State.OPEN, 0, 0, 7);
+    verdictThere = new Verdict(State.OPEN, 0, 0, 7, Mark.START);
     get(() -> outcomes.settleBeforeCut(7)).join();
-    verdictThere = new Verdict(State.PREPARED, 0, 7, 0);
+    verdictThere = new Verdict(State.PREPARED, 0, 7, 0, Mark.START);
     tickUntil(() -> position() == 2);
     assertThat(get(() -> shard.state().marker().position())).as("the marker comes first").isOne();
   }
@@ -384,7 +391,9 @@ class CommitPathTest {
   }
 
   private State verdict() {
-    return get(() -> outcomes.inquire(new PeerRequests.Inquire(ID))).join().state();
+    return get(() -> outcomes.inquire(new PeerRequests.Inquire(ID, DatabaseId.PRODUCTION, 1)))
+        .join()
+        .state();
   }
 
   private <T> CompletableFuture<T> answer(T answer) {

@@ -2,6 +2,9 @@ package io.anabranch.shard.commit;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
+import io.anabranch.net.CallException;
+import io.anabranch.net.History;
+import io.anabranch.net.Mark;
 import io.anabranch.raft.RaftException;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftStatus;
@@ -9,6 +12,7 @@ import io.anabranch.shard.state.ShardCommand;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -115,6 +119,31 @@ final class FakeLog implements RaftGroup<Long> {
   @Override
   public void overrideGate() {
     throw new AssertionError("no part of a commit");
+  }
+
+  @Override
+  public History history() {
+    return new History() {
+      @Override
+      public Mark latest() {
+        return Mark.START;
+      }
+
+      @Override
+      public boolean holds(Mark mark) {
+        throw new AssertionError("no part of a commit");
+      }
+
+      @Override
+      public long startTerm() {
+        throw new AssertionError("no part of a commit");
+      }
+
+      @Override
+      public Optional<CompletableFuture<CallException>> objection(Mark seen) {
+        throw new AssertionError("no part of a commit");
+      }
+    };
   }
 
   @Override

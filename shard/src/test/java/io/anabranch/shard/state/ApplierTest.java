@@ -200,8 +200,8 @@ class ApplierTest {
     apply(
         new ShardCommand.Prepare(
             id(1), new Prepared(DATABASE, 1, oneChange(), List.of(), null, null, null)));
-    apply(new ShardCommand.Conclude(id(1), true, 0, 0L));
-    apply(new ShardCommand.Conclude(id(1), true, 0, 0L));
+    apply(new ShardCommand.Conclude(id(1), true, 0, 0L, null));
+    apply(new ShardCommand.Conclude(id(1), true, 0, 0L, null));
 
     assertThat(role.position).isOne();
     assertThat(reloaded().receiptOf(id(1)).position()).isOne();

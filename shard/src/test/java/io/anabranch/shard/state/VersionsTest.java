@@ -88,7 +88,7 @@ class VersionsTest {
     Undecided undecided = versions.find(0).undecided().getFirst();
     assertThat(undecided.concluded()).isNotDone();
 
-    apply(new ShardCommand.Conclude(id(1), true, 0, 5L));
+    apply(new ShardCommand.Conclude(id(1), true, 0, 5L, null));
 
     assertThat(undecided.isVisible(new ReadAt(4, false))).isFalse();
     assertThat(undecided.isVisible(new ReadAt(5, false))).isTrue();
@@ -100,7 +100,7 @@ class VersionsTest {
     prepare(1);
     advance(1);
     advance(2);
-    apply(new ShardCommand.Conclude(id(1), false, 0, 0L));
+    apply(new ShardCommand.Conclude(id(1), false, 0, 0L, null));
 
     for (long stamp : List.of(0L, 1L)) {
       assertThat(versions.find(stamp).undecided().getFirst().isVisible(new ReadAt(stamp, true)))

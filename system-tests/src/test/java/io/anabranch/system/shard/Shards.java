@@ -9,6 +9,7 @@ import io.anabranch.branching.production.LogRetention;
 import io.anabranch.branching.production.ProductionRole;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
@@ -75,6 +76,7 @@ final class Shards implements AutoCloseable {
                   .toList())
           .toList();
   private final Map<NodeId, ShardServer> servers = new ConcurrentHashMap<>();
+  private final Map<NodeId, Transport> transports = new ConcurrentHashMap<>();
   private final Set<Storage> storages = ConcurrentHashMap.newKeySet();
   private final AtomicLong ids = new AtomicLong();
   private final AtomicLong switchIds = new AtomicLong();
@@ -176,6 +178,7 @@ final class Shards implements AutoCloseable {
             .findFirst()
             .orElseThrow();
     Transport transport = network.join(node, NodeKind.PRODUCTION_SHARD);
+    transports.put(node, transport);
     var config =
         new ShardConfig(
             folder.resolve(node.name()),
@@ -212,6 +215,13 @@ final class Shards implements AutoCloseable {
   /** Lets a replica vote without its peers' word, as `--accept-data-loss` does. */
   void acceptLoss(NodeId node) {
     servers.get(node).raft().overrideGate();
+    transports
+        .get(node)
+        .serve(
+            servers.get(node).shard(),
+            ShardRequests.IsLossAccepted.class,
+            NodeKind.ANY,
+            (_, _) -> CompletableFuture.completedFuture(Done.DONE));
   }
 
   RaftStatus status(NodeId node) {
