@@ -17,6 +17,7 @@
     <module>base</module>
     <module>model</module>
     <module>sql</module>
+    <module>query</module>
     <module>merge</module>
     <module>net</module>
     <module>raft</module>

@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.anabranch</groupId>
-      <artifactId>anabranch-sql</artifactId>
+      <artifactId>anabranch-query</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

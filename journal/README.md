@@ -102,6 +102,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | Entry | Decision |
 | --- | --- |
 | [sql-parser](sql-parser.md) | A parser written by hand |
+| [one-algebra](one-algebra.md) | Queries are trees over variables, placed by rules |
 | [catalog-queries](catalog-queries.md) | Catalog queries are planned, not recognized |
 | [ddl-in-transactions](ddl-in-transactions.md) | DDL and rows in one transaction |
 | [migration-tools](migration-tools.md) | What eight migration tools needed to run with their defaults |

@@ -4,7 +4,6 @@ import static io.anabranch.gateway.session.Settings.INITIAL;
 
 import io.anabranch.base.Scheduler;
 import io.anabranch.gateway.frontend.Listener;
-import io.anabranch.gateway.limits.MemoryBudget;
 import io.anabranch.gateway.session.Counters;
 import io.anabranch.gateway.session.Databases;
 import io.anabranch.gateway.session.SchemaChanges;
@@ -18,6 +17,7 @@ import io.anabranch.net.Transport;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.client.ClusterClient;
 import io.anabranch.protocol.control.HealthRequests;
+import io.anabranch.query.run.MemoryBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;

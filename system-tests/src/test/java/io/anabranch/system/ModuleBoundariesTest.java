@@ -25,6 +25,7 @@ class ModuleBoundariesTest {
           Map.entry("base", ""),
           Map.entry("model", "base"),
           Map.entry("sql", "base model"),
+          Map.entry("query", "base model sql"),
           Map.entry("merge", "base model sql"),
           Map.entry("net", "base"),
           Map.entry("raft", "base net"),
@@ -33,7 +34,7 @@ class ModuleBoundariesTest {
           Map.entry("backup", "base model net protocol"),
           Map.entry("shard", "base model net protocol raft store"),
           Map.entry("branching", "base model merge net protocol raft store shard backup"),
-          Map.entry("gateway", "base model sql net protocol"),
+          Map.entry("gateway", "base model sql query net protocol"),
           Map.entry("api", "base"),
           Map.entry("catalog", "base model sql merge net protocol raft api backup"),
           Map.entry(
@@ -73,6 +74,11 @@ class ModuleBoundariesTest {
   @Test
   void theShardServersPackagesFormNoCycle() {
     slices().matching("io.anabranch.shard.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void theQueryPackagesFormNoCycle() {
+    slices().matching("io.anabranch.query.(*)..").should().beFreeOfCycles().check(PRODUCT);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.anabranch.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.anabranch.testkit.Postgres;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
@@ -17,10 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -33,7 +36,17 @@ class SqlMatchesPostgresTest {
 
   /** A script has a statement on each line. */
   @ParameterizedTest
-  @ValueSource(strings = {"expressions", "types", "statements", "edges"})
+  @ValueSource(
+      strings = {
+        "expressions",
+        "types",
+        "statements",
+        "edges",
+        "joins",
+        "windows",
+        "joined-writes",
+        "billing"
+      })
   void scripts(String name) throws IOException, SQLException {
     try (var script = SqlMatchesPostgresTest.class.getResourceAsStream("/sql/" + name + ".sql")) {
       compare(
@@ -129,6 +142,18 @@ class SqlMatchesPostgresTest {
             .toList());
   }
 
+  static IntStream querySeeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("anabranch.seeds", 3));
+  }
+
+  @ParameterizedTest
+  @MethodSource("querySeeds")
+  void randomJoinsSubqueriesAndWindows(int seed) throws SQLException {
+    var random = new RandomQueries(seed);
+    compare(
+        Stream.concat(random.setUp().stream(), Stream.generate(random::next).limit(400)).toList());
+  }
+
   private static void compare(List<String> statements) throws SQLException {
     List<String> differences = new ArrayList<>();
     try (Connection ours = cluster.connect(TestCluster.PRODUCTION);
@@ -142,7 +167,9 @@ class SqlMatchesPostgresTest {
       }
     }
     assertThat(statements).isNotEmpty();
-    assertThat(differences).isEmpty();
+    assertThat(differences)
+        .withFailMessage(() -> String.join("", Iterables.limit(differences, 5)))
+        .isEmpty();
   }
 
   private static String answer(Connection connection, String sql) {

@@ -2,7 +2,7 @@ package io.anabranch.gateway.copy;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.gateway.limits.Limits;
-import io.anabranch.gateway.limits.MemoryBudget;
+import io.anabranch.query.run.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

@@ -3,12 +3,9 @@ package io.anabranch.gateway.copy;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Defaults;
-import io.anabranch.gateway.exec.Execution;
-import io.anabranch.gateway.exec.Formula;
+import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.RowBatch;
 import io.anabranch.gateway.exec.ShardStep;
-import io.anabranch.gateway.exec.Slots;
-import io.anabranch.gateway.limits.MemoryBudget;
 import io.anabranch.gateway.plan.Planner;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.wire.FatalException;
@@ -28,6 +25,10 @@ import io.anabranch.model.type.Values;
 import io.anabranch.model.type.Zone;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Plan;
+import io.anabranch.query.run.Execution;
+import io.anabranch.query.run.Formula;
+import io.anabranch.query.run.MemoryBudget;
+import io.anabranch.query.run.Slots;
 import io.anabranch.sql.syntax.Copy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -128,8 +129,8 @@ public final class CopyIn {
                 .toList());
     try (memory;
         delivery;
-        Execution execution = new Execution(session, slots, List.of())) {
-      batchBytes = RowBatch.fullBytes(execution.shardCount());
+        Execution execution = Exchange.begin(session, slots, List.of())) {
+      batchBytes = RowBatch.fullBytes(Exchange.of(execution).shardCount());
       memory.reserve(HEAP_PER_BATCH_BYTE * batchBytes, "COPY");
       try {
         load(records, defaults, execution, memory);
@@ -155,7 +156,7 @@ public final class CopyIn {
       if (batches++ == BATCHES_OF_A_SHORT_LOAD) {
         growBatches(memory);
       }
-      RowBatch batch = new RowBatch(target, execution.shardCount());
+      RowBatch batch = new RowBatch(target, Exchange.of(execution).shardCount());
       try {
         more = fill(batch, records, defaults, execution);
       } catch (BadLine e) {

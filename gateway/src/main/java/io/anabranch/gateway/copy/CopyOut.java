@@ -1,8 +1,6 @@
 package io.anabranch.gateway.copy;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.gateway.exec.ResultColumn;
-import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.plan.Planner;
 import io.anabranch.gateway.wire.MessageWriter;
 import io.anabranch.model.schema.Schema;
@@ -10,6 +8,8 @@ import io.anabranch.model.type.BinaryFormat;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Zone;
+import io.anabranch.query.bind.ResultColumn;
+import io.anabranch.query.run.RowSource;
 import io.anabranch.sql.syntax.Copy;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
@@ -68,6 +68,7 @@ public final class CopyOut {
         null,
         List.of(),
         null,
+        List.of(),
         List.of(),
         List.of(),
         null,

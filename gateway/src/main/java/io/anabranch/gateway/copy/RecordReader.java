@@ -3,8 +3,9 @@ package io.anabranch.gateway.copy;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
-import io.anabranch.gateway.limits.MemoryBudget;
 import io.anabranch.model.type.Texts;
+import io.anabranch.query.run.MemoryBudget;
+import io.anabranch.query.run.QueryLimits;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -104,7 +105,7 @@ abstract sealed class RecordReader permits LineReader, BinaryReader {
   }
 
   final void addField(int start, int end) {
-    if (fieldCount > Limits.RESULT_COLUMNS) {
+    if (fieldCount > QueryLimits.RESULT_COLUMNS) {
       throw malformed("extra data after last expected column");
     }
     if (fieldCount == starts.length) {

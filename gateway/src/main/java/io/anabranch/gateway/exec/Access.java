@@ -14,6 +14,10 @@ import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
+import io.anabranch.query.access.AccessPath;
+import io.anabranch.query.access.KeySpan;
+import io.anabranch.query.run.Execution;
+import io.anabranch.query.run.Formula;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -36,34 +40,16 @@ public final class Access {
   private final Table table;
   private final @Nullable Index index;
   private final List<KeySpan> spans;
-  private final @Nullable Expr filter;
-  private final Direction direction;
+  private final AccessPath path;
   private final KeyCodec codec;
   private final Type shardKeyType;
   private final boolean byFullKey;
 
-  /** How a scan relates to the order that was asked for. */
-  public enum Direction {
-    FORWARD,
-    BACKWARD,
-    UNORDERED
-  }
-
-  /**
-   * Reads the union of the spans of an index, or of the primary key if there is none, and checks
-   * the whole filter on each row.
-   */
-  public Access(
-      Table table,
-      @Nullable Index index,
-      List<KeySpan> spans,
-      @Nullable Expr filter,
-      Direction direction) {
-    this.table = table;
-    this.index = index;
-    this.spans = spans;
-    this.filter = filter;
-    this.direction = direction;
+  public Access(AccessPath path) {
+    this.path = path;
+    this.table = path.table();
+    this.index = path.index();
+    this.spans = path.spans();
     this.codec = index == null ? KeyCodec.forKey(table.layout()) : KeyCodec.forIndex(index.parts());
     this.shardKeyType = table.column(table.shardKey()).type();
     this.byFullKey =
@@ -77,7 +63,7 @@ public final class Access {
   }
 
   public boolean isOrdered() {
-    return direction != Direction.UNORDERED;
+    return path.direction() != AccessPath.Direction.UNORDERED;
   }
 
   public boolean isByFullKey() {
@@ -87,7 +73,10 @@ public final class Access {
   public boolean isOneShard() {
     List<Formula> shardKeys = spans.getFirst().shardKeys();
     return table.placement() == TablePlacement.SINGLE
-        || (spans.size() == 1 && shardKeys != null && shardKeys.size() == 1);
+        || (spans.size() == 1
+            && shardKeys != null
+            && shardKeys.size() == 1
+            && (path.probe() == null || !path.probe().key().contains(shardKeys.getFirst().expr())));
   }
 
   Optional<IndexId> indexId() {
@@ -98,8 +87,8 @@ public final class Access {
     return new Operation.Source(
         table.id(),
         index == null ? null : index.id(),
-        direction == Direction.BACKWARD,
-        filter == null ? null : renumber.apply(filter));
+        path.direction() == AccessPath.Direction.BACKWARD,
+        path.filter() == null ? null : renumber.apply(path.filter()));
   }
 
   /**
@@ -109,7 +98,7 @@ public final class Access {
   public Map<Integer, Arguments> route(Execution execution, Arguments base) {
     Map<Integer, Arguments> routed =
         byFullKey ? routeKeys(execution, base) : routeRanges(execution, base);
-    SortedSet<Integer> shown = execution.session().database().shards();
+    SortedSet<Integer> shown = Exchange.of(execution).session().database().shards();
     routed.keySet().retainAll(shown);
     return routed.isEmpty() ? Map.of(shown.first(), base.withKeys(List.of())) : routed;
   }
@@ -120,7 +109,7 @@ public final class Access {
     for (KeySpan span : spans) {
       if (span.shardKeys() != null
           && !span.shardKeys().stream()
-              .allMatch(key -> key.readsOnlyParameters(execution.parameterCount()))) {
+              .allMatch(key -> execution.slots().readsOnlyParameters(key.expr()))) {
         return null;
       }
       try {
@@ -133,7 +122,7 @@ public final class Access {
         throw e;
       }
     }
-    shards.retainAll(execution.session().database().shards());
+    shards.retainAll(Exchange.of(execution).session().database().shards());
     return shards;
   }
 
@@ -149,7 +138,7 @@ public final class Access {
     return "%s%s using %s on %s (%s)"
         .formatted(
             how,
-            direction == Direction.BACKWARD ? " Backward" : "",
+            path.direction() == AccessPath.Direction.BACKWARD ? " Backward" : "",
             index != null
                 ? index.name()
                 : table.hasPrimaryKey() ? table.primaryKey().name() : "row ids",
@@ -159,12 +148,15 @@ public final class Access {
 
   private Map<Integer, Arguments> routeKeys(Execution execution, Arguments base) {
     Map<Integer, Set<Bytes>> keys = new TreeMap<>();
-    for (KeySpan span : spans) {
-      for (List<Object> key : span.prefixes(execution)) {
-        keys.computeIfAbsent(shardOf(key.get(span.shardPart()), execution), _ -> new TreeSet<>())
-            .add(codec.encode(key));
-      }
-    }
+    path.forEachSpan(
+        execution,
+        span -> {
+          for (List<Object> key : span.prefixes(execution)) {
+            keys.computeIfAbsent(
+                    shardOf(key.get(span.shardPart()), execution), _ -> new TreeSet<>())
+                .add(codec.encode(key));
+          }
+        });
     Map<Integer, Arguments> routed = new TreeMap<>();
     keys.forEach((shard, sorted) -> routed.put(shard, base.withKeys(List.copyOf(sorted))));
     return routed;
@@ -172,20 +164,22 @@ public final class Access {
 
   private Map<Integer, Arguments> routeRanges(Execution execution, Arguments base) {
     Map<Integer, List<KeyRange>> ranges = new TreeMap<>();
-    for (KeySpan span : spans) {
-      Set<Integer> shards = span.shardPart() < 0 ? shardsOf(span, execution) : Set.of();
-      for (List<Object> prefix : span.prefixes(execution)) {
-        KeyRange range = span.range(codec, prefix, execution);
-        if (range != null) {
-          for (int shard :
-              span.shardPart() < 0
-                  ? shards
-                  : Set.of(shardOf(prefix.get(span.shardPart()), execution))) {
-            ranges.computeIfAbsent(shard, _ -> new ArrayList<>()).add(range);
+    path.forEachSpan(
+        execution,
+        span -> {
+          Set<Integer> shards = span.shardPart() < 0 ? shardsOf(span, execution) : Set.of();
+          for (List<Object> prefix : span.prefixes(execution)) {
+            KeyRange range = span.range(codec, prefix, execution);
+            if (range != null) {
+              for (int shard :
+                  span.shardPart() < 0
+                      ? shards
+                      : Set.of(shardOf(prefix.get(span.shardPart()), execution))) {
+                ranges.computeIfAbsent(shard, _ -> new ArrayList<>()).add(range);
+              }
+            }
           }
-        }
-      }
-    }
+        });
     Map<Integer, Arguments> routed = new TreeMap<>();
     ranges.forEach((shard, found) -> routed.put(shard, base.withRanges(disjoint(found))));
     return routed;
@@ -193,7 +187,7 @@ public final class Access {
 
   private Set<Integer> shardsOf(KeySpan span, Execution execution) {
     return span.shardKeys() == null
-        ? IntStream.range(0, table.shardsUsed(execution.shardCount()))
+        ? IntStream.range(0, table.shardsUsed(Exchange.of(execution).shardCount()))
             .boxed()
             .collect(Collectors.toSet())
         : KeySpan.values(span.shardKeys(), execution).stream()
@@ -202,7 +196,8 @@ public final class Access {
   }
 
   private int shardOf(Object value, Execution execution) {
-    return Sharding.shardOf(shardKeyType, value, table.shardsUsed(execution.shardCount()));
+    return Sharding.shardOf(
+        shardKeyType, value, table.shardsUsed(Exchange.of(execution).shardCount()));
   }
 
   private static List<KeyRange> disjoint(List<KeyRange> ranges) {

@@ -5,6 +5,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
+import io.anabranch.query.run.Slots;
 import io.anabranch.sql.bind.Binder;
 import java.util.HashSet;
 import java.util.List;
@@ -20,14 +21,14 @@ public final class Defaults {
       return slots.computed(
           column.type(),
           execution ->
-              execution
+              Exchange.of(execution)
                   .session()
                   .services()
                   .counters()
                   .next(
-                      execution.session().databaseId(),
+                      Exchange.of(execution).session().databaseId(),
                       column,
-                      execution.session().cancellation()));
+                      Exchange.of(execution).session().cancellation()));
     }
     return column.defaultValue() == null
         ? new Expr.Constant(column.type(), null)

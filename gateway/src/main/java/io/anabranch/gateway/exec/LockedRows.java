@@ -1,6 +1,5 @@
 package io.anabranch.gateway.exec;
 
-import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
 import io.anabranch.gateway.session.Work;
 import io.anabranch.model.expr.Expr;
@@ -13,15 +12,15 @@ import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.query.run.Execution;
+import io.anabranch.query.run.RowSizes;
+import io.anabranch.query.run.RowSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +53,7 @@ public final class LockedRows implements RowSource {
       RowSource rows,
       int mostRowsAhead) {
     this.execution = execution;
-    this.work = execution.session().work();
+    this.work = Exchange.of(execution).session().work();
     this.table = table;
     this.keyPositions = keyPositions;
     this.rows = rows;
@@ -79,7 +78,7 @@ public final class LockedRows implements RowSource {
         execution,
         table,
         keyPositions,
-        execution.session().work().mark(),
+        Exchange.of(execution).session().work().mark(),
         rows,
         inTurn ? 1 : MOST_ROWS_AHEAD);
   }
@@ -120,21 +119,16 @@ public final class LockedRows implements RowSource {
       bytes += RowSizes.of(row);
     }
     checkedRows = Math.min(ahead.size(), nextCheckRows);
-    Map<Integer, SortedSet<Bytes>> keys = new TreeMap<>();
-    for (List<Object> row : Iterables.limit(ahead, checkedRows)) {
-      List<Object> key = keyOf(row);
-      keys.computeIfAbsent(ShardStep.shardOfKey(execution, table, key), _ -> new TreeSet<>())
-          .add(encode(key));
-    }
     unchanged.clear();
-    keys.forEach((shard, some) -> findUnchanged(shard, List.copyOf(some)));
+    ShardStep.byShard(execution, table, ahead.stream().limit(checkedRows).map(this::keyOf).toList())
+        .forEach(this::findUnchanged);
     checkedAt = work.mark();
   }
 
   /** It is planned anew, since a swap that keeps the keys may have come since the query began. */
   private void findUnchanged(int shard, List<Bytes> keys) {
     while (true) {
-      Schema schema = execution.session().database().schema();
+      Schema schema = Exchange.of(execution).session().database().schema();
       Table now = schema.findTable(table.id()).orElseThrow(StatementRequests::transactionLost);
       ShardStep step =
           ShardStep.of(

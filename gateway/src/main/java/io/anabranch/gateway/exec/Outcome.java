@@ -1,5 +1,7 @@
 package io.anabranch.gateway.exec;
 
+import io.anabranch.query.run.RowSource;
+
 /**
  * What a statement gives.
  *

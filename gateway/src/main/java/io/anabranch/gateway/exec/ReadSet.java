@@ -2,6 +2,7 @@ package io.anabranch.gateway.exec;
 
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.protocol.client.ReadPoint;
+import io.anabranch.query.run.Execution;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +28,7 @@ public record ReadSet(long schemaVersion, List<Access> reads, boolean locks) {
         needed.addAll(shards);
       }
     }
-    return execution
+    return Exchange.of(execution)
         .session()
         .isolation()
         .readPoint(schemaVersion, needed, mayReadAny, indexes, locks);

@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.gateway.session.Work;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.Sharding;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -13,6 +14,9 @@ import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Plan;
+import io.anabranch.query.run.Execution;
+import io.anabranch.query.run.RowOrder;
+import io.anabranch.query.run.RowSource;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,7 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,17 +93,26 @@ public final class ShardStep {
   }
 
   public Result run(Execution execution, Map<Integer, Arguments> arguments) {
-    ReadPoint point = plan.operation() instanceof Operation.Insert ? null : execution.readPoint();
-    Work work = execution.session().work();
+    return run(
+        execution,
+        arguments,
+        plan.operation() instanceof Operation.Insert
+            ? null
+            : Exchange.of(execution).readPoint(execution));
+  }
+
+  private Result run(
+      Execution execution, Map<Integer, Arguments> arguments, @Nullable ReadPoint point) {
+    Work work = Exchange.of(execution).session().work();
 
     boolean reads = !plan.operation().locks();
     Result result;
-    if (reads && execution.isSchemaSure() && !work.hasWritten(table.id())) {
+    if (reads && Exchange.of(execution).isSchemaSure() && !work.hasWritten(table.id())) {
       result = work.queryCommitted(plan, arguments, point);
     } else {
       result = work.execute(plan, arguments, point);
     }
-    execution.noteResult(result, table);
+    Exchange.of(execution).noteResult(result, table);
     return result;
   }
 
@@ -106,13 +121,31 @@ public final class ShardStep {
     return rows(execution, run(execution, arguments), order);
   }
 
-  /** Runs it on one key, whose row an earlier query of the statement has found on a shard. */
-  public @Nullable List<Object> runOnFound(Execution execution, int shard, Bytes key) {
-    Arguments ofKey = arguments(execution).withKeys(List.of(key));
-    Begun found = Objects.requireNonNull(execution.readPoint()).foundOn(shard);
-    try (RowSource rows = query(execution, Map.of(shard, ofKey.begun(found)), RowOrder.NONE)) {
-      return rows.next();
-    }
+  /** Runs it on keys whose rows an earlier query of the statement has found on a shard. */
+  public RowSource runOnFound(Execution execution, int shard, List<Bytes> keys) {
+    Begun found =
+        Objects.requireNonNull(Exchange.of(execution).readPoint(execution)).foundOn(shard);
+    return query(
+        execution, Map.of(shard, arguments(execution).withKeys(keys).begun(found)), RowOrder.NONE);
+  }
+
+  /** Runs it on rows that the transaction has locked, as they are now. */
+  public Result runOnLocked(Execution execution, Map<Integer, Arguments> arguments) {
+    return run(execution, arguments, null);
+  }
+
+  /** Encodes primary keys, and gives each shard its own in order. */
+  public static Map<Integer, List<Bytes>> byShard(
+      Execution execution, Table table, List<List<Object>> keys) {
+    KeyCodec codec = KeyCodec.forKey(table.layout());
+    return keys.stream()
+        .collect(
+            Collectors.groupingBy(
+                key -> shardOfKey(execution, table, key),
+                TreeMap::new,
+                Collectors.collectingAndThen(
+                    Collectors.toList(),
+                    its -> its.stream().map(codec::encode).distinct().sorted().toList())));
   }
 
   /** Returns the shard of the row that has these values in its primary key. */
@@ -120,7 +153,7 @@ public final class ShardStep {
     return Sharding.shardOf(
         table.column(table.shardKey()).type(),
         key.get(table.primaryKey().columns().indexOf(table.shardKey())),
-        table.shardsUsed(execution.shardCount()));
+        table.shardsUsed(Exchange.of(execution).shardCount()));
   }
 
   /** Returns the rows of all shards, each of which gives its own in this order. */

@@ -2,10 +2,10 @@ package io.anabranch.gateway.frontend;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
-import io.anabranch.gateway.exec.CatalogType;
-import io.anabranch.gateway.introspect.ArrayText;
 import io.anabranch.model.type.BinaryFormat;
 import io.anabranch.model.type.Zone;
+import io.anabranch.query.run.ArrayText;
+import io.anabranch.query.run.CatalogType;
 import java.util.List;
 import java.util.Objects;
 

@@ -2,7 +2,6 @@ package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.gateway.limits.MemoryBudget;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Setting;
@@ -19,9 +18,9 @@ import io.anabranch.net.CallException;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.RejectedRowException;
 import io.anabranch.protocol.client.StaleSchemaException;
+import io.anabranch.query.run.MemoryBudget;
 import io.anabranch.sql.syntax.Copy;
 import io.anabranch.sql.syntax.Parsed;
-import io.anabranch.sql.syntax.Write;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -372,7 +371,7 @@ final class Conversation implements AutoCloseable {
     // Waiting to see is safe, since the client gets no answer before it sends Sync or Flush.
     if (work.isEmpty()
         && portal.statement.shared != null
-        && portal.statement.shared.statement() instanceof Write) {
+        && portal.statement.shared.statement().writes()) {
       input.awaitMore();
     }
     // The Sync behind a COPY's Execute arrives during the COPY, which ignores it.

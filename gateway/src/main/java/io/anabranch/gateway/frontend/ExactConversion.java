@@ -2,7 +2,6 @@ package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.gateway.exec.Formula;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
@@ -11,6 +10,7 @@ import io.anabranch.model.expr.Frame;
 import io.anabranch.model.expr.Typing;
 import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.Type;
+import io.anabranch.query.run.Formula;
 import java.util.Collections;
 import org.jspecify.annotations.Nullable;
 

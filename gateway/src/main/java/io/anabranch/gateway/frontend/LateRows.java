@@ -1,11 +1,11 @@
 package io.anabranch.gateway.frontend;
 
-import io.anabranch.gateway.exec.Execution;
-import io.anabranch.gateway.exec.ResultColumn;
-import io.anabranch.gateway.exec.RowOrder;
-import io.anabranch.gateway.exec.RowSource;
-import io.anabranch.gateway.exec.Sorter;
 import io.anabranch.gateway.plan.Planned;
+import io.anabranch.query.bind.ResultColumn;
+import io.anabranch.query.run.Execution;
+import io.anabranch.query.run.RowOrder;
+import io.anabranch.query.run.RowSource;
+import io.anabranch.query.run.Sorter;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Statement;
 import java.util.List;
@@ -30,13 +30,10 @@ final class LateRows implements RowSource {
   }
 
   static boolean mayComeFrom(Statement statement, Planned plan) {
-    return statement instanceof Query query
+    return statement instanceof Query
         && plan.usesTables()
         && plan.effect() == Planned.Effect.READS
-        && !(query.from() instanceof Query.FromTable
-            && query.with().isEmpty()
-            && query.unions().isEmpty()
-            && plan.slots().computeNothing());
+        && !(plan.tables().isOneScan() && plan.slots().computeNothing());
   }
 
   /** Computes the rows that remain, and keeps them in memory or on disk. */

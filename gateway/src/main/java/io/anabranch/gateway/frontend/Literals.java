@@ -55,32 +55,20 @@ final class Literals {
               new Write.Values(rows.rows().stream().map(this::terms).toList()),
               insert.onConflict(),
               insert.returning());
-      case Write.Update update ->
+      case Write.Update update when update.from() == null ->
           new Write.Update(
               update.table(),
               update.assignments().stream()
                   .map(set -> new Write.Assignment(set.column(), term(set.value())))
                   .toList(),
+              null,
               condition(update.table(), update.where()),
               update.returning());
-      case Write.Delete delete ->
+      case Write.Delete delete when delete.using() == null ->
           new Write.Delete(
-              delete.table(), condition(delete.table(), delete.where()), delete.returning());
+              delete.table(), null, condition(delete.table(), delete.where()), delete.returning());
       case Query query when query.from() instanceof Query.FromTable table ->
-          new Query(
-              query.with(),
-              query.distinct(),
-              query.distinctOn(),
-              query.outputs(),
-              table,
-              condition(table, query.where()),
-              query.groupBy(),
-              query.having(),
-              query.unions(),
-              query.orderBy(),
-              query.limit(),
-              query.offset(),
-              query.locking());
+          query.withWhere(condition(table, query.where()));
       default -> statement;
     };
   }

@@ -4,7 +4,7 @@ import com.google.common.collect.Maps;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
-import io.anabranch.gateway.limits.MemoryBudget;
+import io.anabranch.query.run.MemoryBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,10 +2,10 @@ package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.gateway.exec.CatalogType;
-import io.anabranch.gateway.exec.Slots;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
+import io.anabranch.query.run.CatalogType;
+import io.anabranch.query.run.Slots;
 import org.jspecify.annotations.Nullable;
 
 /** The type in which a client sends a parameter: one value of it, or an array. */

@@ -2,12 +2,8 @@ package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.Outcome;
-import io.anabranch.gateway.exec.ResultColumn;
-import io.anabranch.gateway.exec.RowOrder;
-import io.anabranch.gateway.exec.RowSource;
-import io.anabranch.gateway.exec.Sorter;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.IndexWait;
 import io.anabranch.gateway.session.Session;
@@ -15,6 +11,11 @@ import io.anabranch.gateway.session.Work;
 import io.anabranch.protocol.client.RejectedRowException;
 import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.query.bind.ResultColumn;
+import io.anabranch.query.run.Execution;
+import io.anabranch.query.run.RowOrder;
+import io.anabranch.query.run.RowSource;
+import io.anabranch.query.run.Sorter;
 import io.anabranch.sql.syntax.SessionStatement;
 import java.util.List;
 import java.util.Objects;
@@ -128,12 +129,12 @@ final class PlanRunner {
       portal.resultFormats.requireFor(columns.size(), "result columns");
     }
     enter(plan, alone && !reshaped);
-    Execution execution = new Execution(session, plan.slots(), portal.parameters.values(plan));
+    Execution execution = Exchange.begin(session, plan.slots(), portal.parameters.values(plan));
     boolean locks = plan.effect() == Planned.Effect.LOCKS;
     boolean cursor = portal.isCursor() && !alone && !plan.writes();
     boolean skips = cursor && plan.tables().skipsChangedRows();
     if (cursor) {
-      execution.noteCursor();
+      Exchange.of(execution).noteCursor();
     }
     try {
       Outcome outcome = plan.command().run(execution);
@@ -151,7 +152,7 @@ final class PlanRunner {
         // The transaction may yet change a locking cursor's first row.
         rows = skips ? rows : rows.prefetched();
         if (plan.usesTables()) {
-          execution.requireSchema(plan.schemaVersion());
+          Exchange.of(execution).requireSchema(execution, plan.schemaVersion());
         }
       }
       // After a swap, no shard can show the transaction's writes in the schema of a later read.
@@ -160,7 +161,9 @@ final class PlanRunner {
           cursor && late && plan.tables().read().stream().anyMatch(work::hasWritten);
       // Whatever can fail must fail before the commit, and the commit before any row is sent. A
       // query locks all its rows before it sends one, since it may have to start again for any.
-      if ((locks && !skips) || readsOwnWritesLate || (alone && reshaped && plan.writes())) {
+      if ((locks && !skips)
+          || readsOwnWritesLate
+          || (plan.writes() && ((alone && reshaped) || outcome.count() == Outcome.ROWS_SENT))) {
         rows =
             Sorter.sort(
                 execution,

@@ -2,9 +2,9 @@ package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.gateway.exec.Outcome;
-import io.anabranch.gateway.exec.ResultColumn;
-import io.anabranch.gateway.plan.Positions;
 import io.anabranch.gateway.session.Session;
+import io.anabranch.query.bind.Positions;
+import io.anabranch.query.bind.ResultColumn;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

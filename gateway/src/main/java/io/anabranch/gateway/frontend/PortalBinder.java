@@ -1,10 +1,12 @@
 package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.SqlException;
-import io.anabranch.gateway.exec.Execution;
-import io.anabranch.gateway.exec.RowSource;
+import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.Session;
+import io.anabranch.query.bind.QueryBinder;
+import io.anabranch.query.run.Execution;
+import io.anabranch.query.run.RowSource;
 import io.anabranch.sql.syntax.Query;
 
 /** Does for a new portal what PostgreSQL does at Bind, so that each error comes when it would. */
@@ -36,7 +38,9 @@ final class PortalBinder {
    * before it asks for them.
    */
   void fixRows(Portal portal, SharedStatement statement) {
-    if (!(statement.statement() instanceof Query) || !statement.plan(session).usesTables()) {
+    if (!(statement.statement() instanceof Query)
+        || statement.statement().writes()
+        || !statement.plan(session).usesTables()) {
       return;
     }
     session.cancellation().start(session.settings().statementTimeout());
@@ -50,10 +54,9 @@ final class PortalBinder {
     var values = portal.parameters.values(plan);
     // PostgreSQL computes constants as it plans, so SELECT 1 / 0 fails before it is executed.
     if (statement.statement() instanceof Query query
-        && query.from() == null
-        && query.unions().isEmpty()
-        && plan.slots().areAllPlainParameters()) {
-      try (Execution execution = new Execution(session, plan.slots(), values);
+        && QueryBinder.isOneRowOfValues(query)
+        && plan.slots().computeNothing()) {
+      try (Execution execution = Exchange.begin(session, plan.slots(), values);
           RowSource rows = plan.command().run(execution).rows()) {
         rows.next();
       }

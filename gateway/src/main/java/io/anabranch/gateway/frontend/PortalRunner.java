@@ -4,10 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.copy.CopyIn;
 import io.anabranch.gateway.copy.CopyOut;
-import io.anabranch.gateway.exec.CatalogType;
 import io.anabranch.gateway.exec.Outcome;
-import io.anabranch.gateway.exec.ResultColumn;
-import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.introspect.Oids;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.Session;
@@ -18,12 +15,14 @@ import io.anabranch.model.type.BinaryFormat;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Zone;
+import io.anabranch.query.bind.ResultColumn;
+import io.anabranch.query.run.CatalogType;
+import io.anabranch.query.run.RowSource;
 import io.anabranch.sql.syntax.Copy;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.SessionStatement;
 import io.anabranch.sql.syntax.Statement;
-import io.anabranch.sql.syntax.Write;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -207,7 +206,7 @@ final class PortalRunner {
       return new Portal.Started(Outcome.done(commands.run(command, portal)));
     }
     batch.noteStatement();
-    if (statement.statement() instanceof Write || statement.statement() instanceof Copy.In) {
+    if (statement.statement().writes() || statement.statement() instanceof Copy.In) {
       objects.shieldPortalsFromWrite();
     }
     // No shard sees an EXPLAIN, so none could say that its plan is stale.

@@ -1,8 +1,8 @@
 package io.anabranch.gateway.frontend;
 
-import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.gateway.plan.Planned;
-import io.anabranch.gateway.plan.Positions;
+import io.anabranch.query.bind.Positions;
+import io.anabranch.query.bind.ResultColumn;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.anabranch.gateway.frontend;
 
-import io.anabranch.gateway.limits.MemoryBudget;
+import io.anabranch.query.run.MemoryBudget;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Parsed;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.anabranch.gateway.introspect;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
-import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -11,6 +11,7 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.query.run.Execution;
 import io.anabranch.sql.edit.DefaultNames;
 import io.anabranch.sql.print.SqlPrinter;
 import io.anabranch.sql.syntax.RelationName;
@@ -155,7 +156,8 @@ final class Catalog {
   }
 
   static Catalog of(Execution execution) {
-    return execution.once(Catalog.class, Catalog.class, () -> new Catalog(execution.session()));
+    return execution.once(
+        Catalog.class, Catalog.class, () -> new Catalog(Exchange.of(execution).session()));
   }
 
   /** Returns the name of a column's counter, if it has one. */

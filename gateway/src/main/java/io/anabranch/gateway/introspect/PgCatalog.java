@@ -1,11 +1,12 @@
 package io.anabranch.gateway.introspect;
 
 import com.google.common.collect.ImmutableMap;
-import io.anabranch.gateway.exec.CatalogType;
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
+import io.anabranch.query.run.ArrayText;
+import io.anabranch.query.run.CatalogType;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.List;
 import java.util.Locale;

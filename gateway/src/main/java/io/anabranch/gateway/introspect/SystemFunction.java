@@ -1,8 +1,9 @@
 package io.anabranch.gateway.introspect;
 
-import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.type.Type;
+import io.anabranch.query.run.Execution;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ public record SystemFunction(Type result, List<Type> parameters, int required, B
   /** One call's arguments. */
   record Call(Execution execution, List<Object> arguments) {
     Session session() {
-      return execution.session();
+      return Exchange.of(execution).session();
     }
 
     Catalog catalog() {

@@ -15,6 +15,7 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
+import io.anabranch.query.run.ArrayText;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.print.SqlPrinter;

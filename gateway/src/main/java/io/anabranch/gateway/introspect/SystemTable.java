@@ -1,11 +1,11 @@
 package io.anabranch.gateway.introspect;
 
-import io.anabranch.gateway.exec.CatalogType;
-import io.anabranch.gateway.exec.Execution;
-import io.anabranch.gateway.exec.Relation;
-import io.anabranch.gateway.exec.ResultColumn;
-import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.model.type.Type;
+import io.anabranch.query.bind.ResultColumn;
+import io.anabranch.query.run.CatalogType;
+import io.anabranch.query.run.Execution;
+import io.anabranch.query.run.Relation;
+import io.anabranch.query.run.RowSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A system catalog or view, whose rows are made from objects of the present schema, a function for
  * each column.
  */
-public final class SystemTable<T> implements Relation.Resident {
+public final class SystemTable<T> implements Relation {
   private final Function<Catalog, List<T>> objects;
   private final List<ResultColumn> columns = new ArrayList<>();
   private final List<Function<T, @Nullable Object>> values = new ArrayList<>();

@@ -13,8 +13,6 @@ public final class Limits {
   /** One row in its stored encoding. */
   public static final int ROW_BYTES = 8 << 20;
 
-  public static final int RESULT_COLUMNS = 1664;
-
   public static final int ARRAY_ELEMENTS = 65_535;
 
   public static final int CONNECTIONS = 4096;
@@ -24,20 +22,6 @@ public final class Limits {
 
   /** The settings that differ from each savepoint of a transaction to the next, together. */
   public static final int SAVED_SETTING_CHARACTERS = 2_000_000;
-
-  /** What one sort holds in memory before it spills to disk. */
-  public static final int SORT_MEMORY_BYTES = 32 << 20;
-
-  /** What one sort may spill. */
-  public static final long SORT_DISK_BYTES = 16L << 30;
-
-  /** What one statement may hold for groups, distinct values or returned rows. */
-  public static final long STATEMENT_MEMORY_BYTES = 256L << 20;
-
-  /**
-   * The key ranges that IN lists may multiply into. Past it, a wider range is scanned and filtered.
-   */
-  public static final int KEY_RANGES = 100_000;
 
   public static final Duration AUTHENTICATION_TIME = Duration.ofSeconds(20);
 

@@ -2,7 +2,6 @@ package io.anabranch.gateway.plan;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.gateway.exec.ResultColumn;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.IndexZones;
@@ -13,6 +12,9 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.sql.Operation;
+import io.anabranch.query.access.Constraints;
+import io.anabranch.query.algebra.StoredRow;
+import io.anabranch.query.bind.Names;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Write;
 import java.util.List;
@@ -34,25 +36,23 @@ record Conflicts(
     List<Operation.Assignment> assignments,
     @Nullable Expr condition,
     List<Expr.Parameter> excluded) {
-  static Conflicts plan(Planning planning, Table table, Write.Insert insert) {
+  static Conflicts plan(WriteTarget target, Write.Insert insert) {
+    Table table = target.row().table();
     Write.OnConflict clause = insert.onConflict();
     if (clause == null) {
       return new Conflicts(false, List.of(), List.of(), null, List.of());
     }
-    Names names = WritePlanner.scope(planning, table, insert.table());
-    List<IndexId> arbiters = arbiters(table, clause, names.binder());
-    List<Expr.Parameter> excluded =
-        names.add(
-            "excluded",
-            table.columns().stream()
-                .map(column -> new ResultColumn(column.name(), column.type()))
-                .toList(),
-            Set.of());
+    Names names = target.names();
+    List<IndexId> arbiters = arbiters(target.row(), clause, names.binder());
+    List<Expr.Parameter> excluded = names.addRow("excluded", NewTablePlanner.columns(table));
     return new Conflicts(
         true,
         arbiters,
-        WritePlanner.assignments(table, clause.assignments(), names),
-        clause.where() == null ? null : names.binder().condition(clause.where(), "WHERE"),
+        WritePlanner.mapped(
+            WritePlanner.assignments(table, clause.assignments(), names), target::onInsertingShard),
+        clause.where() == null
+            ? null
+            : target.onInsertingShard(names.binder().condition(clause.where(), "WHERE")),
         excluded);
   }
 
@@ -60,12 +60,13 @@ record Conflicts(
     return handled
         ? new Operation.OnConflict(
             arbiters,
-            WritePlanner.renumbered(assignments, renumber),
+            WritePlanner.mapped(assignments, renumber),
             condition == null ? null : renumber.apply(condition))
         : null;
   }
 
-  private static List<IndexId> arbiters(Table table, Write.OnConflict clause, Binder binder) {
+  private static List<IndexId> arbiters(StoredRow row, Write.OnConflict clause, Binder binder) {
+    Table table = row.table();
     if (clause.constraint() != null) {
       return List.of(named(table, clause.constraint()));
     }
@@ -77,12 +78,13 @@ record Conflicts(
           SqlState.SYNTAX_ERROR,
           "ON CONFLICT DO UPDATE requires inference specification or constraint name");
     }
-    Set<Expr> target = plain(clause.target().stream().map(binder::bind));
+    Set<Expr> target = plain(clause.target().stream().map(binder::bind).map(row::stored));
     Constraints where =
         new Constraints(
             clause.targetWhere() == null
                 ? List.of()
-                : Exprs.conjuncts(plain(binder.condition(clause.targetWhere(), "WHERE"))));
+                : Exprs.conjuncts(
+                    plain(row.stored(binder.condition(clause.targetWhere(), "WHERE")))));
     List<IndexId> arbiters =
         Stream.concat(
                 Stream.of(table.primaryKey().id())

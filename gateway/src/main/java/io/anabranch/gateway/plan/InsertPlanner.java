@@ -1,19 +1,15 @@
 package io.anabranch.gateway.plan;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Defaults;
-import io.anabranch.gateway.exec.Execution;
-import io.anabranch.gateway.exec.Formula;
+import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.Outcome;
-import io.anabranch.gateway.exec.Relation;
 import io.anabranch.gateway.exec.RowBatch;
-import io.anabranch.gateway.exec.RowOrder;
-import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.exec.ShardStep;
-import io.anabranch.gateway.exec.Sorter;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
@@ -22,6 +18,19 @@ import io.anabranch.model.type.Type;
 import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.sql.Operation;
+import io.anabranch.query.bind.BoundQuery;
+import io.anabranch.query.bind.Names;
+import io.anabranch.query.bind.Outputs;
+import io.anabranch.query.bind.QueryBinder;
+import io.anabranch.query.place.Step;
+import io.anabranch.query.run.Execution;
+import io.anabranch.query.run.Formula;
+import io.anabranch.query.run.Paging;
+import io.anabranch.query.run.Relation;
+import io.anabranch.query.run.RowLists;
+import io.anabranch.query.run.RowOrder;
+import io.anabranch.query.run.RowSource;
+import io.anabranch.query.run.Sorter;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
@@ -33,10 +42,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Plans INSERT. The gateway computes each row, and the shard that owns it does the rest. */
@@ -45,22 +52,30 @@ final class InsertPlanner {
 
   private final Planning planning;
   private final Write.Insert insert;
+  private final Names names;
+  private final List<Step> inputs = new ArrayList<>();
   private final Table table;
   private final List<Column> targets;
   private final List<Expr> defaults;
 
-  InsertPlanner(Planning planning, Write.Insert insert) {
+  InsertPlanner(Planning planning, Write.Insert insert, Names names) {
     this(
         planning,
         insert,
+        names,
         planning.table(insert.table().name()),
-        column -> Defaults.of(column, planning.slots));
+        column -> Defaults.of(column, planning.slots()));
   }
 
   InsertPlanner(
-      Planning planning, Write.Insert insert, Table table, Function<Column, Expr> defaultOf) {
+      Planning planning,
+      Write.Insert insert,
+      Names names,
+      Table table,
+      Function<Column, Expr> defaultOf) {
     this.planning = planning;
     this.insert = insert;
+    this.names = names;
     this.table = table;
     this.targets = Defaults.columns(table, insert.columns());
     this.defaults = table.columns().stream().map(defaultOf).toList();
@@ -76,40 +91,48 @@ final class InsertPlanner {
 
   WritePlan plan() {
     Relation rows = rows();
-    Names names = WritePlanner.scope(planning, table, insert.table());
-    Conflicts conflicts = Conflicts.plan(planning, table, insert);
-    Outputs returning = WritePlanner.returning(insert.returning(), names);
+    var target = new WriteTarget(planning, insert, null, names);
+    Conflicts conflicts = Conflicts.plan(new WriteTarget(planning, insert, null, names), insert);
+    Outputs returning = target.returning(insert.returning(), () -> {});
+    List<Type> returnedTypes = returning.types();
     ShardStep step =
         ShardStep.of(
-            planning.schema,
+            planning.schema(),
             table,
             conflicts.excluded(),
             renumber ->
                 new Operation.Insert(
                     table.id(),
                     conflicts.operation(renumber),
-                    returning.values.stream().map(renumber).toList()));
+                    returning.values().stream()
+                        .map(target::onInsertingShard)
+                        .map(renumber)
+                        .toList()));
     Insertion insertion =
         new Insertion(
             new RowBatch.Target(table),
             step,
-            Mover.of(planning.schema, table, conflicts.assignments()),
+            Mover.of(planning.schema(), table, conflicts.assignments()),
             possibleBackfills(conflicts));
-    planning.steps.add("Insert on " + table.name());
+    String label = WritePlanner.label("INSERT", table);
     if (insert.rows() instanceof Write.Values) {
       return new WritePlan(
           "INSERT",
-          returning.columns,
+          returning.columns(),
           insertion.mover() == null,
+          label,
+          inputs,
           execution -> insertion.atOnce(execution, rows.open(execution)));
     }
     // DO UPDATE must see all rows together, to refuse one that it would change twice.
     return new WritePlan(
         "INSERT",
-        returning.columns,
+        returning.columns(),
         false,
+        label,
+        inputs,
         conflicts.assignments().isEmpty()
-            ? execution -> insertion.inBatches(execution, rows.open(execution), returning.types())
+            ? execution -> insertion.inBatches(execution, rows.open(execution), returnedTypes)
             : execution -> insertion.atOnce(execution, rows.open(execution)));
   }
 
@@ -119,8 +142,7 @@ final class InsertPlanner {
       updates.add(KeylessUpdates.byKey(table, conflicts.assignments()));
     }
     Set<TableId> sources =
-        Stream.concat(planning.plainReads.stream(), planning.lockingReads.stream())
-            .map(access -> access.source(UnaryOperator.identity()).table())
+        Sets.union(planning.shards().tables().read(), planning.shards().tables().locked()).stream()
             .filter(source -> !source.equals(table.id()))
             .collect(Collectors.toSet());
     if (insert.rows() instanceof Write.Selected && !sources.isEmpty()) {
@@ -132,7 +154,7 @@ final class InsertPlanner {
   private record Insertion(
       RowBatch.Target target, ShardStep step, @Nullable Mover mover, List<KeylessUpdate> updates) {
     Outcome atOnce(Execution execution, RowSource rows) {
-      RowBatch batch = new RowBatch(target, execution.shardCount());
+      RowBatch batch = new RowBatch(target, Exchange.of(execution).shardCount());
       rows.drain(row -> {
         execution.hold(row, "the rows of an INSERT");
         batch.add(row, 0);
@@ -146,7 +168,7 @@ final class InsertPlanner {
       try (rows) {
         List<Object> row = rows.next();
         do {
-          RowBatch batch = new RowBatch(target, execution.shardCount());
+          RowBatch batch = new RowBatch(target, Exchange.of(execution).shardCount());
           for (; row != null && !batch.isFull(); row = rows.next()) {
             batch.add(row, 0);
           }
@@ -173,7 +195,7 @@ final class InsertPlanner {
   }
 
   private Relation values(List<List<Term>> rows) {
-    Binder binder = new Names(planning).binder();
+    Binder binder = names.binder();
     List<Formula> fallback = Formula.all(defaults);
     List<List<Formula>> formulas = new ArrayList<>();
     for (List<Term> terms : rows) {
@@ -226,10 +248,10 @@ final class InsertPlanner {
   }
 
   private Relation selected(Query query) {
-    QueryPlan source =
-        QueryPlanner.plan(query, new Names(planning), targets.stream().map(Column::type).toList());
+    BoundQuery source =
+        QueryBinder.bind(query, names.inner(), targets.stream().map(Column::type).toList());
     checkWidth(source.columns().size());
-    List<Expr.Parameter> registers = planning.slots.registers(source.types());
+    List<Expr.Parameter> registers = planning.slots().registers(source.types());
     List<Expr> row = new ArrayList<>(defaults);
     for (int i = 0; i < registers.size(); i++) {
       Column column = targets.get(i);
@@ -238,15 +260,17 @@ final class InsertPlanner {
       }
     }
     List<Formula> formulas = Formula.all(row);
+    Step step = planning.placer().plan(source.node());
+    inputs.add(step);
     // A query of tables is read to its end first, or it might meet the rows that it inserts.
     Relation rows =
-        planning.tableReads == 0
-            ? source.rows()
+        !planning.shards().readsAny()
+            ? step
             : execution ->
                 Sorter.sort(
                     execution,
-                    source.rows().open(execution),
-                    source.types(),
+                    step.open(execution),
+                    RowLists.types(registers),
                     RowOrder.NONE,
                     Paging.ALL);
     return execution ->

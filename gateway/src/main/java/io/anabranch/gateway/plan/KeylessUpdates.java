@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import io.anabranch.gateway.exec.Access;
-import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.ShardStep;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -16,6 +16,10 @@ import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation.Assignment;
+import io.anabranch.query.access.AccessChooser;
+import io.anabranch.query.algebra.StoredRow;
+import io.anabranch.query.run.Execution;
+import io.anabranch.query.run.Slots;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.Collections;
 import java.util.List;
@@ -55,14 +59,14 @@ final class KeylessUpdates {
     if (!isOnBranch(execution) || routed.isEmpty()) {
       return step.run(execution, routed);
     }
-    Transaction transaction = execution.session().work().transaction();
+    Transaction transaction = Exchange.of(execution).session().work().transaction();
     Result result = step.run(execution, routed);
     updates.forEach(update -> transaction.note(Collections.min(routed.keySet()), update));
     return result;
   }
 
   private static boolean isOnBranch(Execution execution) {
-    return !execution.session().databaseId().equals(DatabaseId.PRODUCTION);
+    return !Exchange.of(execution).session().databaseId().equals(DatabaseId.PRODUCTION);
   }
 
   static KeylessUpdate byKey(Table table, List<Assignment> assignments) {
@@ -130,5 +134,38 @@ final class KeylessUpdates {
             part instanceof Expr.Parameter slot
                 ? Exprs.constant(slot.type(), execution.get(slot.index()))
                 : part);
+  }
+
+  /** Describes an update whose values or rows come from a query, which no USING can stand for. */
+  static KeylessUpdate ofJoin(
+      StoredRow row, List<Expr> conditions, List<Assignment> assignments, Slots slots) {
+    Table table = row.table();
+    List<Expr> given =
+        conditions.stream().map(row::stored).filter(slots::readsOnlyParameters).toList();
+    return new Access(new AccessChooser(table, given).choose(List.of(), false)).isByFullKey()
+        ? byKey(table, assignments)
+        : new KeylessUpdate(
+            table.id(),
+            assignments.stream().map(Assignment::column).collect(toSet()),
+            null,
+            null,
+            null);
+  }
+
+  /**
+   * Has a branch remember updates, whether or not they found a row, by running their step on no
+   * key.
+   */
+  static void note(ShardStep step, Execution execution, List<KeylessUpdate> updates) {
+    if (isOnBranch(execution) && !updates.isEmpty()) {
+      run(
+              step,
+              execution,
+              Map.of(
+                  Exchange.of(execution).session().database().shards().first(),
+                  step.arguments(execution).withKeys(List.of())),
+              updates)
+          .close();
+    }
   }
 }

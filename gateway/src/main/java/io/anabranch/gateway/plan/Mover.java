@@ -1,12 +1,13 @@
 package io.anabranch.gateway.plan;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.RowBatch;
 import io.anabranch.gateway.exec.ShardStep;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.sql.Operation;
+import io.anabranch.query.run.Execution;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ record Mover(RowBatch.Target target, ShardStep insert) {
 
   void move(Execution execution, List<Bytes> rows) {
     if (!rows.isEmpty()) {
-      RowBatch batch = new RowBatch(target, execution.shardCount());
+      RowBatch batch = new RowBatch(target, Exchange.of(execution).shardCount());
       rows.forEach(batch::addMoved);
       insert.run(execution, batch.route(insert.arguments(execution))).close();
     }

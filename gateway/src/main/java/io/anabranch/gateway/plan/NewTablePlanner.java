@@ -3,18 +3,22 @@ package io.anabranch.gateway.plan;
 import com.google.common.collect.Lists;
 import io.anabranch.base.SqlException;
 import io.anabranch.gateway.exec.Defaults;
-import io.anabranch.gateway.exec.Execution;
-import io.anabranch.gateway.exec.Formula;
+import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.Outcome;
-import io.anabranch.gateway.exec.Relation;
-import io.anabranch.gateway.exec.ResultColumn;
-import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.session.NewTables;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
+import io.anabranch.query.bind.Listing;
+import io.anabranch.query.bind.Names;
+import io.anabranch.query.bind.Outputs;
+import io.anabranch.query.bind.ResultColumn;
+import io.anabranch.query.run.Execution;
+import io.anabranch.query.run.Formula;
+import io.anabranch.query.run.Relation;
+import io.anabranch.query.run.RowSource;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
@@ -22,8 +26,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,9 @@ final class NewTablePlanner {
     void run(Execution execution, NewTables.Change change, Runnable changed);
   }
 
+  private final Planning planning;
+  private final Write.OfTable write;
+  private final Names outer;
   private final Table table;
   private final Names names;
   private final List<Expr.Parameter> registers;
@@ -43,10 +48,13 @@ final class NewTablePlanner {
   /** A row's values with its generated columns computed, over the registers. */
   private final List<Formula> completed;
 
-  private NewTablePlanner(Planning planning, Table table, String alias) {
+  NewTablePlanner(Planning planning, Table table, Write.OfTable write, Names outer) {
+    this.planning = planning;
+    this.write = write;
+    this.outer = outer;
     this.table = table;
-    this.names = new Names(planning);
-    this.registers = names.add(alias, columns(table), Set.of());
+    this.names = outer.inner();
+    this.registers = names.addRow(write.table().alias(), columns(table));
     Map<ColumnId, Expr> values = new HashMap<>();
     for (int i = 0; i < registers.size(); i++) {
       values.put(table.columns().get(i).id(), registers.get(i));
@@ -58,28 +66,29 @@ final class NewTablePlanner {
             .toList();
   }
 
-  /** Returns a planner if the target is a new table. */
-  static Optional<NewTablePlanner> of(Planning planning, Query.FromTable target) {
-    return planning
-        .newTables
-        .apply(target.name())
-        .map(table -> new NewTablePlanner(planning, table, target.alias()));
+  WritePlan plan() {
+    return switch (write) {
+      case Write.Insert insert -> insert(insert);
+      case Write.Update update when update.from() == null -> update(update);
+      case Write.Delete delete when delete.using() == null -> delete(delete);
+      default ->
+          throw SqlException.unsupported("a joined write to a table that its transaction creates");
+    };
   }
 
-  static QueryPlan scan(Planning planning, Table table) {
-    planning.tableReads++;
-    return new QueryPlan(
+  static Listing scan(Table table) {
+    return new Listing(
         columns(table),
         execution ->
             RowSource.of(Lists.transform(held(execution).rows(table), NewTables.Row::values)));
   }
 
-  WritePlan insert(Write.Insert insert) {
+  private WritePlan insert(Write.Insert insert) {
     if (insert.onConflict() != null) {
       throw SqlException.unsupported("ON CONFLICT on a table that its transaction creates");
     }
-    Relation rows = new InsertPlanner(names.planning, insert, table, this::defaultOf).rows();
-    return plan(
+    Relation rows = new InsertPlanner(planning, insert, outer, table, this::defaultOf).rows();
+    return changing(
         "INSERT",
         InsertPlanner.TAG,
         insert.returning(),
@@ -91,13 +100,13 @@ final class NewTablePlanner {
                 }));
   }
 
-  WritePlan update(Write.Update update) {
+  private WritePlan update(Write.Update update) {
     Formula condition = condition(update.where());
     List<Expr> values = new ArrayList<>(registers);
     WritePlanner.assignments(table, update.assignments(), names)
         .forEach(set -> values.set(table.position(set.column()), set.value()));
     List<Formula> assigned = Formula.all(values);
-    return plan(
+    return changing(
         "UPDATE",
         "UPDATE",
         update.returning(),
@@ -112,22 +121,24 @@ final class NewTablePlanner {
                 }));
   }
 
-  WritePlan delete(Write.Delete delete) {
+  private WritePlan delete(Write.Delete delete) {
     Formula condition = condition(delete.where());
-    return plan(
+    return changing(
         "DELETE",
         "DELETE",
         delete.returning(),
         (execution, change, changed) -> removeWhere(condition, execution, change, changed));
   }
 
-  private WritePlan plan(String verb, String tag, List<Query.Output> outputs, Changer changer) {
+  private WritePlan changing(String verb, String tag, List<Query.Output> outputs, Changer changer) {
     Outputs returning = new Outputs(outputs, names, names.binder(), List.of());
-    List<Formula> formulas = Formula.all(returning.values);
+    List<Formula> formulas = Formula.all(returning.values());
     return new WritePlan(
         verb,
-        returning.columns,
+        returning.columns(),
         false,
+        WritePlanner.label(verb, table),
+        List.of(),
         execution -> {
           NewTables.Change change = held(execution).change(table);
           List<List<Object>> returned = new ArrayList<>();
@@ -170,18 +181,20 @@ final class NewTablePlanner {
 
   private Expr defaultOf(Column column) {
     return column.identity() == null
-        ? Defaults.of(column, names.planning.slots)
-        : names.planning.slots.computed(
-            column.type(), execution -> held(execution).next(table, column));
+        ? Defaults.of(column, names.binding().slots())
+        : names
+            .binding()
+            .slots()
+            .computed(column.type(), execution -> held(execution).next(table, column));
   }
 
-  private static List<ResultColumn> columns(Table table) {
+  static List<ResultColumn> columns(Table table) {
     return table.columns().stream()
         .map(column -> new ResultColumn(column.name(), column.type()))
         .toList();
   }
 
   private static NewTables held(Execution execution) {
-    return execution.session().work().newTables();
+    return Exchange.of(execution).session().work().newTables();
   }
 }

@@ -66,13 +66,19 @@ public final class ParameterUses {
   private void statement(Statement statement) {
     switch (statement) {
       case Query query -> query(query, _ -> Use.PASSED_ON);
+      case Write.With with -> {
+        commons(with.commons());
+        statement(with.write());
+      }
       case Write.Insert insert -> insert(insert);
       case Write.Update update -> {
         assignments(tables.apply(update.table().name()), update.assignments());
+        source(update.from());
         other(update.where());
         returning(update.returning());
       }
       case Write.Delete delete -> {
+        source(delete.using());
         other(delete.where());
         returning(delete.returning());
       }
@@ -135,7 +141,7 @@ public final class ParameterUses {
     List<Term> keys =
         Stream.of(
                 query.distinctOn().stream(),
-                query.groupBy().stream(),
+                query.groupBy().stream().flatMap(List::stream),
                 query.orderBy().stream().map(Query.SortKey::value))
             .<Term>flatMap(terms -> terms)
             .toList();
@@ -150,15 +156,25 @@ public final class ParameterUses {
     }
     keys.forEach(this::other);
     Stream.of(query.where(), query.having(), query.limit(), query.offset()).forEach(this::other);
-    query.with().forEach(common -> subquery(common.query()));
+    commons(query.with());
+    query.windows().forEach(named -> named.window().terms().forEach(this::other));
     query.unions().forEach(union -> subquery(union.query()));
-    if (query.from() != null) {
-      source(query.from());
+    source(query.from());
+  }
+
+  private void commons(List<Query.Common> commons) {
+    for (Query.Common common : commons) {
+      if (common.body() instanceof Query query) {
+        subquery(query);
+      } else {
+        statement(common.body());
+      }
     }
   }
 
-  private void source(Query.Source source) {
+  private void source(Query.@Nullable Source source) {
     switch (source) {
+      case null -> {}
       case Query.FromTable _ -> {}
       case Query.FromFunction function -> other(function.call());
       case Query.FromQuery inner -> subquery(inner.query());
@@ -188,11 +204,7 @@ public final class ParameterUses {
       case Term.Name name when "excluded".equals(name.qualifier()) ->
           excluded.merge(name.name(), use, Use::or);
       case Term.Subquery subquery -> subquery(subquery.query());
-      case Term.Window window -> {
-        other(window.call());
-        window.partitionBy().forEach(this::other);
-        window.orderBy().forEach(key -> other(key.value()));
-      }
+
       default -> {
         Use ofOperands = useOfOperands(term, use);
         term.children().forEach(operand -> term(operand, ofOperands));

@@ -1,11 +1,12 @@
 package io.anabranch.gateway.plan;
 
-import io.anabranch.gateway.exec.Execution;
 import io.anabranch.gateway.exec.Outcome;
-import io.anabranch.gateway.exec.ResultColumn;
-import io.anabranch.gateway.exec.Slots;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.Type;
+import io.anabranch.query.bind.Positions;
+import io.anabranch.query.bind.ResultColumn;
+import io.anabranch.query.run.Execution;
+import io.anabranch.query.run.Slots;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +42,11 @@ public record Planned(
   /**
    * The stored tables that it reads, and those whose rows it locks.
    *
+   * @param isOneScan whether its rows are those that one request to the shards gives
    * @param skipsChangedRows whether its cursor leaves out the rows that its transaction changes
    */
-  public record Tables(Set<TableId> read, Set<TableId> locked, boolean skipsChangedRows) {}
+  public record Tables(
+      Set<TableId> read, Set<TableId> locked, boolean isOneScan, boolean skipsChangedRows) {}
 
   /** Runs the statement. */
   public interface Command {

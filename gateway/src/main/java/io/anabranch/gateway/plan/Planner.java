@@ -2,13 +2,20 @@ package io.anabranch.gateway.plan;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.Outcome;
-import io.anabranch.gateway.exec.ResultColumn;
-import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
+import io.anabranch.query.bind.BoundQuery;
+import io.anabranch.query.bind.Listing;
+import io.anabranch.query.bind.Names;
+import io.anabranch.query.bind.QueryBinder;
+import io.anabranch.query.bind.ResultColumn;
+import io.anabranch.query.bind.WithClause;
+import io.anabranch.query.place.Step;
+import io.anabranch.query.run.RowSource;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.SessionStatement;
@@ -42,23 +49,18 @@ public final class Planner {
     Planning planning =
         new Planning(schema, newTables, shardCount, declaredParameters, arrayCapacities);
     return switch (statement) {
-      case Query query ->
-          reading(
-              statement,
-              planning,
-              "SELECT",
-              Outcome.ROWS_SENT,
-              QueryPlanner.plan(query, new Names(planning), List.of()));
-      case Write write -> writing(statement, planning, write(planning, write));
-      case SessionStatement.Show show ->
-          reading(statement, planning, "SHOW", Outcome.NO_COUNT, show(show.name()));
-      case SessionStatement.Explain explain ->
-          reading(
-              statement,
-              planning,
-              "EXPLAIN",
-              Outcome.NO_COUNT,
-              explain(explain.statement(), planning));
+      case Query query -> query(query, planning);
+      case Write write -> writing(write, planning);
+      case SessionStatement.Show show -> {
+        Listing shown = show(show.name());
+        yield planning.finish(
+            show,
+            shown.columns(),
+            execution -> new Outcome("SHOW", Outcome.NO_COUNT, shown.rows().open(execution)),
+            Planned.Effect.READS,
+            "SHOW");
+      }
+      case SessionStatement.Explain explain -> explain(explain, planning);
       default ->
           throw SqlException.unsupported(
               "EXPLAIN of anything but SELECT, INSERT, UPDATE and DELETE");
@@ -79,96 +81,105 @@ public final class Planner {
                     SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
   }
 
-  private static Planned reading(
-      Statement statement, Planning planning, String command, long count, QueryPlan plan) {
-    return new Planned(
-        planning.schema.version(),
-        planning.parameters.types(),
-        planning.parameterUses(statement),
-        planning.arrays.used(),
-        planning.slots,
-        plan.columns(),
-        planning.positions,
-        planning.atOneInstant(
-            execution -> new Outcome(command, count, plan.rows().open(execution))),
-        planning.locks ? Planned.Effect.LOCKS : Planned.Effect.READS,
-        "SELECT FOR UPDATE",
-        planning.tableReads > 0,
-        planning.tables(),
-        planning.namesEnums,
-        planning.heapBytes(plan.columns()));
+  private static Planned query(Query query, Planning planning) {
+    BoundQuery bound = QueryBinder.bind(query, new Names(planning.binding()), List.of());
+    Step rows = planning.placer().planOutermost(bound.node());
+    planning.placer().planRemaining();
+    return planning.finish(
+        query,
+        bound.columns(),
+        planning.whole(execution -> new Outcome("SELECT", Outcome.ROWS_SENT, rows.open(execution))),
+        effectOfQuery(planning),
+        planning.writesInWith() ? "SELECT" : "SELECT FOR UPDATE");
   }
 
-  private static Planned writing(Statement statement, Planning planning, WritePlan plan) {
-    return new Planned(
-        planning.schema.version(),
-        planning.parameters.types(),
-        planning.parameterUses(statement),
-        planning.arrays.used(),
-        planning.slots,
+  private static Planned.Effect effectOfQuery(Planning planning) {
+    return planning.writesInWith()
+        ? Planned.Effect.WRITES
+        : planning.binding().locks() ? Planned.Effect.LOCKS : Planned.Effect.READS;
+  }
+
+  private static Planned writing(Write write, Planning planning) {
+    WritePlan plan = write(planning, write, new Names(planning.binding()));
+    planning.placer().planRemaining();
+    return planning.finish(
+        write,
         plan.returning().isEmpty() ? null : plan.returning(),
-        planning.positions,
-        planning.atOneInstant(plan.command()),
-        plan.atOnce() && !planning.locks ? Planned.Effect.WRITES_AT_ONCE : Planned.Effect.WRITES,
-        plan.verb(),
-        true,
-        planning.tables(),
-        planning.namesEnums,
-        planning.heapBytes(plan.returning()));
+        planning.whole(plan.command()),
+        plan.atOnce() && effectOfQuery(planning) == Planned.Effect.READS
+            ? Planned.Effect.WRITES_AT_ONCE
+            : Planned.Effect.WRITES,
+        plan.verb());
   }
 
-  static WritePlan write(Planning planning, Write write) {
+  static WritePlan write(Planning planning, Write write, Names names) {
     return switch (write) {
-      case Write.Insert insert ->
-          NewTablePlanner.of(planning, insert.table())
-              .map(planner -> planner.insert(insert))
-              .orElseGet(() -> new InsertPlanner(planning, insert).plan());
-      case Write.Update update ->
-          NewTablePlanner.of(planning, update.table())
-              .map(planner -> planner.update(update))
-              .orElseGet(() -> WritePlanner.update(planning, update));
-      case Write.Delete delete ->
-          NewTablePlanner.of(planning, delete.table())
-              .map(planner -> planner.delete(delete))
-              .orElseGet(() -> WritePlanner.delete(planning, delete));
+      case Write.With with ->
+          new WithClause(with, names).around(() -> write(planning, with.write(), names));
       case Write.Truncate truncate -> WritePlanner.truncate(planning, truncate);
+      case Write.OfTable one ->
+          planning
+              .findNewTable(one.table().name())
+              .map(table -> new NewTablePlanner(planning, table, one, names).plan())
+              .orElseGet(() -> WritePlanner.plan(planning, one, names));
     };
   }
 
-  private static QueryPlan show(@Nullable String name) {
+  private static Listing show(@Nullable String name) {
     if (name == null) {
-      return new QueryPlan(
+      return new Listing(
           List.of(new ResultColumn("name", Type.TEXT), new ResultColumn("setting", Type.TEXT)),
           execution ->
               RowSource.of(
                   Stream.of(Setting.values())
                       .map(setting ->
                           List.<Object>of(
-                              setting.label(), execution.session().settings().get(setting)))
+                              setting.label(),
+                              Exchange.of(execution).session().settings().get(setting)))
                       .toList()));
     }
     Setting setting = Setting.named(name);
-    return new QueryPlan(
+    return new Listing(
         List.of(new ResultColumn(setting.label(), Type.TEXT)),
-        execution -> RowSource.of(List.of(List.of(execution.session().settings().get(setting)))));
+        execution ->
+            RowSource.of(
+                List.of(List.of(Exchange.of(execution).session().settings().get(setting)))));
   }
 
-  private static QueryPlan explain(Statement statement, Planning planning) {
-    switch (statement) {
-      case Query query -> QueryPlanner.plan(query, new Names(planning), List.of());
-      case Write write -> write(planning, write);
-      default ->
-          throw SqlException.unsupported(
-              "EXPLAIN of anything but SELECT, INSERT, UPDATE and DELETE");
+  private static Planned explain(SessionStatement.Explain explain, Planning planning) {
+    var names = new Names(planning.binding());
+    Step main =
+        switch (explain.statement()) {
+          case Query query ->
+              planning.placer().plan(QueryBinder.bind(query, names, List.of()).node());
+          case Write write -> write(planning, write, names).step();
+          default ->
+              throw SqlException.unsupported(
+                  "EXPLAIN of anything but SELECT, INSERT, UPDATE and DELETE");
+        };
+    Step tree = main.with(planning.firstSteps()).with(planning.placer().planRemaining());
+    Planned.Command lines =
+        execution ->
+            new Outcome(
+                "EXPLAIN",
+                Outcome.NO_COUNT,
+                RowSource.of(tree.explain(execution).stream().map(List::<Object>of).toList()));
+    List<ResultColumn> columns = List.of(new ResultColumn("QUERY PLAN", Type.TEXT));
+    if (!explain.analyze()) {
+      return planning.finish(explain, columns, lines, Planned.Effect.READS, "EXPLAIN");
     }
-    planning.locks = false;
-    planning.plainReads.clear();
-    planning.lockingReads.clear();
-    List<List<Object>> lines =
-        (planning.steps.isEmpty() ? Stream.of("Result") : planning.steps.stream())
-            .map(List::<Object>of)
-            .toList();
-    return new QueryPlan(
-        List.of(new ResultColumn("QUERY PLAN", Type.TEXT)), _ -> RowSource.of(lines));
+    if (explain.statement().writes()) {
+      throw SqlException.unsupported("EXPLAIN ANALYZE of a write");
+    }
+    return planning.finish(
+        explain,
+        columns,
+        planning.whole(execution -> {
+          execution.measure();
+          tree.open(execution).drain(_ -> execution.checkCancelled());
+          return lines.run(execution);
+        }),
+        effectOfQuery(planning),
+        "SELECT FOR UPDATE");
   }
 }

@@ -1,70 +1,59 @@
 package io.anabranch.gateway.plan;
 
-import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
-import io.anabranch.gateway.exec.Access;
-import io.anabranch.gateway.exec.CatalogType;
-import io.anabranch.gateway.exec.ReadSet;
-import io.anabranch.gateway.exec.ResultColumn;
-import io.anabranch.gateway.exec.Slots;
-import io.anabranch.model.expr.Expr;
+import io.anabranch.gateway.introspect.PositionFunctions;
+import io.anabranch.gateway.introspect.SystemFunctions;
+import io.anabranch.gateway.introspect.SystemTables;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
-import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
-import io.anabranch.sql.bind.Binder;
-import io.anabranch.sql.bind.Parameters;
-import io.anabranch.sql.bind.Scope;
-import io.anabranch.sql.syntax.Query;
+import io.anabranch.query.bind.Binding;
+import io.anabranch.query.bind.BoundQuery;
+import io.anabranch.query.bind.Database;
+import io.anabranch.query.bind.Listing;
+import io.anabranch.query.bind.Names;
+import io.anabranch.query.bind.ResultColumn;
+import io.anabranch.query.place.Placer;
+import io.anabranch.query.place.Step;
+import io.anabranch.query.run.Relation;
+import io.anabranch.query.run.SharedRows;
+import io.anabranch.query.run.Slots;
 import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.Statement;
-import io.anabranch.sql.syntax.Term;
-import io.anabranch.sql.syntax.TypeName;
+import io.anabranch.sql.syntax.Write;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What the parts of one statement share while it is planned. */
-final class Planning {
-  private static final int MOST_COPIES = 10_000;
+/**
+ * The planning of one statement: it tells the binder what names stand for, and gathers the parts of
+ * the plan.
+ */
+final class Planning implements Database {
   private static final long HEAP_PER_VALUE = 250;
 
-  final Schema schema;
+  private final Schema schema;
 
   /** Finds the tables that the transaction creates, which come before the schema's. */
-  final Function<RelationName, Optional<Table>> newTables;
+  private final Function<RelationName, Optional<Table>> newTables;
 
-  final int shardCount;
-  final Slots slots;
-  final Parameters parameters;
-  final ArrayParameters arrays;
-  final Positions positions = new Positions();
-  final List<String> steps = new ArrayList<>();
-  private final Set<QueryPlan> commonsRead = Sets.newIdentityHashSet();
-  private final Set<Query> subqueries = Sets.newIdentityHashSet();
-  private int copies;
-  private long tableColumns;
+  private final int shardCount;
+  private final Binding binding;
+  private final ShardWork shards;
+  private final Placer placer;
 
-  /** The accesses that read without locks, and whether one of them may run again or late. */
-  final List<Access> plainReads = new ArrayList<>();
+  /** What WITH runs to its end before the statement's own work, in order. */
+  private final List<Step> firstSteps = new ArrayList<>();
 
-  /** The accesses that find the rows which the statement locks or writes. */
-  final List<Access> lockingReads = new ArrayList<>();
-
-  boolean readsAgainOrLate;
-  int tableReads;
-  boolean locks;
-  boolean skipsChangedRows;
-  boolean readsCatalogs;
-  boolean namesEnums;
+  private final Set<TableId> writtenInWith = new HashSet<>();
+  private boolean usesTables;
 
   Planning(
       Schema schema,
@@ -75,86 +64,164 @@ final class Planning {
     this.schema = schema;
     this.newTables = newTables;
     this.shardCount = shardCount;
-    this.slots = new Slots(declaredParameters.size());
-    this.arrays = new ArrayParameters(slots, arrayCapacities);
-    this.parameters = new Parameters(declaredParameters);
+    this.binding = new Binding(this, declaredParameters, arrayCapacities);
+    this.shards = new ShardWork(schema);
+    this.placer = new Placer(binding.variables(), shards);
+  }
+
+  Binding binding() {
+    return binding;
+  }
+
+  Slots slots() {
+    return binding.slots();
+  }
+
+  ShardWork shards() {
+    return shards;
+  }
+
+  Placer placer() {
+    return placer;
+  }
+
+  List<Step> firstSteps() {
+    return List.copyOf(firstSteps);
+  }
+
+  boolean writesInWith() {
+    return !writtenInWith.isEmpty();
+  }
+
+  Optional<Table> findNewTable(RelationName name) {
+    Optional<Table> found = newTables.apply(name);
+    usesTables |= found.isPresent();
+    return found;
+  }
+
+  @Override
+  public Schema schema() {
+    return schema;
+  }
+
+  @Override
+  public int shardCount() {
+    return shardCount;
+  }
+
+  @Override
+  public Table table(RelationName name) {
+    usesTables = true;
+    return Planner.table(schema, name);
+  }
+
+  @Override
+  public Optional<Listing> catalog(RelationName name) {
+    return SystemTables.find(name).map(table -> new Listing(table.columns(), table));
+  }
+
+  @Override
+  public Optional<Listing> newTable(RelationName name) {
+    return findNewTable(name).map(NewTablePlanner::scan);
+  }
+
+  @Override
+  public Optional<Routine> function(String name) {
+    return SystemFunctions.find(name)
+        .map(function ->
+            new Routine(
+                function.result(),
+                function.parameters(),
+                function.required(),
+                SystemFunctions.hasEffect(name),
+                SystemFunctions.isVoid(name),
+                function::apply));
+  }
+
+  @Override
+  public Optional<Listing> tableFunction(String name) {
+    return PositionFunctions.find(name);
+  }
+
+  @Override
+  public Set<TableId> changedBy(Write.OfTable write) {
+    return Set.of(table(write.table().name()).id());
+  }
+
+  @Override
+  public Listing computedFirst(BoundQuery query) {
+    return first(query.columns(), placer.plan(query.node()));
+  }
+
+  @Override
+  public Listing write(Write.OfTable write, Names names) {
+    if (findNewTable(write.table().name()).isPresent()) {
+      throw SqlException.unsupported("a write in WITH to a table that its transaction creates");
+    }
+    WritePlan plan = Planner.write(this, write, names);
+    writtenInWith.addAll(changedBy(write));
+    shards.readsAgainOrLate();
+    return first(plan.returning(), plan.step());
   }
 
   /**
-   * Returns the command, made to read as of one instant if it goes to the shards repeatedly or
-   * late.
+   * Refuses a write that would find the rows which an earlier part of the statement has written.
    */
-  Planned.Command atOneInstant(Planned.Command command) {
-    List<Access> all = Stream.concat(plainReads.stream(), lockingReads.stream()).toList();
-    if (all.isEmpty()) {
-      return command;
-    }
-    var reads = new ReadSet(schema.version(), all, !lockingReads.isEmpty());
-    boolean several = all.size() > 1 || readsAgainOrLate;
-    return execution -> {
-      if (several) {
-        execution.expect(reads);
-      } else {
-        execution.expectOnly(reads);
-      }
-      return command.run(execution);
-    };
-  }
-
-  /** Forms such as BETWEEN repeat an operand, so nesting them multiplies their subqueries. */
-  void plans(Query subquery) {
-    if (!subqueries.add(subquery) && ++copies > MOST_COPIES) {
-      throw new SqlException(
-          SqlState.STATEMENT_TOO_COMPLEX,
-          "the statement repeats its subqueries more than " + MOST_COPIES + " times");
+  void requireUnwritten(Write.OfTable write) {
+    if (writesInWith()
+        && !(write instanceof Write.Insert insert
+            && (insert.onConflict() == null || insert.onConflict().assignments().isEmpty()))
+        && !Collections.disjoint(writtenInWith, changedBy(write))) {
+      throw SqlException.unsupported(
+          "updating or deleting in a table that an earlier WITH query writes");
     }
   }
 
-  void reads(QueryPlan common) {
-    readsAgainOrLate |= !commonsRead.add(common);
+  Planned finish(
+      Statement statement,
+      @Nullable List<ResultColumn> columns,
+      Planned.Command command,
+      Planned.Effect effect,
+      String verb) {
+    List<Type> parameterTypes = binding.parameters().types();
+    return new Planned(
+        schema.version(),
+        parameterTypes,
+        ParameterUses.of(
+            statement,
+            parameterTypes.size(),
+            name -> newTables.apply(name).orElseGet(() -> Planner.table(schema, name))),
+        binding.arrayParameters(),
+        slots(),
+        columns,
+        binding.positions(),
+        command,
+        effect,
+        verb,
+        usesTables,
+        shards.tables(),
+        binding.namesEnums(),
+        HEAP_PER_VALUE * slots().size());
   }
 
-  Binder binder(Scope scope) {
-    return new Binder(scope, parameters, this::findType);
+  /**
+   * Returns the whole statement: its writes in WITH, and then the command, all as of one instant.
+   */
+  Planned.Command whole(Planned.Command command) {
+    List<Step> first = firstSteps();
+    return shards.atOneInstant(
+        first.isEmpty()
+            ? command
+            : execution -> {
+              first.forEach(step -> step.open(execution).drain(_ -> {}));
+              return command.run(execution);
+            });
   }
 
-  private Optional<EnumType> findType(String name) {
-    namesEnums = true;
-    return schema.findType(name);
-  }
-
-  /** Returns what a bound term is to clients. A cast to text leaves no trace in the expression. */
-  @Nullable CatalogType catalogType(Term term, Expr value) {
-    return term instanceof Term.Cast(_, TypeName type)
-            && !type.array()
-            && !type.name().equals("name")
-        ? null
-        : slots.catalogType(value);
-  }
-
-  Table table(RelationName name) {
-    Table table = Planner.table(schema, name);
-    tableColumns += table.columns().size();
-    return table;
-  }
-
-  List<ParameterUses.Use> parameterUses(Statement planned) {
-    return ParameterUses.of(
-        planned,
-        parameters.types().size(),
-        name -> newTables.apply(name).orElseGet(() -> Planner.table(schema, name)));
-  }
-
-  /** Estimates the parts of the plan that its statement does not spell out. */
-  long heapBytes(List<ResultColumn> results) {
-    return HEAP_PER_VALUE * (slots.size() + results.size() + tableColumns);
-  }
-
-  Planned.Tables tables() {
-    return new Planned.Tables(idsOf(plainReads), idsOf(lockingReads), skipsChangedRows);
-  }
-
-  private static Set<TableId> idsOf(List<Access> reads) {
-    return reads.stream().map(Access::tableId).collect(Collectors.toSet());
+  private Listing first(List<ResultColumn> columns, Step step) {
+    List<Type> types = ResultColumn.types(columns);
+    Relation rows = execution -> SharedRows.of(execution, step, types).open();
+    firstSteps.add(step.under("WITH query, run first", rows));
+    return new Listing(columns, rows);
   }
 }

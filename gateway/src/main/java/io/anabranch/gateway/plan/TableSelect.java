@@ -1,25 +1,30 @@
 package io.anabranch.gateway.plan;
 
 import io.anabranch.gateway.exec.Access;
-import io.anabranch.gateway.exec.Execution;
+import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.LockedRows;
 import io.anabranch.gateway.exec.ReadSet;
-import io.anabranch.gateway.exec.Relation;
-import io.anabranch.gateway.exec.RowOrder;
-import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.exec.ShardStep;
-import io.anabranch.gateway.exec.Sorter;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
-import io.anabranch.sql.syntax.Query;
+import io.anabranch.query.algebra.Node;
+import io.anabranch.query.place.Shards;
+import io.anabranch.query.place.Step;
+import io.anabranch.query.run.Execution;
+import io.anabranch.query.run.Paging;
+import io.anabranch.query.run.Relation;
+import io.anabranch.query.run.RowOrder;
+import io.anabranch.query.run.RowSource;
+import io.anabranch.query.run.Sorter;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,62 +38,64 @@ final class TableSelect {
     RowSource open(Execution execution, long count);
   }
 
-  private final Planning planning;
+  private final Schema schema;
+  private final Shards.Select select;
   private final Table table;
   private final @Nullable Expr filter;
   private final Access access;
 
-  private TableSelect(Planning planning, Table table, @Nullable Expr filter, Access access) {
-    this.planning = planning;
-    this.table = table;
-    this.filter = filter;
-    this.access = access;
+  TableSelect(Schema schema, Shards.Select select) {
+    this.schema = schema;
+    this.select = select;
+    this.table = select.path().table();
+    this.filter = select.path().filter();
+    this.access = new Access(select.path());
   }
 
-  static Relation plan(
-      Names names,
-      Table table,
-      @Nullable Expr filter,
-      List<Expr> values,
-      RowOrder order,
-      Paging paging,
-      Query.@Nullable Locking wanted,
-      boolean outermost) {
-    Planning planning = names.planning;
-    Access access =
-        AccessChooser.choose(planning, table, filter, parts(values, order), paging.limit() != null);
-    TableSelect select = new TableSelect(planning, table, filter, access);
+  static Operation.Locking onShard(Node.Locking locking) {
+    return Operation.Locking.valueOf(locking.mode().name());
+  }
+
+  Access access() {
+    return access;
+  }
+
+  /** Returns whether the shards, left to themselves, would lock more rows than are wanted. */
+  boolean locksInTurn() {
+    return select
+        .locking()
+        .filter(locking ->
+            locking.inTurn()
+                || (select.paging().limit() != null
+                    && !(access.isOneShard() && access.isOrdered())))
+        .isPresent();
+  }
+
+  Step step() {
+    Paging paging = select.paging();
     Operation.Locking locking =
-        wanted == null ? Operation.Locking.NONE : Operation.Locking.valueOf(wanted.name());
-    planning.locks |= wanted != null;
-    boolean locksTooMany =
-        wanted != null
-            && (names.isUnderLimit()
-                || (paging.limit() != null && !(access.isOneShard() && access.isOrdered())));
-    if (wanted == null || locksTooMany) {
-      planning.plainReads.add(access);
-    }
-    if (wanted != null) {
-      planning.lockingReads.add(access);
-    }
+        select.locking().map(TableSelect::onShard).orElse(Operation.Locking.NONE);
     FirstRows rows =
-        locksTooMany
-            ? select.lockedInTurn(values, order, locking)
-            : select.inOrder(values, order, locking);
-    if (locksTooMany) {
-      planning.steps.add("Lock rows in turn");
-    }
+        locksInTurn()
+            ? lockedInTurn(select.values(), select.order(), locking)
+            : inOrder(select.values(), select.order(), locking);
     Relation atOnce =
         execution -> {
           Paging.Page page = paging.page(execution);
           return page.of(rows.open(execution, page.end()));
         };
-    if (wanted == null || !outermost) {
-      return atOnce;
+    String label =
+        access.describe()
+            + (access.isOrdered() ? "" : ", then sort")
+            + (locksInTurn() ? ", locking rows in turn" : "");
+    if (select.locking().isEmpty() || !select.outermost()) {
+      return new Step(label, atOnce, List.of());
     }
-    planning.skipsChangedRows = true;
-    Relation ofCursor = select.ofCursor(values, order, locking, paging);
-    return execution -> (execution.isCursor() ? ofCursor : atOnce).open(execution);
+    Relation ofCursor = ofCursor(select.values(), select.order(), locking, paging);
+    return new Step(
+        label,
+        execution -> (Exchange.of(execution).isCursor() ? ofCursor : atOnce).open(execution),
+        List.of());
   }
 
   /**
@@ -106,10 +113,10 @@ final class TableSelect {
     boolean inTurn = paging.limit() != null;
     FirstRows rows =
         inTurn ? lockedInTurn(fetched, order, locking) : inOrder(fetched, order, locking);
-    var reads = new ReadSet(planning.schema.version(), List.of(access), true);
+    var reads = new ReadSet(schema.version(), List.of(access), true);
     return execution -> {
       if (inTurn) {
-        execution.expect(reads);
+        Exchange.of(execution).expect(reads);
       }
       Paging.Page page = paging.page(execution);
       RowSource all = rows.open(execution, Paging.ALL);
@@ -126,12 +133,12 @@ final class TableSelect {
   }
 
   private FirstRows inOrder(List<Expr> values, RowOrder order, Operation.Locking locking) {
-    ShardStep scan = step(values, List.of(), locking);
+    ShardStep scan = request(values, List.of(), locking);
     if (access.isOrdered()) {
       return (execution, count) -> read(execution, scan, count, order);
     }
-    planning.steps.add("Sort");
-    ShardStep sorted = step(values, parts(values, order), locking);
+
+    ShardStep sorted = request(values, order.parts(values), locking);
     List<Type> types = values.stream().map(Expr::type).toList();
     boolean repeatable =
         values.stream().noneMatch(value -> Exprs.volatility(value) == Volatility.VOLATILE);
@@ -152,7 +159,7 @@ final class TableSelect {
     FirstRows candidates = inOrder(withKey, order, Operation.Locking.NONE);
     ShardStep lock =
         ShardStep.of(
-            planning.schema,
+            schema,
             table,
             renumber ->
                 new Operation.Select(
@@ -162,20 +169,16 @@ final class TableSelect {
                     List.of(),
                     locking));
     KeyCodec codec = KeyCodec.forKey(table.layout());
-    return (execution, _) -> {
-      RowSource found = candidates.open(execution, Paging.ALL);
-      return found.feeding(() -> {
-        for (List<Object> candidate = found.next(); candidate != null; candidate = found.next()) {
-          List<Object> key = candidate.subList(values.size(), withKey.size());
-          int shard = ShardStep.shardOfKey(execution, table, key);
-          List<Object> row = lock.runOnFound(execution, shard, codec.encode(key));
-          if (row != null) {
-            return row;
-          }
-        }
-        return null;
-      });
-    };
+    return (execution, _) ->
+        candidates
+            .open(execution, Paging.ALL)
+            .flatMap(candidate -> {
+              List<Object> key = candidate.subList(values.size(), withKey.size());
+              return lock.runOnFound(
+                  execution,
+                  ShardStep.shardOfKey(execution, table, key),
+                  List.of(codec.encode(key)));
+            });
   }
 
   private RowSource read(Execution execution, ShardStep step, long count, RowOrder order) {
@@ -186,9 +189,9 @@ final class TableSelect {
     return step.query(execution, access.route(execution, arguments), order);
   }
 
-  private ShardStep step(List<Expr> values, List<Index.Part> order, Operation.Locking locking) {
+  private ShardStep request(List<Expr> values, List<Index.Part> order, Operation.Locking locking) {
     return ShardStep.of(
-        planning.schema,
+        schema,
         table,
         renumber ->
             new Operation.Select(
@@ -200,11 +203,5 @@ final class TableSelect {
                             renumber.apply(part.value()), part.descending(), part.nullsFirst()))
                     .toList(),
                 locking));
-  }
-
-  private static List<Index.Part> parts(List<Expr> values, RowOrder order) {
-    return order.keys().stream()
-        .map(key -> new Index.Part(values.get(key.column()), key.descending(), key.nullsFirst()))
-        .toList();
   }
 }

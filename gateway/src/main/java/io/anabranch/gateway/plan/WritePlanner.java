@@ -5,16 +5,19 @@ import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Access;
 import io.anabranch.gateway.exec.Defaults;
 import io.anabranch.gateway.exec.Outcome;
-import io.anabranch.gateway.exec.RowOrder;
-import io.anabranch.gateway.exec.RowSource;
 import io.anabranch.gateway.exec.ShardStep;
-import io.anabranch.gateway.exec.Slots;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
+import io.anabranch.query.algebra.Node;
+import io.anabranch.query.bind.Names;
+import io.anabranch.query.bind.Outputs;
+import io.anabranch.query.run.RowOrder;
+import io.anabranch.query.run.RowSource;
+import io.anabranch.query.run.Slots;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
@@ -22,40 +25,62 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** Plans UPDATE, DELETE and TRUNCATE, and what INSERT shares with them. */
 final class WritePlanner {
   private WritePlanner() {}
 
-  static WritePlan update(Planning planning, Write.Update update) {
-    Table table = planning.table(update.table().name());
-    Names names = scope(planning, table, update.table());
-    Access access = access(names, table, update.where());
-    List<Operation.Assignment> assignments = new ArrayList<>();
+  static WritePlan plan(Planning planning, Write.OfTable write, Names names) {
+    planning.requireUnwritten(write);
+    return switch (write) {
+      case Write.Insert insert -> new InsertPlanner(planning, insert, names).plan();
+      case Write.Update update ->
+          update(planning, update, new WriteTarget(planning, update, update.from(), names));
+      case Write.Delete delete ->
+          delete(planning, delete, new WriteTarget(planning, delete, delete.using(), names));
+    };
+  }
+
+  static String label(String verb, Table table) {
+    return verb.charAt(0) + verb.substring(1).toLowerCase(Locale.ROOT) + " on " + table.name();
+  }
+
+  private static WritePlan update(Planning planning, Write.Update update, WriteTarget target) {
+    Table table = target.row().table();
+    target.from().where(update.where());
+    List<Operation.Assignment> bound = new ArrayList<>();
     Outputs returning =
-        returning(
+        target.returning(
             update.returning(),
-            names,
-            () -> assignments.addAll(assignments(table, update.assignments(), names)));
+            () -> bound.addAll(assignments(table, update.assignments(), target.names())));
+    if (!target.isForShards(
+        Node.concat(
+            returning.values(), bound.stream().map(Operation.Assignment::value).toList()))) {
+      return new JoinedWrite(planning, target.from(), target.row(), bound, returning.values())
+          .plan(returning.columns());
+    }
+    Access access = target.access();
+    List<Operation.Assignment> assignments = mapped(bound, target::onShard);
     ShardStep step =
         ShardStep.of(
-            planning.schema,
+            planning.schema(),
             table,
             renumber ->
                 new Operation.Update(
                     access.source(renumber),
-                    renumbered(assignments, renumber),
-                    returning.values.stream().map(renumber).toList()));
-    Mover mover = Mover.of(planning.schema, table, assignments);
-
+                    mapped(assignments, renumber),
+                    returning.values().stream().map(target::onShard).map(renumber).toList()));
+    Mover mover = Mover.of(planning.schema(), table, assignments);
     return new WritePlan(
         "UPDATE",
-        returning.columns,
+        returning.columns(),
         mover == null,
+        "Update by " + access.describe(),
+        List.of(),
         execution -> {
           Map<Integer, Arguments> routed = access.route(execution, step.arguments(execution));
           Result result =
@@ -72,22 +97,28 @@ final class WritePlanner {
         });
   }
 
-  static WritePlan delete(Planning planning, Write.Delete delete) {
-    Table table = planning.table(delete.table().name());
-    Names names = scope(planning, table, delete.table());
-    Access access = access(names, table, delete.where());
-    Outputs returning = returning(delete.returning(), names);
+  private static WritePlan delete(Planning planning, Write.Delete delete, WriteTarget target) {
+    target.from().where(delete.where());
+    Outputs returning = target.returning(delete.returning(), () -> {});
+    if (!target.isForShards(returning.values())) {
+      return new JoinedWrite(planning, target.from(), target.row(), List.of(), returning.values())
+          .plan(returning.columns());
+    }
+    Access access = target.access();
     ShardStep step =
         ShardStep.of(
-            planning.schema,
-            table,
+            planning.schema(),
+            target.row().table(),
             renumber ->
                 new Operation.Delete(
-                    access.source(renumber), returning.values.stream().map(renumber).toList()));
+                    access.source(renumber),
+                    returning.values().stream().map(target::onShard).map(renumber).toList()));
     return new WritePlan(
         "DELETE",
-        returning.columns,
+        returning.columns(),
         true,
+        "Delete by " + access.describe(),
+        List.of(),
         execution -> {
           Result result = step.run(execution, access.route(execution, step.arguments(execution)));
           return new Outcome(
@@ -102,32 +133,19 @@ final class WritePlanner {
             .map(name ->
                 Planner.write(
                     planning,
-                    new Write.Delete(new Query.FromTable(name, name.name()), null, List.of())))
+                    new Write.Delete(new Query.FromTable(name, name.name()), null, null, List.of()),
+                    new Names(planning.binding())))
             .toList();
     return new WritePlan(
         "TRUNCATE TABLE",
         List.of(),
         false,
+        "Truncate",
+        List.of(),
         execution -> {
           deletes.forEach(delete -> delete.command().run(execution).rows().close());
           return Outcome.done("TRUNCATE TABLE");
         });
-  }
-
-  static Names scope(Planning planning, Table table, Query.FromTable target) {
-    Names names = new Names(planning);
-    names.add(table, target.alias());
-    return names;
-  }
-
-  static Outputs returning(List<Query.Output> written, Names names) {
-    return returning(written, names, () -> {});
-  }
-
-  private static Outputs returning(List<Query.Output> written, Names names, Runnable laterClauses) {
-    Outputs outputs = new Outputs(written, names, names.binder(), List.of(), laterClauses);
-    outputs.values.forEach(names.planning.slots::requireNoEffect);
-    return outputs;
   }
 
   static List<Operation.Assignment> assignments(
@@ -154,17 +172,17 @@ final class WritePlanner {
             SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + column.name() + "\"");
       }
       Expr value = assignment.value() instanceof Term.Default ? defaultOf(column) : values.next();
-      names.planning.slots.requireNoEffect(value);
+
       assignments.add(new Operation.Assignment(column.id(), value));
     }
     return assignments;
   }
 
-  static List<Operation.Assignment> renumbered(
-      List<Operation.Assignment> assignments, UnaryOperator<Expr> renumber) {
+  static List<Operation.Assignment> mapped(
+      List<Operation.Assignment> assignments, UnaryOperator<Expr> change) {
     return assignments.stream()
         .map(assignment ->
-            new Operation.Assignment(assignment.column(), renumber.apply(assignment.value())))
+            new Operation.Assignment(assignment.column(), change.apply(assignment.value())))
         .toList();
   }
 
@@ -187,17 +205,5 @@ final class WritePlanner {
           "column \"" + column.name() + "\" can only be updated to DEFAULT");
     }
     return column;
-  }
-
-  private static Access access(Names names, Table table, @Nullable Term where) {
-    Access access =
-        AccessChooser.choose(
-            names.planning,
-            table,
-            where == null ? null : names.binder().condition(where, "WHERE"),
-            List.of(),
-            false);
-    names.planning.lockingReads.add(access);
-    return access;
   }
 }

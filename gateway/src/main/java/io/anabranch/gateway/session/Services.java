@@ -1,8 +1,8 @@
 package io.anabranch.gateway.session;
 
 import io.anabranch.base.Scheduler;
-import io.anabranch.gateway.limits.MemoryBudget;
 import io.anabranch.protocol.client.ClusterClient;
+import io.anabranch.query.run.MemoryBudget;
 import java.nio.file.Path;
 
 /**

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.gateway.limits.MemoryBudget;
+import io.anabranch.query.run.MemoryBudget;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Copy;
 import java.nio.ByteBuffer;

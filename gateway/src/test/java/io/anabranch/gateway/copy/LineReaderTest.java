@@ -3,7 +3,7 @@ package io.anabranch.gateway.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.anabranch.gateway.limits.MemoryBudget;
+import io.anabranch.query.run.MemoryBudget;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Copy;
 import java.nio.charset.StandardCharsets;

@@ -70,6 +70,11 @@ public final class StatementRequests {
     return rowMoved("The shard cannot tell which rows have moved since the statement began.");
   }
 
+  public static SqlException joinedRowChanged() {
+    return rowMoved(
+        "Another transaction changed a value by which the statement had joined the row.");
+  }
+
   private static SqlException rowMoved(String detail) {
     return new SqlException(
         SqlState.SERIALIZATION_FAILURE, ROW_MOVED, detail, "Run the transaction again.");

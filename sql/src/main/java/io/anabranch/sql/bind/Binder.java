@@ -77,6 +77,13 @@ public final class Binder {
     return ScopedValue.where(CHECK, check).call(work::get);
   }
 
+  /** Runs that check, for other long work of planning. */
+  public static void checkCancelled() {
+    if (CHECK.isBound()) {
+      CHECK.get().run();
+    }
+  }
+
   /** Returns a binder for another scope of the same statement. */
   public Binder in(Scope other) {
     return new Binder(other, parameters, enums, termsBound);
@@ -245,8 +252,8 @@ public final class Binder {
   /** Writing out a comparison with a list repeats its value, so the text's size is no bound. */
   private void count(long terms) {
     int count = termsBound.addAndGet((int) Math.min(terms, MAX_TERMS));
-    if (count % TERMS_PER_CHECK == 1 && CHECK.isBound()) {
-      CHECK.get().run();
+    if (count % TERMS_PER_CHECK == 1) {
+      checkCancelled();
     }
     if (count > MAX_TERMS) {
       throw new SqlException(

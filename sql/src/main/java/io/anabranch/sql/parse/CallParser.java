@@ -2,6 +2,7 @@ package io.anabranch.sql.parse;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.sql.syntax.Term;
+import io.anabranch.sql.syntax.WindowSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -26,7 +27,6 @@ final class CallParser {
               case "substring" -> substring();
               case "trim" -> trim();
               case "overlay",
-                  "grouping",
                   "normalize",
                   "treat",
                   "xmlconcat",
@@ -41,6 +41,18 @@ final class CallParser {
                   throw SqlException.unsupported(name.toUpperCase(Locale.ROOT));
               default -> ordinary(name);
             });
+    if (Term.Call.WITHIN_GROUP.contains(name)) {
+      in.require(call.equals(Term.Call.of(name, call.arguments())));
+      in.expect("within", "group");
+      call =
+          new Term.Call(
+              name,
+              call.arguments(),
+              false,
+              false,
+              in.parenthesized(new QueryParser(in)::orderBy),
+              null);
+    }
     in.refuse("WITHIN GROUP");
     if (in.at("filter", "(")) {
       in.next();
@@ -53,7 +65,10 @@ final class CallParser {
           new Term.Call(
               call.name(), call.arguments(), call.star(), call.distinct(), call.orderBy(), filter);
     }
-    return in.accept("over") ? window(call) : call;
+    return in.accept("over")
+        ? new Term.Window(
+            call, in.at("(") ? new WindowParser(in, terms).window() : WindowSpec.named(in.name()))
+        : call;
   }
 
   private Term.Call ordinary(String name) {
@@ -69,22 +84,6 @@ final class CallParser {
   private Term argument() {
     in.refuse("VARIADIC");
     return terms.inner();
-  }
-
-  private Term window(Term.Call call) {
-    if (!in.at("(")
-        || (in.peek(1).isName()
-            && Stream.of("partition", "rows", "range", "groups").noneMatch(in.peek(1)::is))) {
-      throw SqlException.unsupported("a named window");
-    }
-    return in.parenthesized(() -> {
-      List<Term> partition = in.accept("partition", "by") ? in.list(terms::term) : List.of();
-      Term window = new Term.Window(call, partition, new QueryParser(in).orderBy());
-      if (in.atAny("rows", "range", "groups")) {
-        throw SqlException.unsupported("a window frame");
-      }
-      return window;
-    });
   }
 
   private Term.Call extract() {

@@ -39,7 +39,7 @@ public final class OutputNames {
       case Term.Subquery(var use, Query query) ->
           Optional.of(
               use == Term.Subquery.Use.SCALAR
-                  ? query.outputs().getFirst().name()
+                  ? firstOf(query)
                   : use.name().toLowerCase(Locale.ROOT));
       case Term.Form(var kind, List<Term> operands) ->
           switch (kind) {
@@ -50,5 +50,12 @@ public final class OutputNames {
           };
       default -> Optional.empty();
     };
+  }
+
+  private static String firstOf(Query query) {
+    Query.Output first = query.outputs().getFirst();
+    return first.value() instanceof Term.Star && query.from() instanceof Query.FromQuery inner
+        ? inner.columnAliases().stream().findFirst().orElseGet(() -> firstOf(inner.query()))
+        : first.name();
   }
 }

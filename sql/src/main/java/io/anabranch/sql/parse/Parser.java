@@ -98,7 +98,7 @@ public final class Parser {
 
   private static Statement statement(Tokens in) {
     if (QueryParser.isNext(in) || in.at("(")) {
-      return new QueryParser(in).query();
+      return new QueryParser(in).statement();
     }
     in.require(in.at(Token.Kind.WORD));
     Token first = in.next();
@@ -136,10 +136,14 @@ public final class Parser {
   }
 
   private static Statement explain(Tokens in) {
-    if (in.atAny("analyze", "analyse", "verbose", "(")) {
-      throw SqlException.unsupported("EXPLAIN with options");
+    boolean analyze =
+        in.acceptAny("analyze", "analyse")
+            || in.accept("(", "analyze", ")")
+            || in.accept("(", "analyze", "true", ")");
+    if (in.atAny("verbose", "(")) {
+      throw SqlException.unsupported("EXPLAIN with any option but ANALYZE");
     }
     in.require(QueryParser.isNext(in) || in.atAny("insert", "update", "delete"));
-    return new SessionStatement.Explain(statement(in));
+    return new SessionStatement.Explain(statement(in), analyze);
   }
 }

@@ -68,7 +68,9 @@ final class PrimaryParser {
       return subquery(Use.SCALAR);
     }
     List<Term> items = in.list(terms::inner);
-    return items.size() == 1 ? items.getFirst() : new Term.Form(Kind.ROW, items);
+    return items.size() == 1
+        ? new QueryParser(in).continued(items.getFirst())
+        : new Term.Form(Kind.ROW, items);
   }
 
   private Term keywordOrName() {

@@ -15,12 +15,13 @@ import io.anabranch.sql.syntax.Query.SortKey;
 import io.anabranch.sql.syntax.Query.Source;
 import io.anabranch.sql.syntax.Query.Union;
 import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.Statement;
 import io.anabranch.sql.syntax.Term;
+import io.anabranch.sql.syntax.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads queries, and the clauses that they share with other statements. */
@@ -44,7 +45,19 @@ final class QueryParser {
   }
 
   Query query() {
-    return in.nested(this::whole);
+    return in.nested(() -> whole(with()));
+  }
+
+  /** Reads a query or a write, either of which may follow WITH. */
+  Statement statement() {
+    return in.nested(() -> {
+      List<Common> with = with();
+      if (!in.atAny("insert", "update", "delete")) {
+        return whole(with);
+      }
+      Write.OfTable write = new WriteParser(in).write();
+      return with.isEmpty() ? write : new Write.With(with, write);
+    });
   }
 
   /** Reads the query of EXISTS, which needs no select list. */
@@ -53,17 +66,42 @@ final class QueryParser {
     return query();
   }
 
-  private Query whole() {
-    List<Common> with = in.accept("with") ? in.list(this::common) : List.of();
+  private Query whole(List<Common> with) {
     boolean parenthesized = in.at("(");
-    Query first = simple();
+    return rest(with, simple(), parenthesized);
+  }
+
+  /** Reads on, if what was taken for a whole query in parentheses was only the start of one. */
+  Query continued(Query start) {
+    return in.atAny("union", "intersect", "except", "order", "limit", "offset", "fetch")
+        ? rest(List.of(), inParentheses(start), true)
+        : start;
+  }
+
+  /** Does the same for a term, which may be such a query. */
+  Term continued(Term term) {
+    return term instanceof Term.Subquery(var use, Query start) && use == Term.Subquery.Use.SCALAR
+        ? new Term.Subquery(use, continued(start))
+        : term;
+  }
+
+  private Source continued(Source source) {
+    return source instanceof FromQuery only && only.alias().equals(Query.UNNAMED)
+        ? new FromQuery(continued(only.query()), false, Query.UNNAMED, List.of())
+        : source;
+  }
+
+  private static Query inParentheses(Query query) {
+    return Query.allOf(new FromQuery(query, false, Query.UNNAMED, List.of()));
+  }
+
+  private Query rest(List<Common> with, Query first, boolean parenthesized) {
     List<Union> unions = new ArrayList<>();
-    while (in.accept("union")) {
-      unions.add(new Union(!in.accept("distinct") && in.accept("all"), simple()));
+    while (in.atAny("union", "intersect", "except")) {
+      unions.add(union());
     }
-    in.refuse("INTERSECT", "EXCEPT");
     List<SortKey> orderBy = orderBy();
-    Locking locking = locking();
+    Query.LockClause locking = locking();
     Term offset = offset();
     Term limit = limit();
     offset = offset == null ? offset() : offset;
@@ -90,6 +128,7 @@ final class QueryParser {
         inner.where(),
         inner.groupBy(),
         inner.having(),
+        inner.windows(),
         List.copyOf(unions),
         orderBy.isEmpty() ? inner.orderBy() : orderBy,
         limit == null ? inner.limit() : limit,
@@ -97,11 +136,15 @@ final class QueryParser {
         leastPatient(locking, inner.locking()));
   }
 
-  private static @Nullable Locking leastPatient(@Nullable Locking one, @Nullable Locking other) {
-    return Stream.of(Locking.NOWAIT, Locking.SKIP_LOCKED, Locking.WAIT)
-        .filter(each -> each == one || each == other)
-        .findFirst()
-        .orElse(null);
+  private static Query.@Nullable LockClause leastPatient(
+      Query.@Nullable LockClause one, Query.@Nullable LockClause other) {
+    if (one == null || other == null) {
+      return one == null ? other : one;
+    }
+    if (!one.tables().equals(other.tables())) {
+      throw SqlException.unsupported("more than one locking clause");
+    }
+    return one.mode() == Locking.NOWAIT || other.mode() == Locking.WAIT ? one : other;
   }
 
   private static void requireOnce(String clause, boolean outside, boolean inside) {
@@ -110,25 +153,43 @@ final class QueryParser {
     }
   }
 
-  private Common common() {
-    in.refuse("RECURSIVE");
+  private List<Common> with() {
+    if (!in.accept("with")) {
+      return List.of();
+    }
+    boolean recursive = in.accept("recursive");
+    return in.list(() -> common(recursive));
+  }
+
+  private Common common(boolean recursive) {
     String name = in.name();
     List<String> columns = in.optionalNames();
     in.expect("as");
-    if (!in.accept("materialized")) {
-      in.accept("not", "materialized");
+    boolean materialized = !in.accept("not", "materialized") && in.accept("materialized");
+    Statement body = in.parenthesized(new QueryParser(in)::statement);
+    in.refuse("SEARCH", "CYCLE");
+    return new Common(name, columns, recursive, materialized, body);
+  }
+
+  /** Reads a set operator and its query. INTERSECT binds more tightly than the others. */
+  private Union union() {
+    var kind = Query.SetKind.valueOf(in.next().value().toUpperCase(Locale.ROOT));
+    boolean all = !in.accept("distinct") && in.accept("all");
+    Query query = simple();
+    List<Union> tighter = new ArrayList<>();
+    while (kind != Query.SetKind.INTERSECT && in.at("intersect")) {
+      tighter.add(union());
     }
-    return new Common(name, columns, in.parenthesized(this::query));
+    return new Union(kind, all, query.combinedWith(tighter));
   }
 
   /** Reads a query up to its HAVING. */
   private Query simple() {
     if (in.atAny("insert", "update", "delete")) {
-      throw SqlException.unsupported("a write in or after WITH");
+      throw SqlException.unsupported("a write inside a query");
     }
     if (in.at("(")) {
-      return Query.allOf(
-          new FromQuery(in.parenthesized(this::query), false, Query.UNNAMED, List.of()));
+      return inParentheses(in.parenthesized(this::query));
     }
     if (in.accept("values")) {
       return Query.allOf(new FromValues(rows()));
@@ -167,9 +228,10 @@ final class QueryParser {
     }
     Source from = in.accept("from") ? sources() : null;
     Term where = terms.termAfter("where");
-    List<Term> groupBy = in.accept("group", "by") ? groups() : List.of();
+    List<List<Term>> groupBy =
+        in.accept("group", "by") ? new GroupParser(in, terms).sets() : List.of();
     Term having = terms.termAfter("having");
-    in.refuse("WINDOW");
+    List<Query.NamedWindow> windows = in.accept("window") ? in.list(this::namedWindow) : List.of();
     return new Query(
         List.of(),
         distinct && distinctOn.isEmpty(),
@@ -179,11 +241,18 @@ final class QueryParser {
         where,
         groupBy,
         having,
+        windows,
         List.of(),
         List.of(),
         null,
         null,
         null);
+  }
+
+  private Query.NamedWindow namedWindow() {
+    String name = in.name();
+    in.expect("as");
+    return new Query.NamedWindow(name, new WindowParser(in, terms).window());
   }
 
   /** Reads the rows after VALUES. */
@@ -217,23 +286,6 @@ final class QueryParser {
             || after.is(";")
             || after.is("from")
             || after.kind() == Token.Kind.END);
-  }
-
-  private List<Term> groups() {
-    // These only matter among grouping sets.
-    in.acceptAny("all", "distinct");
-    return in.list(this::group);
-  }
-
-  private Term group() {
-    if (in.at("(", ")")) {
-      throw SqlException.unsupported("an empty grouping set");
-    }
-    if (in.peek(1).is("(")) {
-      in.refuse("ROLLUP", "CUBE");
-    }
-    in.refuse("GROUPING SETS");
-    return terms.term();
   }
 
   List<SortKey> orderBy() {
@@ -273,7 +325,7 @@ final class QueryParser {
     return offset;
   }
 
-  private @Nullable Locking locking() {
+  private Query.@Nullable LockClause locking() {
     if (in.accept("for", "read", "only") || !in.accept("for")) {
       return null;
     }
@@ -285,10 +337,7 @@ final class QueryParser {
           "Use FOR UPDATE, which also keeps out other transactions that only lock the row.");
     }
     in.require(in.accept("update") || in.accept("no", "key", "update"));
-    // A query that can lock reads one table, so OF can only name that one.
-    if (in.accept("of")) {
-      in.name();
-    }
+    List<String> tables = in.accept("of") ? in.list(in::name) : List.of();
     Locking locking =
         in.accept("nowait")
             ? Locking.NOWAIT
@@ -296,41 +345,48 @@ final class QueryParser {
     if (in.at("for")) {
       throw SqlException.unsupported("more than one locking clause");
     }
-    return locking;
+    return new Query.LockClause(locking, tables);
   }
 
-  private Source sources() {
+  Source sources() {
     return crossedWith(joinedWith(source()));
   }
 
   private Source crossedWith(Source left) {
     return in.accept(",")
-        ? in.nested(() -> crossedWith(new Join(left, joinedWith(source()), false, null, List.of())))
+        ? in.nested(() -> crossedWith(Join.cross(left, joinedWith(source()))))
         : left;
   }
 
   private Source joinedWith(Source left) {
-    in.refuse("NATURAL", "RIGHT JOIN", "RIGHT OUTER JOIN", "FULL JOIN", "FULL OUTER JOIN");
-    return in.atAny("join", "inner", "left", "cross")
+
+    return in.atAny("join", "inner", "left", "right", "full", "natural", "cross")
         ? in.nested(() -> joinedWith(join(left)))
         : left;
   }
 
   private Source join(Source left) {
     if (in.accept("cross", "join")) {
-      return new Join(left, source(), false, null, List.of());
+      return Join.cross(left, source());
     }
-    boolean outer = in.accept("left");
-    in.accept(outer ? "outer" : "inner");
+    boolean natural = in.accept("natural");
+    Query.JoinSide side = Query.JoinSide.INNER;
+    if (!in.accept("inner") && in.atAny("left", "right", "full")) {
+      side = Query.JoinSide.valueOf(in.next().value().toUpperCase(Locale.ROOT));
+      in.accept("outer");
+    }
     in.expect("join");
-    Source right = source();
+    if (natural) {
+      return new Join(left, source(), side, true, null, List.of());
+    }
+    Source right = joinedWith(source());
     if (in.accept("using")) {
       List<String> shared = in.parenthesizedList(in::name);
       refuseJoinAlias();
-      return new Join(left, right, outer, null, shared);
+      return new Join(left, right, side, false, null, shared);
     }
     in.expect("on");
-    return new Join(left, right, outer, terms.term(), List.of());
+    return new Join(left, right, side, false, terms.term(), List.of());
   }
 
   private void refuseJoinAlias() {
@@ -362,7 +418,7 @@ final class QueryParser {
           in.parenthesized(() ->
               isNext(in)
                   ? new FromQuery(query(), false, Query.UNNAMED, List.of())
-                  : joinedWith(source()));
+                  : continued(joinedWith(source())));
       if (inside instanceof FromQuery query) {
         return new FromQuery(query.query(), lateral, alias(query.alias()), in.optionalNames());
       }

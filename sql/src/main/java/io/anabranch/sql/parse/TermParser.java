@@ -1,8 +1,6 @@
 package io.anabranch.sql.parse;
 
 import io.anabranch.base.SqlException;
-import io.anabranch.model.expr.Aggregate;
-import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Term.Form.Kind;
 import java.util.ArrayList;
@@ -174,22 +172,14 @@ final class TermParser {
         symbol,
         all,
         left,
-        in.parenthesized(() -> QueryParser.isNext(in) ? rowsOfQuery() : asRows(inner())));
+        in.parenthesized(() ->
+            QueryParser.isNext(in)
+                ? rowsOfQuery()
+                : asRows(new QueryParser(in).continued(inner()))));
   }
 
   private static boolean isScalarQuery(Term term) {
     return term instanceof Term.Subquery subquery && subquery.use() == Term.Subquery.Use.SCALAR;
-  }
-
-  /** Such a query is a list of one value, with which a shard can compare a column. */
-  private static boolean givesOneRow(Query query) {
-    return query.groupBy().isEmpty()
-        && query.having() == null
-        && query.unions().isEmpty()
-        && query.limit() == null
-        && query.offset() == null
-        && query.outputs().getFirst().value() instanceof Term.Call call
-        && Aggregate.isAggregate(call.name());
   }
 
   /** A query after IN or ANY gives its rows, however many parentheses are around it. */
@@ -276,10 +266,10 @@ final class TermParser {
     if (QueryParser.isNext(in)) {
       return new Term.Quantified("=", false, value, rowsOfQuery());
     }
-    List<Term> candidates = in.list(this::inner);
-    return candidates.size() == 1
-            && isScalarQuery(candidates.getFirst())
-            && !givesOneRow(((Term.Subquery) candidates.getFirst()).query())
+    List<Term> written = in.list(this::inner);
+    List<Term> candidates =
+        written.size() == 1 ? List.of(new QueryParser(in).continued(written.getFirst())) : written;
+    return candidates.size() == 1 && isScalarQuery(candidates.getFirst())
         ? new Term.Quantified("=", false, value, asRows(candidates.getFirst()))
         : new Term.Form(Kind.IN, Stream.concat(Stream.of(value), candidates.stream()).toList());
   }

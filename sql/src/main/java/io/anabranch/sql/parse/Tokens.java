@@ -198,12 +198,7 @@ final class Tokens {
   <T> T parenthesized(Supplier<T> inside) {
     expect("(");
     T result = nested(inside);
-    refuse("INTERSECT", "EXCEPT");
-    if (atAny("union", "order", "limit", "offset", "fetch")) {
-      throw SqlException.unsupported(
-          "a subquery that starts with parentheses before its "
-              + peek().value().toUpperCase(Locale.ROOT));
-    }
+
     expect(")");
     return result;
   }

@@ -21,12 +21,21 @@ final class WriteParser {
     this.queries = new QueryParser(in);
   }
 
-  Write insert() {
+  /** Reads an INSERT, an UPDATE or a DELETE from its first word on. */
+  Write.OfTable write() {
+    return switch (in.next().value()) {
+      case "insert" -> insert();
+      case "update" -> update();
+      default -> delete();
+    };
+  }
+
+  Write.OfTable insert() {
     in.expect("into");
     RelationName name = in.relation();
     var table = new Query.FromTable(name, in.accept("as") ? in.name() : name.name());
     List<String> columns =
-        in.at("(", "select") || in.at("(", "values", "(") || in.at("(", "(")
+        in.at("(", "select") || in.at("(", "with") || in.at("(", "values", "(") || in.at("(", "(")
             ? List.of()
             : in.optionalNames();
     return new Write.Insert(
@@ -77,22 +86,20 @@ final class WriteParser {
     return new Write.OnConflict(target, targetWhere, constraint, assignments(), where());
   }
 
-  Write update() {
+  Write.OfTable update() {
     Query.FromTable table = target();
     List<Write.Assignment> assignments = assignments();
-    if (in.at("from")) {
-      throw SqlException.unsupported("UPDATE ... FROM");
-    }
-    return new Write.Update(table, assignments, where(), returning());
+
+    return new Write.Update(
+        table, assignments, in.accept("from") ? queries.sources() : null, where(), returning());
   }
 
-  Write delete() {
+  Write.OfTable delete() {
     in.expect("from");
     Query.FromTable table = target();
-    if (in.at("using")) {
-      throw SqlException.unsupported("DELETE ... USING");
-    }
-    return new Write.Delete(table, where(), returning());
+
+    return new Write.Delete(
+        table, in.accept("using") ? queries.sources() : null, where(), returning());
   }
 
   Write truncate() {

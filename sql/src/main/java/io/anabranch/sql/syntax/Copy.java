@@ -11,7 +11,12 @@ public sealed interface Copy extends Statement {
   record TableOut(RelationName table, List<String> columns, Options options) implements Copy {}
 
   /** COPY of a query TO STDOUT. */
-  record QueryOut(Query query, Options options) implements Copy {}
+  record QueryOut(Query query, Options options) implements Copy {
+    @Override
+    public boolean writes() {
+      return query.writes();
+    }
+  }
 
   /** How rows are written. */
   enum Format {

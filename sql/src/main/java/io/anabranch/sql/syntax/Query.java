@@ -1,11 +1,14 @@
 package io.anabranch.sql.syntax;
 
+import com.google.common.collect.Streams;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A query. TABLE and VALUES are {@code SELECT * FROM} them. Joins, subqueries and unions are read
- * for the sake of the system catalogs.
+ * A query. TABLE and VALUES are {@code SELECT * FROM} them.
+ *
+ * @param groupBy the grouping sets, of which a plain GROUP BY has one
  */
 public record Query(
     List<Common> with,
@@ -14,13 +17,14 @@ public record Query(
     List<Output> outputs,
     @Nullable Source from,
     @Nullable Term where,
-    List<Term> groupBy,
+    List<List<Term>> groupBy,
     @Nullable Term having,
+    List<NamedWindow> windows,
     List<Union> unions,
     List<SortKey> orderBy,
     @Nullable Term limit,
     @Nullable Term offset,
-    @Nullable Locking locking)
+    @Nullable LockClause locking)
     implements Statement {
   /** The alias of a query in parentheses that has none. */
   public static final String UNNAMED = "unnamed_subquery";
@@ -38,6 +42,7 @@ public record Query(
         null,
         List.of(),
         List.of(),
+        List.of(),
         null,
         null,
         null);
@@ -53,6 +58,11 @@ public record Query(
 
   /** Returns what stands before the first UNION. */
   public Query firstPart() {
+    return combinedWith(List.of());
+  }
+
+  /** Returns its first part, followed by these. */
+  public Query combinedWith(List<Union> others) {
     return new Query(
         List.of(),
         distinct,
@@ -62,23 +72,47 @@ public record Query(
         where,
         groupBy,
         having,
-        List.of(),
+        windows,
+        List.copyOf(others),
         List.of(),
         null,
         null,
         locking);
   }
 
+  /** Returns the terms that are computed after its groups are formed. */
+  public Stream<Term> resultTerms() {
+    return Streams.concat(
+        distinctOn.stream(),
+        outputs.stream().map(Output::value),
+        orderBy.stream().map(SortKey::value),
+        windows.stream().flatMap(named -> named.window().terms()));
+  }
+
+  @Override
+  public boolean writes() {
+    return with.stream().anyMatch(common -> common.body().writes());
+  }
+
+  public Query withWhere(@Nullable Term condition) {
+    return changed(outputs, condition);
+  }
+
   public Query withOutputs(List<Output> others) {
+    return changed(others, where);
+  }
+
+  private Query changed(List<Output> others, @Nullable Term condition) {
     return new Query(
         with,
         distinct,
         distinctOn,
         others,
         from,
-        where,
+        condition,
         groupBy,
         having,
+        windows,
         unions,
         orderBy,
         limit,
@@ -118,11 +152,43 @@ public record Query(
     SKIP_LOCKED
   }
 
-  /** One query of WITH. */
-  public record Common(String name, List<String> columns, Query query) {}
+  /** A locking clause, of the items of FROM that it names, or of all if it names none. */
+  public record LockClause(Locking mode, List<String> tables) {}
 
-  /** A further query, whose rows are added before the first one's ORDER BY and LIMIT apply. */
-  public record Union(boolean all, Query query) {}
+  /** One window of the WINDOW clause. */
+  public record NamedWindow(String name, WindowSpec window) {}
+
+  /** One query or write of WITH. */
+  public record Common(
+      String name, List<String> columns, boolean recursive, boolean materialized, Statement body) {}
+
+  /** The ways to combine the rows of two queries. */
+  public enum SetKind {
+    UNION,
+    INTERSECT,
+    EXCEPT
+  }
+
+  /** Which sides of a join keep their rows that have no match. */
+  public enum JoinSide {
+    INNER,
+    LEFT,
+    RIGHT,
+    FULL;
+
+    public boolean keepsLeft() {
+      return this == LEFT || this == FULL;
+    }
+
+    public boolean keepsRight() {
+      return this == RIGHT || this == FULL;
+    }
+  }
+
+  /**
+   * A further query, combined with all before it, before the first one's ORDER BY and LIMIT apply.
+   */
+  public record Union(SetKind kind, boolean all, Query query) {}
 
   /** A query in FROM. A lateral one may read the items before it. */
   public record FromQuery(Query query, boolean lateral, String alias, List<String> columnAliases)
@@ -131,8 +197,17 @@ public record Query(
   /** The rows of VALUES, whose columns are column1, column2 and so on. */
   public record FromValues(List<List<Term>> rows) implements Source {}
 
-  /** An inner or left join. A comma or CROSS JOIN has neither ON nor USING. */
+  /** A join. A comma or CROSS JOIN has neither ON nor USING. */
   public record Join(
-      Source left, Source right, boolean leftOuter, @Nullable Term on, List<String> using)
-      implements Source {}
+      Source left,
+      Source right,
+      JoinSide side,
+      boolean natural,
+      @Nullable Term on,
+      List<String> using)
+      implements Source {
+    public static Join cross(Source left, Source right) {
+      return new Join(left, right, JoinSide.INNER, false, null, List.of());
+    }
+  }
 }

@@ -51,8 +51,8 @@ public sealed interface SessionStatement extends Statement {
   /** UNLISTEN of every channel. */
   record UnlistenAll() implements SessionStatement {}
 
-  /** EXPLAIN, without options. */
-  record Explain(Statement statement) implements SessionStatement {}
+  /** EXPLAIN. With ANALYZE, the statement is run. */
+  record Explain(Statement statement, boolean analyze) implements SessionStatement {}
 
   /** A transaction's modes; null where not given. */
   record Modes(@Nullable Isolation isolation, @Nullable Boolean readOnly) {}

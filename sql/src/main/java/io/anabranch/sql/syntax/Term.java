@@ -1,5 +1,6 @@
 package io.anabranch.sql.syntax;
 
+import com.google.common.collect.ImmutableSet;
 import io.anabranch.base.SqlException;
 import java.util.List;
 import java.util.function.Predicate;
@@ -120,6 +121,10 @@ public sealed interface Term {
       List<Query.SortKey> orderBy,
       @Nullable Term filter)
       implements Term {
+    /** The aggregates whose order is written after them, in WITHIN GROUP. */
+    public static final ImmutableSet<String> WITHIN_GROUP =
+        ImmutableSet.of("percentile_cont", "percentile_disc", "mode");
+
     public static Call of(String name, List<Term> arguments) {
       return new Call(name, arguments, false, false, List.of(), null);
     }
@@ -172,11 +177,13 @@ public sealed interface Term {
     }
   }
 
-  /** A call with OVER. */
-  record Window(Call call, List<Term> partitionBy, List<Query.SortKey> orderBy) implements Term {
+  /**
+   * A call with OVER. The call is not among the children, since it is no aggregate of the query.
+   */
+  record Window(Call call, WindowSpec over) implements Term {
     @Override
     public List<Term> children() {
-      return List.of(call);
+      return Stream.concat(call.children().stream(), over.terms()).toList();
     }
   }
 

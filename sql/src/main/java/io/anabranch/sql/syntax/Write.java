@@ -17,19 +17,34 @@ public sealed interface Write extends Statement {
       Rows rows,
       @Nullable OnConflict onConflict,
       List<Query.Output> returning)
-      implements Write {}
+      implements OfTable {}
 
   /** UPDATE. */
   record Update(
       Query.FromTable table,
       List<Assignment> assignments,
+      Query.@Nullable Source from,
       @Nullable Term where,
       List<Query.Output> returning)
-      implements Write {}
+      implements OfTable {}
 
   /** DELETE. */
-  record Delete(Query.FromTable table, @Nullable Term where, List<Query.Output> returning)
-      implements Write {}
+  record Delete(
+      Query.FromTable table,
+      Query.@Nullable Source using,
+      @Nullable Term where,
+      List<Query.Output> returning)
+      implements OfTable {}
+
+  /** A write to one table. */
+  sealed interface OfTable extends Write {
+    Query.FromTable table();
+
+    List<Query.Output> returning();
+  }
+
+  /** A write after WITH. */
+  record With(List<Query.Common> commons, OfTable write) implements Write {}
 
   /** TRUNCATE. */
   record Truncate(List<RelationName> tables) implements Write {}

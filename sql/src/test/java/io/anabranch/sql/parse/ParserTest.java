@@ -67,10 +67,7 @@ class ParserTest {
           DO $$ BEGIN END $$ | DO
           ALTER TABLE t ADD CHECK (a > 0) NOT VALID | NOT VALID
           ALTER TABLE t OWNER TO u | OWNER
-          SELECT a FROM t EXCEPT SELECT 1 | EXCEPT
-          SELECT * FROM ((SELECT 1) UNION SELECT 2) u | UNION
-          SELECT ((SELECT 1) LIMIT 1) | LIMIT
-          SELECT ((SELECT 1) EXCEPT SELECT 2) | EXCEPT
+          WITH RECURSIVE r AS (SELECT 1) CYCLE a SET b USING c SELECT 1 | CYCLE
           SELECT a::interval day to second | list of fields
           SELECT N'a' | national
           SELECT substring(a SIMILAR 'b' ESCAPE '#') | SIMILAR
@@ -84,9 +81,9 @@ class ParserTest {
           SELECT f(a := 1) | named argument
           SELECT f(1, VARIADIC a) | VARIADIC
           SELECT current_time | CURRENT_TIME
-          SELECT count(*) OVER (w) FROM t | named window
+          SELECT count(*) OVER (ROWS 1 PRECEDING EXCLUDE TIES) FROM t | EXCLUDE
           SELECT WHERE true | empty select list
-          SELECT 1 GROUP BY () | grouping set
+          SELECT 1 GROUP BY DISTINCT ROLLUP (a) | grouping set
           SELECT * FROM ROWS FROM (f(), g()) | ROWS FROM
           SELECT * FROM f() AS x (a int) | column definitions
           SELECT * FROM current_date | CURRENT_DATE in FROM
@@ -94,7 +91,7 @@ class ParserTest {
           SELECT * FROM t FOR UPDATE FOR SHARE | locking
           SELECT * FROM t FOR SHARE | shared row locks
           SELECT * FROM t FOR KEY SHARE | shared row locks
-          UPDATE t SET a = 1 FROM u | UPDATE ... FROM
+          UPDATE t SET (a, b) = (SELECT 1, 2) | several columns
           COPY t FROM '/etc/passwd' | file
           COMMIT AND CHAIN | AND CHAIN
           GRANT ALL ON t TO u | GRANT

@@ -598,18 +598,14 @@ class MigrationToolsTest {
   }
 
   @Test
-  void joinsAndForeignKeysAreRefusedByName() throws Exception {
+  void foreignKeysAreRefusedByName() throws Exception {
     String child = "CREATE TABLE child (id int PRIMARY KEY, parent int";
     cluster.execute(PRODUCTION, "CREATE TABLE parent (id int PRIMARY KEY)");
     Map.of(
             child + " REFERENCES parent)",
             "a foreign key",
             child + ", FOREIGN KEY (parent) REFERENCES parent)",
-            "FOREIGN KEY",
-            "SELECT * FROM parent a JOIN parent b ON a.id = b.id",
-            "JOIN with table",
-            child + "); SELECT a.id FROM child a, child b",
-            "JOIN with a user's table")
+            "FOREIGN KEY")
         .forEach((sql, words) ->
             Sql.assertFails("0A000", words, () -> cluster.execute(PRODUCTION, sql)));
   }

@@ -72,6 +72,9 @@ class OneInstantTest {
             "SELECT sum(balance) FROM (SELECT balance FROM accounts WHERE id < 4 UNION ALL SELECT balance FROM accounts WHERE id >= 4) parts",
             "SELECT sum((SELECT balance FROM accounts WHERE id = n)) FROM generate_series(1, 12) n",
             "WITH one AS (SELECT balance FROM accounts WHERE id = 1) SELECT 1200 + (SELECT * FROM one) - (SELECT * FROM one)",
+            "SELECT sum(a.balance + b.balance) FROM accounts a JOIN accounts b ON b.id = a.id + 6",
+            "SELECT sum(a.balance + b.balance) FROM accounts a FULL JOIN accounts b ON b.id - 3 = a.id + 3",
+            "SELECT sum(a.balance + b.balance) FROM accounts a, LATERAL (SELECT * FROM accounts WHERE id = a.id + 6 LIMIT 1) b",
             "INSERT INTO totals (total) SELECT sum(balance) FROM accounts RETURNING total");
 
     whileWriting(

@@ -60,20 +60,12 @@ class StatementsMatchPostgresTest {
       String with = "WITH l AS (SELECT * FROM refusing) ";
       for (String sql :
           List.of(
-              "DELETE FROM refusing WHERE id NOT IN ((SELECT n FROM refusing))",
               with + "SELECT (SELECT sum(l.id)) FROM l",
-              with + "SELECT count(*), row_number() OVER () FROM l",
-              with + "SELECT generate_series(1, 2), row_number() OVER () FROM l",
               with + "SELECT DISTINCT ON (id) id, generate_series(1, 2) FROM l",
-              "SELECT generate_series(1, 2) FROM refusing",
-              "SELECT generate_series('2024-01-01'::timestamp, '2024-01-03', '1 day')",
               "SELECT ARRAY[1.0] = ARRAY[1.00]",
               "SELECT ARRAY[10] > ARRAY[9] FROM pg_class",
               "SELECT ARRAY[1, 2] || 3",
-              "SELECT random() < ANY (ARRAY[0.1, 0.2])",
-              "SELECT count(pg_try_advisory_lock(1)) FROM refusing",
-              "UPDATE refusing SET n = pg_try_advisory_lock(1)::int",
-              "DELETE FROM refusing RETURNING pg_try_advisory_lock(1)")) {
+              "SELECT random() < ANY (ARRAY[0.1, 0.2])")) {
         Sql.assertFails("0A000", "not supported", () -> Sql.execute(ours, sql));
       }
     }

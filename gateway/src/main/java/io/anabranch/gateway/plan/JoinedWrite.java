@@ -1,0 +1,229 @@
+package io.anabranch.gateway.plan;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import io.anabranch.gateway.exec.Outcome;
+import io.anabranch.gateway.exec.ShardStep;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Type;
+import io.anabranch.protocol.KeylessUpdate;
+import io.anabranch.protocol.client.Result;
+import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Operation;
+import io.anabranch.query.algebra.Node;
+import io.anabranch.query.algebra.StoredRow;
+import io.anabranch.query.bind.FromClause;
+import io.anabranch.query.bind.ResultColumn;
+import io.anabranch.query.place.Step;
+import io.anabranch.query.run.Batches;
+import io.anabranch.query.run.Execution;
+import io.anabranch.query.run.Formula;
+import io.anabranch.query.run.Input;
+import io.anabranch.query.run.Paging;
+import io.anabranch.query.run.RowLists;
+import io.anabranch.query.run.RowOrder;
+import io.anabranch.query.run.RowSource;
+import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.Sorter;
+import io.anabranch.sql.syntax.Query;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An UPDATE or a DELETE that no shard can work out alone. A query finds and locks the rows and
+ * computes their new values. Only when it has ended are they written, by key.
+ */
+final class JoinedWrite implements Planned.Command {
+  /** A shard's plan has a parameter for each value of each row of a batch. */
+  private static final int BATCH_VALUES = 256;
+
+  private final String verb;
+  private final Table table;
+  private final int keyCount;
+  private final RowOrder keyOrder;
+
+  /** Gives a row's key, its new values, and the columns of other tables that RETURNING reads. */
+  private final Input changes;
+
+  private final Step query;
+  private final List<List<Expr.Parameter>> batchSlots;
+  private final ShardStep step;
+  private final @Nullable Mover mover;
+  private final List<Expr.Parameter> fromShard;
+  private final List<Expr.Parameter> carried;
+  private final List<Formula> returning;
+  private final List<KeylessUpdate> updates;
+
+  /** Plans an update, or with no assignments, a delete. */
+  JoinedWrite(
+      Planning planning,
+      FromClause from,
+      StoredRow row,
+      List<Operation.Assignment> assignments,
+      List<Expr> returned) {
+    Slots slots = planning.slots();
+    Set<Expr.Parameter> read = slots.reads(returned);
+    this.verb = assignments.isEmpty() ? "DELETE" : "UPDATE";
+    this.table = row.table();
+    this.keyCount = row.key().size();
+    this.keyOrder = RowOrder.ofAll(RowLists.types(row.key()));
+    this.returning = Formula.all(returned);
+    this.fromShard =
+        returned.isEmpty()
+            ? List.of()
+            : Stream.concat(row.key().stream(), row.variables().stream().filter(read::contains))
+                .distinct()
+                .toList();
+    this.carried = read.stream().filter(variable -> !row.variables().contains(variable)).toList();
+    List<Expr> sent =
+        Node.concat(row.key(), assignments.stream().map(Operation.Assignment::value).toList());
+    Node rows = lockedOnce(from, row).projected(Node.concat(sent, carried), slots);
+    this.query = planning.placer().plan(rows);
+    this.changes = new Input(query, rows.columns());
+    // The shard's answers are matched with the query's rows by their keys, unless those may change.
+    boolean mayChangeKey =
+        !assignments.isEmpty()
+            && table.keyColumns().stream()
+                .anyMatch(column ->
+                    column.generated() != null
+                        || assignments.stream().anyMatch(set -> set.column().equals(column.id())));
+    this.batchSlots =
+        Stream.generate(() -> slots.registers(RowLists.types(sent)))
+            .limit(mayChangeKey ? 1 : Math.max(1, BATCH_VALUES / sent.size()))
+            .toList();
+    var byKey = new Operation.Source(table.id(), null, false, null);
+    List<Expr> answer = fromShard.stream().map(row::stored).toList();
+    List<Operation.Assignment> chosen =
+        IntStream.range(0, assignments.size())
+            .mapToObj(i -> chosenByKey(table.column(assignments.get(i).column()), keyCount + i))
+            .toList();
+    this.step =
+        ShardStep.of(
+            planning.schema(),
+            table,
+            renumber ->
+                chosen.isEmpty()
+                    ? new Operation.Delete(byKey, answer)
+                    : new Operation.Update(byKey, WritePlanner.mapped(chosen, renumber), answer));
+    this.mover = assignments.isEmpty() ? null : Mover.of(planning.schema(), table, assignments);
+    this.updates =
+        assignments.isEmpty()
+            ? List.of()
+            : List.of(KeylessUpdates.ofJoin(row, from.conditions(), assignments, slots));
+  }
+
+  WritePlan plan(List<ResultColumn> columns) {
+    return new WritePlan(
+        verb, columns, false, WritePlanner.label(verb, table) + ", by key", List.of(query), this);
+  }
+
+  @Override
+  public Outcome run(Execution execution) {
+    List<Type> types = Node.concat(changes.types(), List.of(Type.INTEGER));
+    var byShard =
+        new RowOrder(
+            Node.concat(
+                List.of(new RowOrder.Key(types.size() - 1, Type.INTEGER, false, false)),
+                keyOrder.keys()));
+    RowSource all =
+        Sorter.sort(
+            execution,
+            changes
+                .rows()
+                .open(execution)
+                .map(row ->
+                    RowLists.concat(
+                        row, List.of((long) ShardStep.shardOfKey(execution, table, row)))),
+            types,
+            byShard,
+            Paging.ALL);
+    var returned =
+        new Sorter(
+            execution, returning.stream().map(Formula::type).toList(), RowOrder.NONE, Paging.ALL);
+    var count = new AtomicLong();
+    Batches.flatMap(
+            execution,
+            all,
+            batchSlots.size(),
+            batchSlots.size(),
+            batch -> write(execution, batch, count))
+        .drain(returned::add);
+    KeylessUpdates.note(step, execution, updates);
+    return new Outcome(verb, count.get(), returned.finish());
+  }
+
+  /**
+   * Statements that lock in the order of the key do not deadlock. Of several matches, a row takes
+   * the first.
+   */
+  private static Node lockedOnce(FromClause from, StoredRow row) {
+    Node sorted =
+        new Node.Sort(
+            from.rows(),
+            row.key().stream().map(part -> new Node.SortKey(part, false, false)).toList());
+    return new Node.FirstOfEach(
+        from.lock(sorted, List.of(row), new Node.Locking(Query.Locking.WAIT, false)), row.key());
+  }
+
+  private Operation.Assignment chosenByKey(Column column, int position) {
+    List<Expr.When> choices = new ArrayList<>();
+    for (List<Expr.Parameter> slots : batchSlots) {
+      choices.add(
+          new Expr.When(
+              new Expr.And(
+                  Streams.<Column, Expr.Parameter, Expr>zip(
+                          table.keyColumns().stream(),
+                          slots.stream(),
+                          (part, slot) ->
+                              new Expr.Not(
+                                  new Expr.Compare(
+                                      Expr.Comparison.DISTINCT, part.reference(), slot)))
+                      .toList()),
+              slots.get(position)));
+    }
+    return new Operation.Assignment(
+        column.id(), new Expr.Case(column.type(), choices, column.reference()));
+  }
+
+  private RowSource write(Execution execution, List<List<Object>> batch, AtomicLong count) {
+    for (int i = 0; i < batchSlots.size(); i++) {
+      execution.load(
+          batchSlots.get(i),
+          i < batch.size() ? batch.get(i) : Collections.nCopies(batchSlots.get(i).size(), null));
+    }
+    Arguments arguments = step.arguments(execution);
+    Result result =
+        step.runOnLocked(
+            execution,
+            Maps.transformValues(
+                ShardStep.byShard(
+                    execution, table, Lists.transform(batch, row -> row.subList(0, keyCount))),
+                arguments::withKeys));
+    RowSource answers = ShardStep.rows(execution, result, RowOrder.NONE);
+    count.addAndGet(result.count());
+    if (mover != null) {
+      mover.move(execution, result.moved());
+    }
+    Map<List<Object>, List<Object>> byKey = new TreeMap<>(keyOrder);
+    batch.forEach(row -> byKey.put(row, row));
+    return answers.map(answer -> {
+      List<Object> row =
+          batch.size() == 1 ? batch.getFirst() : Objects.requireNonNull(byKey.get(answer));
+      execution.load(fromShard, answer);
+      execution.load(carried, row.subList(batchSlots.getFirst().size(), row.size()));
+      return Formula.evaluate(returning, execution);
+    });
+  }
+}

@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.anabranch</groupId>
+    <artifactId>anabranch</artifactId>
+    <version>0.4.0</version>
+  </parent>
+  <artifactId>anabranch-query</artifactId>
+  <description>The algebra of queries: binding, rewriting, placing and running</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.anabranch</groupId>
+      <artifactId>anabranch-sql</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

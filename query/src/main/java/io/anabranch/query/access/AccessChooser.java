@@ -1,0 +1,193 @@
+package io.anabranch.query.access;
+
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.IndexZones;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Table;
+import io.anabranch.query.run.Probe;
+import io.anabranch.query.run.QueryLimits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Picks the primary key or an index for a condition. There are no statistics, so it goes by rules:
+ * a whole unique key, then the most leading parts fixed, then a range, then the wanted order, then
+ * a partial index. The primary key wins a tie.
+ */
+public final class AccessChooser {
+  private static final int MOST_ALTERNATIVE_WORK = 1_000_000;
+  private static final int MOST_RANGES_OF_A_KEY = 8;
+
+  private record Candidate(
+      @Nullable Index index, List<KeySpan> spans, AccessPath.Direction direction, int score) {}
+
+  private final Table table;
+  private final Expr shardKey;
+  private final List<Expr> filter;
+  private final List<Expr> conjuncts;
+  private final Constraints constraints;
+
+  public AccessChooser(Table table, List<Expr> conditions) {
+    this(table, conditions, List.of());
+  }
+
+  private AccessChooser(Table table, List<Expr> conditions, List<Expr> joinKeys) {
+    this.table = table;
+    this.shardKey = table.column(table.shardKey()).reference();
+    this.filter = conditions;
+    this.conjuncts = Stream.concat(conditions.stream(), joinKeys.stream()).toList();
+    this.constraints = new Constraints(conjuncts);
+  }
+
+  /** Guesses which share of a table's rows must be read for these conditions. */
+  public static double selectivity(Table table, List<Expr> conditions) {
+    return Math.pow(
+        2, -(double) (new AccessChooser(table, conditions).best(List.of(), false).score() >> 2));
+  }
+
+  /**
+   * Chooses how to read the rows that a join wants. The path has no probe if its keys would not
+   * narrow it.
+   */
+  public AccessPath choose(List<Index.Part> order, Probe probe, List<Expr> joinKeys) {
+    Candidate best = new AccessChooser(table, filter, joinKeys).best(order, false);
+    boolean serves =
+        best.spans().stream().mapToLong(KeySpan::size).sum() <= MOST_RANGES_OF_A_KEY
+            && best.spans().stream()
+                .allMatch(span ->
+                    span.prefix().stream()
+                        .flatMap(List::stream)
+                        .anyMatch(value -> probe.key().contains(value.expr())));
+    return serves ? path(best, probe) : choose(order, false);
+  }
+
+  /**
+   * Chooses how to read a table.
+   *
+   * @param limited whether only the first rows in order are wanted, which makes an index worth
+   *     reading for its order alone
+   */
+  public AccessPath choose(List<Index.Part> order, boolean limited) {
+    return path(best(order, limited), null);
+  }
+
+  private AccessPath path(Candidate best, @Nullable Probe probe) {
+    return new AccessPath(
+        table,
+        best.index(),
+        best.spans(),
+        filter.isEmpty() ? null : filter.size() == 1 ? filter.getFirst() : new Expr.And(filter),
+        best.direction(),
+        probe);
+  }
+
+  private Candidate best(List<Index.Part> order, boolean limited) {
+    Candidate best = candidate(null, keyParts(table), order);
+    for (Index stored : table.indexes()) {
+      Index index = stored.map(IndexZones::withoutCurrent);
+      if (index.predicate() == null || constraints.implies(index.predicate())) {
+        Candidate candidate = candidate(index, index.parts(), order);
+        boolean useful =
+            candidate.spans().getFirst().isBounded() || index.predicate() != null || limited;
+        if (useful && candidate.score() > best.score()) {
+          best = candidate;
+        }
+      }
+    }
+    return best;
+  }
+
+  private static List<Index.Part> keyParts(Table table) {
+    return table.keyColumns().stream()
+        .map(column -> new Index.Part(column.reference(), false, false))
+        .toList();
+  }
+
+  private Candidate candidate(
+      @Nullable Index index, List<Index.Part> parts, List<Index.Part> order) {
+    boolean unique = index == null || index.unique();
+    List<KeySpan> spans = List.of(constraints.span(parts, shardKey));
+    for (Expr conjunct : conjuncts) {
+      if (conjunct instanceof Expr.Or or
+          && (long) or.operands().size() * conjuncts.size() < MOST_ALTERNATIVE_WORK) {
+        List<KeySpan> alternatives = spansOf(or, parts);
+        if (tightness(alternatives, parts, unique) > tightness(spans, parts, unique)) {
+          spans = alternatives;
+        }
+      }
+    }
+    AccessPath.Direction direction = direction(parts, order);
+    int score =
+        4 * tightness(spans, parts, unique)
+            + (direction == AccessPath.Direction.UNORDERED ? 0 : 2)
+            + (index != null && index.predicate() != null ? 1 : 0);
+    return new Candidate(index, spans, direction, score);
+  }
+
+  /** Returns a span for each alternative, or none if the other conditions multiply them too far. */
+  private List<KeySpan> spansOf(Expr.Or or, List<Index.Part> parts) {
+    long room = QueryLimits.KEY_RANGES + Exprs.walk(or).count();
+    List<KeySpan> spans = new ArrayList<>();
+    for (Expr alternative : or.operands()) {
+      KeySpan span =
+          new Constraints(
+                  Stream.concat(Exprs.conjuncts(alternative).stream(), conjuncts.stream()).toList())
+              .span(parts, shardKey);
+      room -= span.size();
+      if (room < 0) {
+        return List.of();
+      }
+      spans.add(span);
+    }
+    return spans;
+  }
+
+  /** Rates a union of spans by its widest. */
+  private static int tightness(List<KeySpan> spans, List<Index.Part> parts, boolean unique) {
+    return spans.stream()
+        .mapToInt(span ->
+            unique
+                    && span.prefix().size() == parts.size()
+                    && span.prefix().stream().noneMatch(List::isEmpty)
+                ? 1000
+                : 4 * span.prefix().size()
+                    + (span.lower() == null ? 0 : 1)
+                    + (span.upper() == null ? 0 : 1))
+        .min()
+        .orElse(0);
+  }
+
+  private AccessPath.Direction direction(List<Index.Part> parts, List<Index.Part> order) {
+    // A join's key has many values in one read, so it fixes nothing.
+    var ofAllRows = new Constraints(filter);
+    List<Index.Part> offered =
+        parts.stream().filter(part -> !ofAllRows.fixes(part.value())).toList();
+    List<Index.Part> wanted =
+        order.stream().filter(part -> !ofAllRows.fixes(part.value())).toList();
+    if (wanted.size() > offered.size()) {
+      return AccessPath.Direction.UNORDERED;
+    }
+    boolean backward =
+        !wanted.isEmpty() && wanted.getFirst().descending() != offered.getFirst().descending();
+    for (int i = 0; i < wanted.size(); i++) {
+      Index.Part want = wanted.get(i);
+      Index.Part have = offered.get(i);
+      // Only a primary key is never NULL: a branch shows production's rows even if they break NOT
+      // NULL.
+      boolean nullsAgree =
+          (want.nullsFirst() != have.nullsFirst()) == backward
+              || (want.value() instanceof Expr.ColumnRef column
+                  && table.hasPrimaryKey()
+                  && table.primaryKey().columns().contains(column.column()));
+      if (!want.value().equals(have.value())
+          || (want.descending() != have.descending()) != backward
+          || !nullsAgree) {
+        return AccessPath.Direction.UNORDERED;
+      }
+    }
+    return backward ? AccessPath.Direction.BACKWARD : AccessPath.Direction.FORWARD;
+  }
+}

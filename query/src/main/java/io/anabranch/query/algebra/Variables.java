@@ -1,0 +1,113 @@
+package io.anabranch.query.algebra;
+
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.type.Type;
+import io.anabranch.query.run.Slots;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Knows the subqueries of one statement, and what its trees depend on. */
+public final class Variables {
+  private final Slots slots;
+  private final Map<Expr.Parameter, Subquery> subqueries = new LinkedHashMap<>();
+  private final IdentityHashMap<Node, Set<Expr.Parameter>> free = new IdentityHashMap<>();
+  private final IdentityHashMap<Node, Boolean> volatility = new IdentityHashMap<>();
+
+  public Variables(Slots slots) {
+    this.slots = slots;
+  }
+
+  public Slots slots() {
+    return slots;
+  }
+
+  /** Returns a slot that stands for a subquery. */
+  public Expr.Parameter subquery(Type type, Subquery.Use use, Node query) {
+    List<Expr> operands =
+        switch (use) {
+          case Subquery.Whole _ -> List.of();
+          case Subquery.In in -> in.values();
+          case Subquery.Any any -> List.of(any.value().value());
+        };
+    boolean correlated = !free(query).isEmpty();
+    Expr.Parameter slot =
+        slots.deferred(
+            type, Node.concat(operands, List.copyOf(free(query))), correlated && isVolatile(query));
+    subqueries.put(slot, new Subquery(use, query, correlated));
+    return slot;
+  }
+
+  public Map<Expr.Parameter, Subquery> subqueries() {
+    return Collections.unmodifiableMap(subqueries);
+  }
+
+  /** Returns the variables that a tree reads and does not define. */
+  public Set<Expr.Parameter> free(Node node) {
+    Set<Expr.Parameter> known = free.get(node);
+    if (known != null) {
+      return known;
+    }
+    Set<Expr.Parameter> read = slots.reads(node.expressions());
+    node.inputs().forEach(input -> read.addAll(free(input)));
+    node.inputs().forEach(input -> input.columns().forEach(read::remove));
+    switch (node) {
+      case Node.Scan scan -> scan.row().variables().forEach(read::remove);
+      case Node.Mention mention -> read.addAll(free(mention.common().query()));
+      case Node.Recursive recursive -> read.remove(recursive.working());
+      default -> {}
+    }
+    free.put(node, read);
+    return read;
+  }
+
+  /** Returns whether a tree reads the columns of another. */
+  public boolean dependsOn(Node node, Node other) {
+    return !free(node).isEmpty() && !Collections.disjoint(free(node), other.columns());
+  }
+
+  public boolean reads(Expr expr, Node node) {
+    return !Collections.disjoint(slots.reads(List.of(expr)), node.columns());
+  }
+
+  /** Returns whether it matters how often, and how far, a tree is run. */
+  public boolean isVolatile(Node node) {
+    Boolean known = volatility.get(node);
+    if (known == null) {
+      known =
+          node instanceof Node.Lock
+              || (node instanceof Node.Scan scan && scan.reading() instanceof Node.Locking)
+              || (node instanceof Node.Mention mention && isVolatile(mention.common().query()))
+              || node.expressions().stream().anyMatch(slots::isVolatile)
+              || node.inputs().stream().anyMatch(this::isVolatile);
+      volatility.put(node, known);
+    }
+    return known;
+  }
+
+  /**
+   * Returns a condition as an equality of a value of the left side with one of the right, if it is
+   * one.
+   */
+  public Optional<Expr.Compare> joinKey(Expr condition, Node left, Node right) {
+    if (!(condition instanceof Expr.Compare(var comparison, Expr first, Expr second))
+        || comparison != Expr.Comparison.EQUAL) {
+      return Optional.empty();
+    }
+    return Stream.of(
+            new Expr.Compare(comparison, first, second),
+            new Expr.Compare(comparison, second, first))
+        .filter(key ->
+            reads(key.right(), right)
+                && !reads(key.left(), right)
+                && reads(key.left(), left)
+                && !reads(key.right(), left)
+                && !slots.isVolatile(key))
+        .findFirst();
+  }
+}

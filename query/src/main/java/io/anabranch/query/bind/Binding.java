@@ -1,0 +1,151 @@
+package io.anabranch.query.bind;
+
+import com.google.common.collect.Sets;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.model.type.Type;
+import io.anabranch.query.algebra.Variables;
+import io.anabranch.query.run.QueryLimits;
+import io.anabranch.query.run.Slots;
+import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.bind.Parameters;
+import io.anabranch.sql.bind.Scope;
+import io.anabranch.sql.syntax.Query;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What the parts of one statement share while it is bound. */
+public final class Binding {
+  private static final int MOST_COPIES = 10_000;
+
+  private final Database database;
+  private final Slots slots;
+  private final Variables variables;
+  private final Parameters parameters;
+  private final ArrayParameters arrays;
+  private final Positions positions = new Positions();
+  private final Set<Query> subqueries = Sets.newIdentityHashSet();
+  private Set<TableId> written = Set.of();
+  private int copies;
+  private int sources;
+  private boolean readsCatalogs;
+  private boolean namesEnums;
+  private boolean locks;
+
+  /**
+   * Begins a statement. A null parameter type is to be inferred.
+   *
+   * @param arrayCapacities by array parameter, how many elements the plan must take, if more than
+   *     one
+   */
+  public Binding(
+      Database database,
+      List<@Nullable Type> declaredParameters,
+      Map<Integer, Integer> arrayCapacities) {
+    this.database = database;
+    this.slots = new Slots(declaredParameters.size());
+    this.variables = new Variables(slots);
+    this.parameters = new Parameters(declaredParameters);
+    this.arrays = new ArrayParameters(slots, arrayCapacities);
+  }
+
+  public Slots slots() {
+    return slots;
+  }
+
+  public Variables variables() {
+    return variables;
+  }
+
+  public Parameters parameters() {
+    return parameters;
+  }
+
+  /** Returns the parameters that are arrays. The type of each is that of its elements. */
+  public Set<Integer> arrayParameters() {
+    return arrays.used();
+  }
+
+  public Positions positions() {
+    return positions;
+  }
+
+  /** Returns whether it has looked up a type of the schema by name. */
+  public boolean namesEnums() {
+    return namesEnums;
+  }
+
+  public boolean locks() {
+    return locks;
+  }
+
+  /** Binds a part that runs once the statement has written these tables, and must not see that. */
+  public <T> T afterWritesTo(Set<TableId> tables, Supplier<T> part) {
+    Set<TableId> before = written;
+    written = Set.copyOf(tables);
+    T bound = part.get();
+    written = before;
+    return bound;
+  }
+
+  public Set<TableId> written() {
+    return written;
+  }
+
+  boolean isWritten(Table table) {
+    return written.contains(table.id());
+  }
+
+  Database database() {
+    return database;
+  }
+
+  ArrayParameters arrays() {
+    return arrays;
+  }
+
+  /** Returns whether arrays are allowed, as they are in queries of the system catalogs. */
+  boolean readsCatalogs() {
+    return readsCatalogs;
+  }
+
+  void noteCatalog() {
+    readsCatalogs = true;
+  }
+
+  void noteLocks() {
+    locks = true;
+  }
+
+  void noteSource() {
+    if (++sources > QueryLimits.TABLES) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "a statement may name tables at most " + QueryLimits.TABLES + " times");
+    }
+  }
+
+  /** Forms such as BETWEEN repeat an operand, so nesting them multiplies their subqueries. */
+  void noteSubquery(Query subquery) {
+    if (!subqueries.add(subquery) && ++copies > MOST_COPIES) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "the statement repeats its subqueries more than " + MOST_COPIES + " times");
+    }
+  }
+
+  Binder binder(Scope scope) {
+    return new Binder(
+        scope,
+        parameters,
+        name -> {
+          namesEnums = true;
+          return database.schema().findType(name);
+        });
+  }
+}

@@ -1,0 +1,202 @@
+package io.anabranch.query.bind;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.query.run.Slots;
+import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.bind.Scope;
+import io.anabranch.sql.syntax.Query;
+import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.Term;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The columns and WITH queries that one level of a statement can name. */
+public final class Names implements Scope {
+  /** A column in reach, and how it is read. A hidden one is found only by its name, and last. */
+  record Attribute(ResultColumn column, Expr value, boolean hidden) {
+    Attribute(ResultColumn column, Expr value) {
+      this(column, value, false);
+    }
+
+    String name() {
+      return column.name();
+    }
+  }
+
+  /**
+   * The columns of one FROM item.
+   *
+   * @param key columns that the others depend on, or none
+   */
+  record Range(String alias, List<Attribute> attributes, List<? extends Expr> key) {}
+
+  private final Binding binding;
+  private final @Nullable Names outer;
+  private final List<Range> ranges = new ArrayList<>();
+  private final List<Attribute> unqualified = new ArrayList<>();
+  private final Map<String, Supplier<BoundQuery>> common = new HashMap<>();
+  private boolean limited;
+
+  public Names(Binding binding) {
+    this(binding, null);
+  }
+
+  private Names(Binding binding, @Nullable Names outer) {
+    this.binding = binding;
+    this.outer = outer;
+  }
+
+  public Names inner() {
+    return new Names(binding, this);
+  }
+
+  public Binding binding() {
+    return binding;
+  }
+
+  public Binder binder() {
+    return binding.binder(this);
+  }
+
+  Slots slots() {
+    return binding.slots();
+  }
+
+  /** Notes that this level may stop before it has read all the rows of the levels within it. */
+  void noteLimit() {
+    limited = true;
+  }
+
+  /** Returns whether its reader may want only its first rows. */
+  boolean isUnderLimit() {
+    return outer != null && (outer.limited || outer.isUnderLimit());
+  }
+
+  boolean isOutermost() {
+    return outer == null;
+  }
+
+  List<Range> ranges() {
+    return ranges;
+  }
+
+  /** Adds FROM items, and those of their columns that need no qualifier. */
+  Names add(List<Range> more, List<Attribute> visible) {
+    for (Range range : more) {
+      if (!range.alias().equals(Query.UNNAMED) && range(range.alias()).isPresent()) {
+        throw new SqlException(
+            SqlState.DUPLICATE_ALIAS,
+            "table name \"" + range.alias() + "\" specified more than once");
+      }
+      ranges.add(range);
+    }
+    unqualified.addAll(visible);
+    return this;
+  }
+
+  /** Adds a row of these columns, and returns their variables. */
+  public List<Expr.Parameter> addRow(String alias, List<ResultColumn> columns) {
+    List<Expr.Parameter> variables = slots().registers(ResultColumn.types(columns));
+    List<Attribute> attributes =
+        IntStream.range(0, columns.size())
+            .mapToObj(i -> new Attribute(columns.get(i).placedAt(i), variables.get(i)))
+            .toList();
+    add(List.of(new Range(alias, attributes, List.of())), attributes);
+    return variables;
+  }
+
+  /** Gives a name to what binds each mention of a WITH query. */
+  void define(String name, Supplier<BoundQuery> mention) {
+    common.put(name, mention);
+  }
+
+  Optional<BoundQuery> mention(RelationName name) {
+    Supplier<BoundQuery> own = name.schema() == null ? common.get(name.name()) : null;
+    return own != null
+        ? Optional.of(own.get())
+        : outer == null ? Optional.empty() : outer.mention(name);
+  }
+
+  /** Returns the columns that {@code *} or {@code t.*} stands for. */
+  List<Attribute> expand(Term.Star star) {
+    String alias = star.qualifier();
+    if (alias != null) {
+      return range(alias)
+          .map(Range::attributes)
+          .or(() -> Optional.ofNullable(outer).map(around -> around.expand(star)))
+          .orElseThrow(() -> missingTable(alias));
+    }
+    if (ranges.isEmpty()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+    }
+    return unqualified;
+  }
+
+  /** Finds a column of this level alone. */
+  Optional<Attribute> find(Term.Name name) {
+    Attribute found = null;
+    for (Attribute attribute :
+        name.qualifier() == null
+            ? unqualified
+            : range(name.qualifier()).map(Range::attributes).orElse(List.of())) {
+      if (attribute.name().equals(name.name())
+          && (found == null || found.hidden() || !attribute.hidden())) {
+        if (found != null && found.hidden() == attribute.hidden()) {
+          throw new SqlException(
+              SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name.name() + "\" is ambiguous");
+        }
+        found = attribute;
+      }
+    }
+    return Optional.ofNullable(found);
+  }
+
+  @Override
+  public Expr column(Term.Name name) {
+    Optional<Attribute> own = find(name);
+    if (own.isPresent()) {
+      return own.get().value();
+    }
+    if (name.qualifier() != null && range(name.qualifier()).isPresent()) {
+      throw Scope.undefined(name);
+    }
+    if (outer == null) {
+      throw name.qualifier() == null ? Scope.undefined(name) : missingTable(name.qualifier());
+    }
+    return outer.column(name);
+  }
+
+  @Override
+  public @Nullable Expr intercept(Term term, Binder binder) {
+    if (term instanceof Term.Window) {
+      throw new SqlException(SqlState.WINDOWING_ERROR, "window functions are not allowed here");
+    }
+    if (Aggregates.isAggregate(term)) {
+      if (outer != null
+          && term.contains(Term.Name.class::isInstance)
+          && !term.contains(part -> part instanceof Term.Name name && find(name).isPresent())) {
+        throw Aggregates.ofOuterQuery();
+      }
+      throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed here");
+    }
+    return new GatewayTerms(this, binder).bind(term);
+  }
+
+  private Optional<Range> range(String alias) {
+    return ranges.stream().filter(range -> range.alias().equals(alias)).findFirst();
+  }
+
+  private static SqlException missingTable(String alias) {
+    return new SqlException(
+        SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + alias + "\"");
+  }
+}

@@ -1,0 +1,43 @@
+package io.anabranch.query.place;
+
+import io.anabranch.model.expr.Aggregate;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.query.access.AccessPath;
+import io.anabranch.query.algebra.Node;
+import io.anabranch.query.run.Execution;
+import io.anabranch.query.run.Input;
+import io.anabranch.query.run.Paging;
+import io.anabranch.query.run.Relation;
+import io.anabranch.query.run.RowOrder;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Plans the work that shards do. Expressions name a table's columns as it stores them. */
+public interface Shards {
+  /**
+   * A page of values of a table's rows.
+   *
+   * @param outermost whether its rows are those of the statement, one for one
+   */
+  record Select(
+      AccessPath path,
+      List<Expr> values,
+      RowOrder order,
+      Paging paging,
+      Optional<Node.Locking> locking,
+      boolean outermost) {}
+
+  Step select(Select select);
+
+  /** Gives a group's keys and the states of its aggregates, any number of times for each group. */
+  Step summarize(AccessPath path, List<Expr> keys, List<Aggregate> aggregates);
+
+  Relation lock(Node.Lock lock, Input input);
+
+  /** Notes that a read may begin after the first row has been sent, or more than once. */
+  void readsAgainOrLate();
+
+  /** Has the statement do something before it writes. */
+  void beforeWrites(Consumer<Execution> read);
+}

@@ -1,0 +1,152 @@
+package io.anabranch.query.place;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Typing;
+import io.anabranch.model.type.Type;
+import io.anabranch.query.algebra.Node;
+import io.anabranch.query.algebra.StoredRow;
+import io.anabranch.query.algebra.Subquery;
+import io.anabranch.query.algebra.Variables;
+import io.anabranch.query.run.Execution;
+import io.anabranch.query.run.Formula;
+import io.anabranch.query.run.Input;
+import io.anabranch.query.run.Paging;
+import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.SubqueryValues;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Plans the subqueries of expressions, and gives their slots the means to compute them. */
+final class SubqueryPlans {
+  private final Variables variables;
+  private final Slots slots;
+  private final Shards shards;
+  private final Function<Node, Step> planner;
+  private final Map<Expr.Parameter, Slots.Computation> planned = new HashMap<>();
+  private final Map<Expr.Parameter, Step> unshown = new HashMap<>();
+  private final Map<Expr.Parameter, Expr> forShards = new HashMap<>();
+
+  SubqueryPlans(Variables variables, Shards shards, Function<Node, Step> planner) {
+    this.variables = variables;
+    this.slots = variables.slots();
+    this.shards = shards;
+    this.planner = planner;
+  }
+
+  /**
+   * Plans the subqueries that these expressions read, and returns those that no earlier call has.
+   */
+  List<Step> within(List<? extends Expr> exprs) {
+    List<Step> steps = new ArrayList<>();
+    if (!variables.subqueries().isEmpty()) {
+      for (Expr.Parameter slot : slots.slotsIn(exprs)) {
+        if (variables.subqueries().containsKey(slot)) {
+          plan(slot);
+          Optional.ofNullable(unshown.remove(slot)).ifPresent(steps::add);
+        }
+      }
+    }
+    return steps;
+  }
+
+  /** Returns a portable expression as a shard computes it. */
+  Expr onShard(Expr expr, StoredRow row) {
+    Expr stored = row.stored(expr);
+    return variables.subqueries().isEmpty()
+        ? stored
+        : Exprs.rewrite(
+            stored,
+            part ->
+                part instanceof Expr.Parameter slot && variables.subqueries().containsKey(slot)
+                    ? failingOnlyIfRead(slot)
+                    : part);
+  }
+
+  /** A shard is sent a subquery's outcome before it knows whether any row needs it. */
+  private Expr failingOnlyIfRead(Expr.Parameter slot) {
+    Expr known = forShards.get(slot);
+    if (known == null) {
+      Slots.Computation value = plan(slot);
+      Function<Execution, SubqueryValues.Attempt> attempt =
+          execution -> SubqueryValues.Attempt.once(value, execution);
+      Expr succeeded =
+          Typing.function(
+              "anabranch_unless_failed",
+              List.of(
+                  slots.computed(
+                      Type.TEXT,
+                      execution -> attempt.apply(execution).ofFailure(e -> e.state().code())),
+                  slots.computed(
+                      Type.TEXT,
+                      execution -> attempt.apply(execution).ofFailure(SqlException::getMessage))));
+      Expr found = slots.computed(slot.type(), execution -> attempt.apply(execution).value());
+      known =
+          new Expr.Case(
+              slot.type(),
+              List.of(new Expr.When(succeeded, found)),
+              new Expr.Constant(slot.type(), null));
+      forShards.put(slot, known);
+    }
+    return known;
+  }
+
+  private Slots.Computation plan(Expr.Parameter slot) {
+    Slots.Computation known = planned.get(slot);
+    if (known != null) {
+      return known;
+    }
+    Subquery subquery = Objects.requireNonNull(variables.subqueries().get(slot));
+    Node query = subquery.query();
+    Step rows =
+        planner.apply(
+            subquery.use() == Subquery.Whole.EXISTS
+                ? new Node.Limit(query, Paging.FIRST_ROW)
+                : query);
+    Step step =
+        rows.under(subquery.correlated() ? "Subquery, for each row" : "Subquery, once", rows);
+    if (subquery.correlated()) {
+      shards.readsAgainOrLate();
+    }
+    Slots.Computation value = computation(subquery, new Input(step, query.columns()));
+    boolean once = !subquery.correlated() && subquery.use() instanceof Subquery.Whole;
+    slots.define(
+        slot, once ? execution -> SubqueryValues.Attempt.once(value, execution).orFail() : value);
+    planned.put(slot, value);
+    unshown.put(slot, step);
+    return value;
+  }
+
+  private static Slots.Computation computation(Subquery subquery, Input query) {
+    return switch (subquery.use()) {
+      case Subquery.Whole whole ->
+          switch (whole) {
+            case SCALAR -> execution -> SubqueryValues.only(query.rows().open(execution));
+            case EXISTS -> execution -> SubqueryValues.exists(query.rows().open(execution));
+            case ARRAY -> execution -> SubqueryValues.array(query, execution);
+          };
+      case Subquery.In in -> {
+        List<Formula> values = Formula.all(in.values());
+        yield subquery.correlated()
+            ? execution -> SubqueryValues.in(Formula.evaluate(values, execution), query, execution)
+            : execution ->
+                SubqueryValues.inKept(Formula.evaluate(values, execution), query, execution);
+      }
+      case Subquery.Any any -> {
+        List<Formula> value = List.of(new Formula(any.value().value()));
+        var test = new Formula(any.test());
+        yield execution -> {
+          execution.load(List.of(any.value().variable()), Formula.evaluate(value, execution));
+          return SubqueryValues.any(
+              query.loading(execution), _ -> test.evaluate(execution), execution);
+        };
+      }
+    };
+  }
+}

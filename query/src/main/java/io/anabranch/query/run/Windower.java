@@ -1,0 +1,182 @@
+package io.anabranch.query.run;
+
+import com.google.common.math.LongMath;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds the results of window functions to rows that come sorted by partition, and then in order.
+ */
+public final class Windower implements RowSource {
+  /** One call over the window. */
+  public record Call(
+      WindowFunction function, Formula filter, List<Formula> arguments, WindowFrame frame) {}
+
+  private final Execution execution;
+  private final Input input;
+  private final RowOrder partitioning;
+  private final RowOrder order;
+  private final List<Running> calls;
+  private final RowSource rows;
+  private RowStore partition;
+  private @Nullable List<Object> ahead;
+  private long position;
+  private long firstPeer;
+  private long afterPeers;
+  private long peerGroups;
+
+  public Windower(
+      Execution execution, Input input, RowOrder partitioning, RowOrder order, List<Call> calls) {
+    this.execution = execution;
+    this.input = input;
+    this.partitioning = partitioning;
+    this.order = order;
+    this.partition = new RowStore(execution, input.types());
+    this.rows = input.rows().open(execution);
+    this.calls = calls.stream().map(Running::new).toList();
+    this.ahead = rows.next();
+  }
+
+  @Override
+  public @Nullable List<Object> next() {
+    execution.checkCancelled();
+    if (position == partition.size() && !readPartition()) {
+      return null;
+    }
+    List<Object> row = partition.get(position);
+    if (position == afterPeers) {
+      firstPeer = position;
+      peerGroups++;
+      while (afterPeers < partition.size() && order.compare(row, partition.get(afterPeers)) == 0) {
+        execution.checkCancelled();
+        afterPeers++;
+      }
+    }
+    List<Object> result = new ArrayList<>(row);
+    calls.forEach(call -> result.add(call.result()));
+    position++;
+    return result;
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+    partition.close();
+    calls.forEach(call -> call.room.close());
+  }
+
+  private boolean readPartition() {
+    List<Object> first = ahead;
+    if (first == null) {
+      return false;
+    }
+    partition.close();
+    partition = new RowStore(execution, input.types());
+    for (; ahead != null && partitioning.compare(first, ahead) == 0; ahead = rows.next()) {
+      partition.add(ahead);
+    }
+    position = 0;
+    afterPeers = 0;
+    peerGroups = 0;
+    return true;
+  }
+
+  /** A call, with what it keeps from one row to the next. */
+  private final class Running {
+    private final Call call;
+    private final long toStart;
+    private final long toEnd;
+    private final Room room = new Room(execution);
+    private Fold.@Nullable State state;
+    private long foldedFrom;
+    private long foldedTo;
+
+    Running(Call call) {
+      this.call = call;
+      this.toStart = call.frame().start().distance(execution);
+      this.toEnd = call.frame().end().distance(execution);
+    }
+
+    @Nullable Object result() {
+      long size = partition.size();
+      boolean byPeers = call.frame().byPeers();
+      long from =
+          Math.clamp(LongMath.saturatedAdd(byPeers ? firstPeer : position, toStart), 0, size);
+      long to =
+          Math.clamp(LongMath.saturatedAdd(byPeers ? afterPeers : position + 1, toEnd), from, size);
+      return switch (call.function()) {
+        case WindowFunction.Folded(Fold fold) -> folded(fold, from, to);
+        case WindowFunction.BuiltIn function ->
+            switch (function) {
+              case ROW_NUMBER -> position + 1;
+              case RANK -> firstPeer + 1;
+              case DENSE_RANK -> peerGroups;
+              case PERCENT_RANK -> (double) firstPeer / Math.max(1, size - 1);
+              case CUME_DIST -> (double) afterPeers / size;
+              case NTILE -> argument(0, 0) instanceof Long tiles ? tile(tiles, size) : null;
+              case LAG -> shifted(-1);
+              case LEAD -> shifted(1);
+              case FIRST_VALUE -> from < to ? argument(0, from) : null;
+              case LAST_VALUE -> from < to ? argument(0, to - 1) : null;
+              case NTH_VALUE ->
+                  argument(1, position) instanceof Long nth ? nth(nth, from, to) : null;
+            };
+      };
+    }
+
+    /** While the frame's start stays, only the rows that it has gained are added. */
+    private @Nullable Object folded(Fold fold, long from, long to) {
+      if (state == null || position == 0 || from != foldedFrom) {
+        room.clear();
+        state = fold.start(execution, room);
+        foldedFrom = from;
+        foldedTo = from;
+      }
+      var folding = new FoldCall(fold, call.filter(), call.arguments());
+      for (; foldedTo < to; foldedTo++) {
+        execution.checkCancelled();
+        execution.load(input.columns(), partition.get(foldedTo));
+        folding.addTo(state, execution);
+      }
+      return state.result();
+    }
+
+    private long tile(long tiles, long size) {
+      if (tiles <= 0) {
+        throw new SqlException(
+            SqlState.INVALID_ARGUMENT_FOR_NTILE, "argument of ntile must be greater than zero");
+      }
+      long small = size / tiles;
+      long inLargeTiles = size % tiles * (small + 1);
+      return 1
+          + (position < inLargeTiles
+              ? position / (small + 1)
+              : size % tiles + (position - inLargeTiles) / small);
+    }
+
+    private @Nullable Object shifted(int direction) {
+      if (!(argument(1, position) instanceof Long offset)) {
+        return null;
+      }
+      long other = position + direction * offset;
+      return other >= 0 && other < partition.size() ? argument(0, other) : argument(2, position);
+    }
+
+    private @Nullable Object nth(long nth, long from, long to) {
+      if (nth <= 0) {
+        throw new SqlException(
+            SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE,
+            "argument of nth_value must be greater than zero");
+      }
+      return from + nth <= to ? argument(0, from + nth - 1) : null;
+    }
+
+    private @Nullable Object argument(int index, long row) {
+      execution.load(input.columns(), partition.get(row));
+      return call.arguments().get(index).evaluate(execution);
+    }
+  }
+}

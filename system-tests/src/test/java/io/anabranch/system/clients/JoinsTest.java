@@ -1,0 +1,222 @@
+package io.anabranch.system.clients;
+
+import static io.anabranch.system.clients.Sql.assertFails;
+import static io.anabranch.system.clients.Sql.execute;
+import static io.anabranch.system.clients.Sql.query;
+import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.testkit.cluster.TestCluster;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Joins beside other sessions, merges and failovers, and at the limits of a small gateway. */
+class JoinsTest {
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
+
+  private interface Work {
+    void run(Connection connection) throws SQLException;
+  }
+
+  @BeforeAll
+  static void createTables() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE big (id int PRIMARY KEY, filler text)",
+        "INSERT INTO big SELECT g, g || repeat('x', 1000) FROM generate_series(1, 30000) g",
+        "CREATE TABLE heads (k int, id int, PRIMARY KEY (k, id))",
+        "CREATE TABLE lines (k int, id int, n int, PRIMARY KEY (k, id, n))",
+        "INSERT INTO heads VALUES (1, 1), (2, 1)",
+        "INSERT INTO lines SELECT k, id, n FROM heads, generate_series(1, 3) n");
+  }
+
+  @Test
+  void joinedUpdatesLoseNoChangeAndTestTheNewestRow() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE stock (id int PRIMARY KEY, units int)",
+        "INSERT INTO stock SELECT g, 100 FROM generate_series(1, 3) g");
+    var taken = new AtomicInteger();
+    together(connection -> {
+      for (int i = 0; i < 30; i++) {
+        taken.addAndGet(
+            query(
+                    connection,
+                    "UPDATE stock SET units = units - 1 FROM lines WHERE k = 1 AND stock.id = n AND units > 0 RETURNING n")
+                .size());
+      }
+    });
+    assertThat(taken).hasValue(300);
+    assertThat(cluster.query(PRODUCTION, "SELECT units FROM stock")).containsExactly("0", "0", "0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM jobs WHERE state = 1",
+        "SELECT j.id FROM jobs j JOIN heads h ON h.id = j.state AND h.k = 1",
+        "SELECT id FROM jobs WHERE state IN (SELECT id FROM heads)"
+      })
+  void eachJobIsTakenOnce(String ready) throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE IF NOT EXISTS jobs (id int PRIMARY KEY, state int)",
+        "DELETE FROM jobs",
+        "INSERT INTO jobs SELECT g, 1 FROM generate_series(1, 60) g");
+    String take =
+        "UPDATE jobs SET state = state + 1 WHERE id IN (%s ORDER BY 1 LIMIT 2 FOR UPDATE OF %s SKIP LOCKED) RETURNING id"
+            .formatted(ready, ready.contains("JOIN") ? "j" : "jobs");
+    together(connection -> {
+      List<String> taken;
+      do {
+        taken = query(connection, take);
+        assertThat(taken).hasSizeLessThan(3);
+      } while (!taken.isEmpty());
+    });
+    assertThat(cluster.query(PRODUCTION, "SELECT DISTINCT state FROM jobs")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM big a, big b, big c",
+        "SELECT * FROM big a, big b ORDER BY a.filler || b.filler",
+        "SELECT count(*) OVER () FROM big a, big b",
+        "SELECT * FROM big a WHERE NOT EXISTS (SELECT FROM big b WHERE b.filler > a.filler || 'x' AND b.id + a.id < 0) ORDER BY -id",
+        "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n FROM r) SELECT count(*) FROM r"
+      })
+  void anEndlessQueryHeedsItsTimeout(String sql) throws SQLException {
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      execute(connection, "SET statement_timeout = '1s'");
+      assertFails("57014", "timeout", () -> query(connection, sql));
+      execute(connection, "RESET statement_timeout");
+      assertThat(query(connection, "SELECT count(*) FROM heads")).containsExactly("2");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM big a, big b GROUP BY a.filler || b.filler",
+        "SELECT jsonb_agg(a.filler || b.id) FROM big a, big b",
+        "WITH RECURSIVE r (n, t) AS (SELECT 1, '' UNION SELECT n + 1, repeat('x', 9000) FROM r) SELECT count(*) FROM r"
+      })
+  void whatCannotSpillIsRefusedAndFreesItsMemory(String sql) throws SQLException {
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      assertFails("53200", "out of memory", () -> query(connection, sql));
+      assertThat(query(connection, "SELECT count(*) FROM big a JOIN big b USING (id) GROUP BY id"))
+          .hasSize(30_000);
+    }
+  }
+
+  @Test
+  void joinsThatAreTogetherLargerThanTheHeapSpill() throws Exception {
+    together(connection ->
+        assertThat(
+                query(
+                    connection,
+                    "SELECT count(*) FROM big a JOIN big b ON repeat(a.filler, 3) = repeat(b.filler, 3) WHERE a.id % 100 = 0"))
+            .containsExactly("300"));
+  }
+
+  @Test
+  void explainShowsWhichShardsDoWhat() throws SQLException {
+    String join = "SELECT * FROM lines JOIN heads h USING (k, id) WHERE h.k = 1 AND h.id % 2 = 1";
+    assertThat(cluster.query(PRODUCTION, "EXPLAIN " + join))
+        .containsExactly(
+            "Join, by batches of keys",
+            " -> Range Scan using lines_pkey on lines (one shard)",
+            " -> Key Lookup using heads_pkey on heads (one shard)");
+    assertThat(cluster.query(PRODUCTION, "EXPLAIN ANALYZE " + join).getFirst())
+        .contains("rows=3 runs=1");
+  }
+
+  @Test
+  void aJoinKeepsItsRowsAndColumnsAcrossAMergeARevertAndARestart() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE prices (id int PRIMARY KEY, cents int)",
+        "INSERT INTO prices SELECT g, 5 FROM generate_series(1, 1000) g");
+    cluster.ok("branch", "create", "wider");
+    cluster.execute("wider", "ALTER TABLE prices ALTER cents TYPE bigint, ADD note text");
+    String sql =
+        "SELECT * FROM generate_series(1, 1000) g JOIN prices ON id = g JOIN heads h ON h.k = 1";
+    List<String> expected =
+        IntStream.rangeClosed(1, 1000).mapToObj(g -> g + "|" + g + "|5|1|1").toList();
+    try (Connection reader = cluster.connect(PRODUCTION);
+        Connection other = cluster.connect(PRODUCTION);
+        Statement statement = reader.createStatement();
+        PreparedStatement prepared = other.prepareStatement(sql)) {
+      prepared.unwrap(org.postgresql.PGStatement.class).setPrepareThreshold(1);
+      assertThat(Sql.rows(prepared.executeQuery())).hasSameElementsAs(expected);
+      reader.setAutoCommit(false);
+      statement.setFetchSize(1);
+      ResultSet cursor = statement.executeQuery(sql);
+      cluster.merge("wider");
+      assertThat(Sql.rows(prepared.executeQuery())).hasSameElementsAs(expected);
+      cluster.execute(PRODUCTION, "UPDATE prices SET cents = cents + k FROM heads WHERE k = 2");
+      assertThat(Sql.rows(cursor)).containsExactlyInAnyOrderElementsOf(expected);
+      reader.commit();
+      cluster.ok("merge", "revert", "wider");
+      cluster.kill(cluster.leader(PRODUCTION, 0));
+      cluster.up();
+      assertThat(Sql.rows(prepared.executeQuery(), "cents")).hasSize(1000).containsOnly("7");
+    }
+  }
+
+  @Test
+  void aJoinedWriteOnABranchStaysThere() throws SQLException {
+    cluster.ok("branch", "create", "own");
+    cluster.execute(
+        "own",
+        "DELETE FROM lines l USING heads h WHERE h.k = l.k AND n = h.k",
+        "UPDATE lines l SET n = n + 10 * h.k FROM heads h WHERE h.k = l.k");
+    String sum = "SELECT sum(n) FROM heads JOIN lines USING (k, id)";
+    assertThat(cluster.query("own", sum)).containsExactly("69");
+    assertThat(cluster.query(PRODUCTION, sum)).containsExactly("12");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT (SELECT max(h.id) FROM lines) FROM heads h",
+        "SELECT sum(n) OVER (ORDER BY n RANGE 1 PRECEDING) FROM lines",
+        "SELECT * FROM (SELECT * FROM heads) h FOR UPDATE",
+        "WITH i AS (INSERT INTO heads VALUES (9, 9)) DELETE FROM heads",
+        "INSERT INTO heads VALUES (9, 9) RETURNING (SELECT max(n) FROM lines WHERE lines.k = heads.k)",
+        "EXPLAIN ANALYZE DELETE FROM heads"
+      })
+  void whatIsNotSupportedIsRefused(String sql) {
+    assertFails("0A000", "not supported", () -> cluster.execute(PRODUCTION, sql));
+  }
+
+  private static void together(Work work) throws Exception {
+    Callable<Boolean> session =
+        () -> {
+          try (Connection connection = cluster.connect(PRODUCTION)) {
+            work.run(connection);
+            return true;
+          }
+        };
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Boolean> each : threads.invokeAll(Collections.nCopies(4, session))) {
+        each.get();
+      }
+    }
+  }
+}
