@@ -79,6 +79,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [branches-across-merges](branches-across-merges.md) | Other branches stay fed through a merge |
 | [reversible-conversions](reversible-conversions.md) | They go on only across an exact conversion |
 | [bystanders](bystanders.md) | Otherwise they are rebased, if that is harmless |
+| [known-by-the-branchs-key](known-by-the-branchs-key.md) | A branch hides rows by its own primary key, so hidden keys never move |
 | [reset-as-a-switch](reset-as-a-switch.md) | A reset is a schema switch |
 | [own-rows-and-unique-values](own-rows-and-unique-values.md) | A production row that clashes with an own row is a misfit |
 | [serial-values](serial-values.md) | Serial values on a branch that is being fed |

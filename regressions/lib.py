@@ -141,6 +141,15 @@ class Cluster:
         self.must("merge", "approve", name)
         return self.must("merge", "apply", name, *options)
 
+    def refuses_new_key(self, branch, statement=None):
+        """DDL, or else a rebase, must be refused because own writes hide rows."""
+        try:
+            answer = self.sql(branch, statement) if statement else self.cli("branch", "rebase", branch)
+        except psycopg2.errors.ObjectNotInPrerequisiteState as refusal:
+            answer = refusal
+        if f"branch reset {branch} --table" not in str(answer):
+            raise Bug(f"{statement or 'the rebase'} gave {answer}, right is a refusal")
+
     def nodes(self):
         return self.cli("status")[1]["nodes"]
 

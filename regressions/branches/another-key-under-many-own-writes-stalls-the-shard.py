@@ -24,7 +24,7 @@ def main():
         "CREATE TABLE t (a int, id int, code int NOT NULL, PRIMARY KEY (a, id))",
         f"INSERT INTO t SELECT 1, n, -n FROM generate_series(1, {ROWS}) n",
     )
-    cluster.branch("b", f"DELETE FROM t WHERE id <= {40 if CONTROL else ROWS}", KEY)
+    cluster.branch("b", KEY, f"DELETE FROM t WHERE id <= {40 if CONTROL else ROWS}")
     cluster.branch("other", KEY)
     cluster.branch("third")
     third, done, waits = cluster.connect("third"), threading.Event(), []

@@ -48,7 +48,7 @@ def main():
         try:
             cluster.sql("b", statement)
             wrong.append(f"accepted: {statement}")
-        except (psycopg2.IntegrityError, psycopg2.DataError):
+        except (psycopg2.IntegrityError, psycopg2.DataError, psycopg2.errors.ObjectNotInPrerequisiteState):
             pass
     for table, right in (("visible", 3), ("dropped", 2)):
         ((got,),) = cluster.sql("b", f"SELECT count(*) FROM {table}")

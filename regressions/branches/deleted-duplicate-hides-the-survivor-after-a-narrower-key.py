@@ -2,7 +2,8 @@
 
 Trigger: the usual way to a stricter key. A developer deletes a duplicate on the branch, production deletes the same one, and
 the branch narrows the key: (account, id, version) to (account, id) in `narrow`, `USING lower(email)` in `lowered`. It is merged.
-Right: it shows. With `control` only production deletes the duplicate.
+Right: each new key is refused until its table is reset, and then the other row shows.
+ With `control` only production deletes the duplicate.
 
 Status: fixed
 """
@@ -23,11 +24,14 @@ def main():
     cluster.branch("b", *(() if CONTROL else cleanup))
     cluster.sql("production", *cleanup)
     cluster.must("branch", "wait", "b")
-    cluster.sql(
-        "b",
-        "ALTER TABLE narrow DROP CONSTRAINT narrow_pkey, ADD PRIMARY KEY (account, id)",
-        "ALTER TABLE lowered ALTER email TYPE text USING lower(email)",
-    )
+    for table, edit in (
+        ("narrow", "DROP CONSTRAINT narrow_pkey, ADD PRIMARY KEY (account, id)"),
+        ("lowered", "ALTER email TYPE text USING lower(email)"),
+    ):
+        if not CONTROL:
+            cluster.refuses_new_key("b", f"ALTER TABLE {table} {edit}")
+            cluster.must("branch", "reset", "b", "--table", table)
+        cluster.sql("b", f"ALTER TABLE {table} {edit}")
 
     def check(when):
         got = [cluster.sql("b", f"SELECT * FROM {t}") for t in ("narrow", "lowered")]

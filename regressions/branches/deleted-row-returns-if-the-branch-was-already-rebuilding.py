@@ -1,9 +1,9 @@
-"""An own delete stays until a reset, whatever production does (P4; branches: Which row a write holds).
+"""An own delete stays until a reset, whatever production does (P4).
 
 Trigger: a live branch with a key of its own has deleted a row of t. One merge gives a large table a new key, so the
 branch stands still to rebuild that. Meanwhile another merge gives t a new key, and production then changes the deleted
 row's `id`, an ordinary column by now. No fault.
-Right: the hold has moved at the swap, and the row stays deleted. Instead it is back for good. With `control` the branch
+Right: the row stays deleted. Instead it is back for good. With `control` the branch
 has caught up before the second merge.
 
 Status: fixed, checked

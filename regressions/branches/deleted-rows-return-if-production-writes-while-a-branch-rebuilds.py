@@ -1,5 +1,4 @@
-"""A row deleted on a branch stays deleted. If the branch has a key of its own, its holds move as soon as production's
-key changes, to the keys that the held rows have at that moment.
+"""A row deleted on a branch stays deleted.
 
 Trigger: a branch keyed on `ver` has deleted 1,500 rows. Another branch merges a new primary key, `code` for `id`. Just after the
 swap, while the branch stands still for its new table, production changes `id` in ten of these rows. That is an ordinary column by then.

@@ -1,8 +1,7 @@
-"""A row deleted on a branch stays deleted. If the branch has a key of its own, its holds move as soon as production's
-key changes, to the keys that the held rows have at that moment.
+"""A row deleted on a branch stays deleted.
 
-Trigger: such a branch has deleted 60,000 rows. Another branch merges a new primary key, `code` for `id`. Just after the
-swap, while the holds move in slices, production changes `id` in ten of these rows. That is an ordinary column by then.
+Trigger: a branch keyed on `ver` has deleted 60,000 rows. Another branch merges a new primary key, `code` for `id`. Just after the
+swap, production changes `id` in ten of these rows. That is an ordinary column by then.
 Right: the rows stay deleted. They are back for good. With `control` the branch has caught up before that update.
 
 Status: fixed

@@ -2,7 +2,7 @@
 
 Trigger: a branch has the key (a, code) for production's (a, id), and deletes row 1. Another branch merges the same key, which is
 reverted. Production then changes row 1's code, and gives the old one to a new row 4.
-Right: rows 2 and 4. With `control` there is no merge and no revert.
+Right: row 2, and row 1 under its new code. With `control` there is no merge and no revert.
 
 Status: fixed
 """
@@ -29,7 +29,7 @@ def main():
     cluster.must("branch", "wait", "b")
     expect(
         cluster.sql("b", "SELECT id FROM t ORDER BY id"),
-        [(2,), (4,)],
+        [(1,), (2,)],
         f"ids (verify exits {cluster.cli('branch', 'verify', 'b')[0]})",
     )
 

@@ -1,7 +1,7 @@
 """Locks on rows are exclusive, and a branch has no duplicates (T7, B5).
 
 Trigger: on a branch with a key of its own, an open transaction has updated a row. Another branch merges a new key,
-production moves the row, and a second writer updates it. Then that merge is reverted, and the transaction commits.
+production changes the row's value of it, and a second writer updates it. Then that merge is reverted, and the transaction commits.
 Right: the second writer waits, or the first gets 40001. Instead both commit, and the row is doubled for good.
 With `control` the merge is not reverted.
 
@@ -29,7 +29,7 @@ def main():
     first = cluster.connect("b")
     rows(first, "BEGIN", "UPDATE t SET n = n + 1")
     cluster.merge("other")
-    cluster.sql("production", "UPDATE t SET code = 25")
+    cluster.sql("production", "UPDATE t SET ref = 25")
     cluster.must("branch", "wait", "b")
     second = ThreadPoolExecutor().submit(cluster.sql, "b", "UPDATE t SET n = n + 10")
     wait([second], 2)

@@ -1,7 +1,7 @@
 """A branch has no duplicates, and a row's lock is exclusive (B5, P4, T7).
 
 Trigger: a branch has a key of its own, (account, code), and an open transaction there has updated a row. Another branch
-merges a new primary key, and production changes that row's code. No fault.
+merges a new primary key, and production changes that row's value of it. No fault.
 Right: the transaction sees the row once, and a second writer waits for it, so the row ends with both increments.
 Instead the transaction sees it twice, the second writer does not wait, and the row stays doubled, each copy with one
 increment. With `control` nothing is merged.
@@ -33,7 +33,7 @@ def main():
     rows(first, "BEGIN", PAY)
     if not CONTROL:
         cluster.merge("other")
-    cluster.sql("production", "UPDATE t SET code = 20")
+    cluster.sql("production", "UPDATE t SET ref = 20")
     cluster.must("branch", "wait", "b")
     later = ThreadPoolExecutor().submit(rows, second, PAY)
     try:

@@ -2,7 +2,8 @@
 
 Trigger: a branch creates a table, changes its key's type, and deletes a row before and after that. Production gets the same table with those keys.
 What happened: both rows showed after the rebase.
-Right: neither shows. With `control` the key keeps its type.
+Right: the later one does not show. The earlier one hid nothing, and went with the old key.
+With `control` the key keeps its type, and neither shows.
 
 Status: fixed
 """
@@ -26,7 +27,8 @@ def main():
     cluster.sql("production", CREATE, ALTER, "INSERT INTO t SELECT 1, n, 'production' FROM generate_series(1, 4) n")
     cluster.must("branch", "rebase", "b")
     cluster.must("branch", "wait", "b")
-    expect(cluster.sql("b", "SELECT id, v FROM t ORDER BY id"), [(1, "own"), (4, "production")], "after the rebase")
+    right = [(1, "own"), *([] if CONTROL else [(2, "production")]), (4, "production")]
+    expect(cluster.sql("b", "SELECT id, v FROM t ORDER BY id"), right, "after the rebase")
 
 
 run(main)

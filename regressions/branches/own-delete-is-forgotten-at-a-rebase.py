@@ -1,7 +1,7 @@
 """A row that a branch deleted stays deleted, whatever production does.
 
 Trigger: a branch deletes a row. Production deletes it too, and gets a primary key of other columns, (a, code) for
-(a, id). The branch is rebased. Production then inserts the row again, with the same values.
+(a, id). A rebase is tried, and refused. Production then inserts the row again, with the same values.
 Right: the branch does not show it.
 With `control` production keeps the row until after the rebase, and only then deletes it and inserts it again.
 
@@ -25,7 +25,7 @@ def main():
         cluster.sql("production", DELETE)
     cluster.branch("other", "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a, code)")
     cluster.merge("other")
-    cluster.must("branch", "rebase", "b")
+    cluster.refuses_new_key("b")
     cluster.must("branch", "wait", "b")
     cluster.sql("production", DELETE, "INSERT INTO t VALUES (1, 1, 10)")
     cluster.must("branch", "wait", "b")

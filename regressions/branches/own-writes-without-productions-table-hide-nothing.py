@@ -38,7 +38,7 @@ def main():
         cluster.sql("c", "ALTER TABLE twice ADD CHECK (code = 10)")
     except psycopg2.Error as error:
         wrong.append(f"twice: a check that the only visible row meets fails with {error.pgcode}")
-    cluster.sql("c", rekey("twice"))
+    cluster.refuses_new_key("c", rekey("twice"))
 
     cluster.must("branch", "pause", "b")
     cluster.branch("work", rekey("rekeyed"))

@@ -1,7 +1,7 @@
 """`branch status` counts the rows that a branch has written or deleted.
 
-Trigger: a paused branch has deleted 10 rows. Production changes their `code`, and takes that as its key. The branch is
-rebased and resumed.
+Trigger: a paused branch has deleted 10 rows. Production changes their `code`, and takes that as its key. A rebase is
+refused, and the branch is resumed.
 Right: `own_rows` is 10. It is 20. With `control` the branch is not paused.
 
 Status: fixed
@@ -23,7 +23,7 @@ def main():
     cluster.sql("production", "UPDATE t SET code = code + 100")
     cluster.branch("other", "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k, code)")
     cluster.merge("other")
-    cluster.must("branch", "rebase", "b")
+    cluster.refuses_new_key("b")
     cluster.must("branch", "resume", "b")
     cluster.must("branch", "wait", "b")
     expect(cluster.must("branch", "status", "b")["own_rows"], 10, "own rows")

@@ -1,8 +1,8 @@
-"""An own delete keeps its hold on one row through a change of key and a rebase.
+"""An own delete stays through production's change of key.
 
 Trigger: a paused branch has deleted a row. Another branch merges a new primary key, and production then changes that
-row's value of it. The paused branch is rebased, and then resumed.
-Right: the row stays deleted. It is back, since the hold took the key that the row had at the pause.
+row's value of it. A rebase is refused, and the branch is resumed.
+Right: the row stays deleted.
 With `control` the branch is not paused.
 
 Status: fixed
@@ -26,7 +26,7 @@ def main():
     cluster.sql("production", "UPDATE t SET code = 11 WHERE id = 1")
     if CONTROL:
         cluster.must("branch", "wait", "b")
-    cluster.must("branch", "rebase", "b")
+    cluster.refuses_new_key("b")
     cluster.must("branch", "resume", "b")
     cluster.must("branch", "wait", "b")
     expect(cluster.sql("b", "SELECT id FROM t"), [(2,)], "the branch's rows")

@@ -1,7 +1,7 @@
 """An own delete stays until a reset, whatever production does (P4, D4).
 
 Trigger: a branch has a key of its own, (account, code), and a transaction there deletes rows on two shards. Production
-changes their `code` and `ref`. The commit is prepared on both, and one is slow to vote. Another branch merges the
+changes their `id` and `ref`. The commit is prepared on both, and one is slow to vote. Another branch merges the
 key (account, ref) meanwhile.
 Right: the rows are gone, or the commit fails with 40001. Instead it is acknowledged and one shard's rows stay.
 With `control` the commit ends before the merge.
@@ -39,7 +39,7 @@ def main():
         cluster.merge("other", "--postpone-swap")
         writer = cluster.connect("b")
         rows(writer, "BEGIN", "DELETE FROM t WHERE id = 1")
-        cluster.sql("production", "UPDATE t SET ref = 9, code = 11 WHERE id = 1")
+        cluster.sql("production", "UPDATE t SET ref = 9, id = 11 WHERE id = 1")
         cluster.must("branch", "wait", "b")
         (folder / "draft").write_text("freeze")
         (folder / "draft").rename(folder / "commit.prepared")
@@ -58,7 +58,7 @@ def main():
         try:
             commit.result(60)
         except psycopg2.errors.SerializationFailure:
-            rows(writer, "DELETE FROM t WHERE id = 1")
+            rows(writer, "DELETE FROM t WHERE code = 10")
         cluster.must("branch", "wait", "b")
         expect(
             cluster.sql("b", "SELECT account, id FROM t ORDER BY account, id"), [(1, 2)], "the rows after the delete"

@@ -1,8 +1,8 @@
-"""A write holds the row that its statement found, and a branch shows every other row of production's.
+"""An own write hides production's rows with its key in the branch's schema.
 
 Trigger: a branch that has no edits changes the locale of page 1, and inserts page 7. Another branch then widens the key from
-(site, id) to (site, id, locale), and production inserts a German page 1 and page 7. The branch is rebased.
-Right: the replaced row stays away, and the German ones show. With `control` production inserts them after the rebase.
+(site, id) to (site, id, locale), and production inserts a German page 1 and page 7. A rebase is tried.
+Right: it is refused, and only the own rows show. With `control` production inserts them after the rebase.
 
 Status: fixed
 """
@@ -21,14 +21,14 @@ def main():
     cluster.branch("other", "ALTER TABLE pages DROP CONSTRAINT pages_pkey, ADD PRIMARY KEY (site, id, locale)")
     cluster.merge("other")
     if CONTROL:
-        cluster.must("branch", "rebase", "b")
+        cluster.refuses_new_key("b")
     cluster.sql("production", "INSERT INTO pages VALUES (1, 1, 'de'), (1, 7, 'de')")
     cluster.must("branch", "wait", "b")
-    cluster.must("branch", "rebase", "b")
+    cluster.refuses_new_key("b")
     cluster.must("branch", "wait", "b")
     expect(
         cluster.sql("b", "SELECT id, locale FROM pages ORDER BY id, locale"),
-        [(1, "de"), (1, "en-GB"), (7, "de"), (7, "en")],
+        [(1, "en-GB"), (7, "en")],
         f"the branch (misfits: {cluster.cli('branch', 'misfits', 'b')[1]})",
     )
 

@@ -5,9 +5,6 @@ merges a new key for that table.
 Right: the branch is fed again within seconds. Instead it stands still for as long as the inserts go on.
 With `control` each insert stays on one shard.
 
-Cause: the hold lasts while `ShardState.isCommitting`, which counts every prepared write. `FoundRows.obstacle` lets only
-those votes give way that have found a row, and a plain insert has found none.
-
 Status: fixed, checked
 """
 

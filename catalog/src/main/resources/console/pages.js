@@ -62,7 +62,8 @@ function feedCard(status) {
   };
   const problem = status.problem && note("warn", status.problem);
   const rebased = status.rebased && quiet(`Rebased when production rewrote ${status.rebased.tables.join(", ")}.`);
-  return card("Feed", problem, rebased, figures(totals), scrolling(table(columns, status.shards)));
+  const reset = status.own_rows > 0 && quiet(["Discard own rows with ", code(`anabranch branch reset ${status.name} [--table TABLE]`)]);
+  return card("Feed", problem, rebased, figures(totals), scrolling(table(columns, status.shards)), reset);
 }
 
 export async function branchPage(context, name) {

@@ -88,7 +88,11 @@ public final class ApiClient {
   }
 
   public Operation resetBranch(String branch) {
-    return call(Endpoint.RESET, branch);
+    return call(Endpoint.RESET, branch, new Messages.Reset(null));
+  }
+
+  public Operation resetTables(String branch, List<String> tables) {
+    return call(Endpoint.RESET, branch, new Messages.Reset(tables));
   }
 
   public Operation rebaseBranch(String branch) {

@@ -55,8 +55,8 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
       post("/branches/{name}/pause", Operation.class);
   public static final Endpoint<Empty, Operation> RESUME =
       post("/branches/{name}/resume", Operation.class);
-  public static final Endpoint<Empty, Operation> RESET =
-      post("/branches/{name}/reset", Operation.class);
+  public static final Endpoint<Messages.Reset, Operation> RESET =
+      new Endpoint<>(Method.POST, "/branches/{name}/reset", Messages.Reset.class, Operation.class);
   public static final Endpoint<Empty, Operation> REBASE =
       post("/branches/{name}/rebase", Operation.class);
   public static final Endpoint<WaitFor, Waited> WAIT =

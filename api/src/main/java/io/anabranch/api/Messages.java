@@ -16,6 +16,9 @@ public final class Messages {
   /** Creates a branch, which is dropped by itself if it has an expiry. */
   public record CreateBranch(boolean paused, @Nullable Long expiresInSeconds) {}
 
+  /** Discards a branch's own writes in these tables, or without a list in all. */
+  public record Reset(@Nullable List<String> tables) {}
+
   /** Waits for a branch to reach these positions, one a shard, or else production's newest. */
   public record WaitFor(@Nullable List<Long> positions) {}
 

@@ -54,12 +54,7 @@ import org.jspecify.annotations.Nullable;
 public final class BranchRole implements ShardRole {
   /** What runs while this replica leads. */
   record Leadership(
-      Feeder feeder,
-      Verifier verifier,
-      Quota quota,
-      BuildWatch builds,
-      KeyMoveDriver moves,
-      FeedDeletes deletes) {}
+      Feeder feeder, Verifier verifier, Quota quota, BuildWatch builds, FeedDeletes deletes) {}
 
   private record Decoded(Bytes bytes, MirrorCommand command) {}
 
@@ -174,6 +169,9 @@ public final class BranchRole implements ShardRole {
   @Override
   public @Nullable String outage(DatabaseId id) {
     Branch branch = data().branch(id);
+    if (branch != null && data().rules() != Rules.BRANCH_KEYS) {
+      return "the branch's own writes are being converted after an upgrade";
+    }
     return branch != null && data().lost().awaitsRowsOf(branch) ? LostRows.MIRROR_LOST : null;
   }
 
@@ -287,7 +285,9 @@ public final class BranchRole implements ShardRole {
             id,
             branch -> {
               branch.swap();
-              if (plan.resets()) {
+              if (plan.resetTables() != null) {
+                branch.reset(plan.resetTables());
+              } else if (plan.resets()) {
                 branch.reset();
               }
             });
@@ -305,21 +305,6 @@ public final class BranchRole implements ShardRole {
       return copier.securedElsewhere();
     }
     return trees;
-  }
-
-  @Override
-  public boolean mayRename(Bytes bytes) {
-    return switch (decode(bytes)) {
-      case MirrorCommand.ApplyCommits _, MirrorCommand.ApplyPart _, MirrorCommand.Spool _ -> false;
-      case MirrorCommand.MoveKeys(DatabaseId id) -> isAboutToRename(id);
-      default -> true;
-    };
-  }
-
-  @Override
-  public boolean isAboutToRename(DatabaseId id) {
-    Branch branch = data().branch(id);
-    return branch != null && !branch.tablesWithMovedKeys().isEmpty();
   }
 
   @Override
@@ -346,7 +331,6 @@ public final class BranchRole implements ShardRole {
     if (leadership != null) {
       leadership.feeder().stateChanged();
       leadership.builds().stateChanged();
-      leadership.moves().stateChanged();
       clashes.stateChanged();
     }
     host.waiters().check();
@@ -378,20 +362,18 @@ public final class BranchRole implements ShardRole {
             new Verifier(host, production, feeder),
             new Quota(),
             new BuildWatch(host),
-            new KeyMoveDriver(host),
             new FeedDeletes(lastFedPosition()));
     feeder.start();
     leadership.builds().stateChanged();
-    leadership.moves().stateChanged();
     clashes.stateChanged();
   }
 
   /** This comes before all else that a term logs. A handover that is given up may refuse it. */
   private void upgradeRules() {
-    if (data().rules() != Rules.CURRENT) {
+    if (data().rules() != Rules.BRANCH_KEYS) {
       var _ =
           host.shard()
-              .propose(new MirrorCommand.Upgrade(Rules.CURRENT).encode())
+              .propose(new MirrorCommand.Upgrade(Rules.BRANCH_KEYS).encode())
               .whenComplete((_, failure) -> {
                 if (failure != null) {
                   host.shard().loop().schedule(UPGRADE_RETRY, this::upgradeRulesIfLeading);
@@ -411,7 +393,6 @@ public final class BranchRole implements ShardRole {
     if (leadership != null) {
       leadership.feeder().stop();
       leadership.builds().stop();
-      leadership.moves().stop();
       leadership.deletes().close();
       leadership = null;
       copier.setLeading(false);

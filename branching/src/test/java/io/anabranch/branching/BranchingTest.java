@@ -142,10 +142,11 @@ final class BranchingTest {
   }
 
   @Test
-  void aReplacedRowStaysHiddenThroughANewKeyAndItsMerge() {
-    pair.put(branch, "2,5,own");
+  void aRowThatIsReplacedUnderANewKeyStaysHiddenThroughItsMerge() {
     pair.ddl(branch, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (n, k)");
-    pair.put(PRODUCTION, "2,21,x");
+    pair.delete(branch, "2,20,b");
+    pair.put(branch, "2,5,own");
+    pair.put(PRODUCTION, "2,20,x");
     pair.await(branch);
     pair.delete(branch, "3,10,c");
     assertHolds(branch, "2,5,own", "1,30,a");
@@ -273,17 +274,15 @@ final class BranchingTest {
   }
 
   @Test
-  void replacedRowsStayHiddenThroughARebaseOverRewrittenValuesAndANewKey() {
+  void replacedRowsStayHiddenThroughARebaseOverRewrittenValues() {
     pair.put(branch, "2,20,own");
     pair.delete(branch, "3,10,c");
-    mergeOther(
-        "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k, n), ALTER v TYPE text USING v || '1'");
+    mergeOther("ALTER TABLE t ALTER v TYPE text USING v || '1'");
     pair.rebase(branch);
     pair.put(PRODUCTION, "2,20,x", "3,10,x");
     assertHolds(branch, "1,30,a1", "2,20,own1");
 
-    mergeOther(
-        "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k), ALTER v TYPE text USING v || '2'");
+    mergeOther("ALTER TABLE t ALTER k TYPE bigint, ALTER v TYPE text USING v || '2'");
     pair.rebase(branch);
     pair.put(PRODUCTION, "2,21,y", "3,11,y");
     assertHolds(branch, "1,30,a12", "2,20,own12");

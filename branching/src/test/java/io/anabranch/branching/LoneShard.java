@@ -42,7 +42,6 @@ final class LoneShard implements ShardHost, AutoCloseable {
   private final Store store;
   final ShardRole role;
   volatile boolean inGroup = true;
-  volatile boolean committing;
   private volatile boolean withholding;
   private volatile boolean upgraded;
   private volatile boolean watching;
@@ -243,7 +242,7 @@ final class LoneShard implements ShardHost, AutoCloseable {
 
   @Override
   public boolean isCommitting(DatabaseId database, TableId table) {
-    return committing;
+    return false;
   }
 
   @Override

@@ -8,14 +8,11 @@ import io.anabranch.protocol.BranchRequests.Feeding;
 import io.anabranch.protocol.DatabaseId;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,51 +51,18 @@ class RandomKeysTest {
     }
   }
 
-  /** The held values of the identity, and the rows of those that were deleted. */
-  private record Holds(Set<Integer> hidden, Map<Integer, Row> deleted) {
-    static Holds none() {
-      return new Holds(new HashSet<>(), new HashMap<>());
-    }
-
-    Holds copy() {
-      return new Holds(new HashSet<>(hidden), new HashMap<>(deleted));
-    }
-
-    Holds moved(Key from, Key to, List<Row> rows) {
-      Holds moved = none();
-      for (int key : new TreeSet<>(hidden)) {
-        Optional<Row> gone = Optional.ofNullable(deleted.get(key));
-        rows.stream()
-            .filter(row -> row.at(from) == key)
-            .findFirst()
-            .or(() ->
-                gone.filter(row -> rows.stream().noneMatch(other -> other.at(to) == row.at(to))))
-            .ifPresent(row -> {
-              moved.hidden.add(row.at(to));
-              gone.ifPresent(last -> moved.deleted.putIfAbsent(row.at(to), last));
-            });
-      }
-      return moved;
-    }
-  }
-
   private final List<String> story = new ArrayList<>();
   private final List<Row> production = new ArrayList<>();
   private final List<Row> own = new ArrayList<>();
-  private Holds holds = Holds.none();
-
-  /** What counts after the pause. They move by production's rows, and not by the paused ones. */
-  private Holds resumed = Holds.none();
+  private final Set<Integer> hidden = new HashSet<>();
+  private boolean replacedAny;
 
   private Key productionKey = Key.ID;
   private Key branchKey = Key.ID;
   private Key anchorKey = Key.ID;
-  private Key identity = Key.ID;
   private List<Row> pausedRows;
-  private Key pausedKey;
   private SchemaChange revert;
   private boolean isBehind;
-  private boolean pausedBehind;
   private ShardPair pair;
   private DatabaseId branch;
   private Random random;
@@ -136,18 +100,20 @@ class RandomKeysTest {
       case 12, 13 -> rebase();
       case 14 -> pauseOrResume();
       case 15 -> dropAndRevert();
-      default -> {
-        if (random.nextInt(3) == 0) {
-          story.add("reset");
-          pair.reset(branch);
-          own.clear();
-          holds = Holds.none();
-          resumed = Holds.none();
-          identity = anchorKey;
-          adoptSharedKey();
-        }
-      }
+      default -> reset();
     }
+  }
+
+  private void reset() {
+    story.add("reset");
+    if (random.nextBoolean()) {
+      pair.reset(branch);
+    } else {
+      pair.resetTable(branch);
+    }
+    own.clear();
+    hidden.clear();
+    replacedAny = false;
   }
 
   /** Both columns stay unique in production, so that it can take either key. */
@@ -176,19 +142,9 @@ class RandomKeysTest {
     }
     story.add((deletes ? "delete " : "put ") + row);
     boolean wasOwn = found.filter(own::remove).isPresent();
-    Optional<Row> source = find(base(), row);
-    Optional<Integer> held =
-        identity == branchKey
-            ? Optional.of(row.at(identity))
-            : source
-                .filter(_ -> deletes || (found.isPresent() && !wasOwn))
-                .map(replaced -> replaced.at(identity));
-    held.ifPresent(this::hide);
+    hidden.add(row.at(branchKey));
+    replacedAny |= found.isPresent() && !wasOwn;
     if (deletes) {
-      for (Holds side : List.of(holds, resumed)) {
-        held.ifPresent(
-            key -> side.deleted().putIfAbsent(key, source.orElseGet(found::orElseThrow)));
-      }
       pair.delete(branch, row.text());
     } else {
       pair.put(branch, row.text());
@@ -207,7 +163,6 @@ class RandomKeysTest {
       revert = pair.mergeKept(productionKey.ddl());
     }
     isBehind = true;
-    adoptSharedKey();
   }
 
   private void dropAndRevert() {
@@ -235,9 +190,7 @@ class RandomKeysTest {
     boolean fits = fits(next);
     assertThat(pair.ddl(branch, next.ddl()).isEmpty()).as("%s", story).isEqualTo(fits);
     if (fits) {
-      branchKey = next;
-      holdOwnKeys();
-      adoptSharedKey();
+      take(next);
     }
   }
 
@@ -247,16 +200,15 @@ class RandomKeysTest {
       return;
     }
     pair.awaitMirror();
+    check();
     Key next = productionKey;
     story.add("rebase");
     boolean fits = next == branchKey || fits(next);
     assertThat(pair.tryRebase(branch).isEmpty()).as("%s", story).isEqualTo(fits);
     if (fits) {
-      branchKey = next;
+      take(next);
       anchorKey = productionKey;
       isBehind = false;
-      pausedBehind = false;
-      identifyBy(anchorKey);
     }
   }
 
@@ -268,58 +220,27 @@ class RandomKeysTest {
       pair.until(() -> pair.feeding(branch) == Feeding.LIVE);
       pair.pause(branch);
       pausedRows = List.copyOf(production);
-      resumed = holds.copy();
-      pausedKey = productionKey;
-      pausedBehind = isBehind;
     } else {
       story.add("resume");
       pair.awaitMirror();
       pair.resume(branch);
       pausedRows = null;
-      holds = resumed.copy();
-      adoptSharedKey();
     }
-  }
-
-  /** The moment at which both sides come to share a key decides which rows it names. */
-  private void adoptSharedKey() {
-    boolean shared =
-        pausedRows == null
-            ? isBehind && productionKey == branchKey
-            : pausedBehind && pausedKey == branchKey;
-    if (shared && identity != branchKey) {
-      identifyBy(branchKey);
-      check();
-    } else if (identity != anchorKey
-        && anchorKey == (pausedRows == null ? productionKey : pausedKey)) {
-      identifyBy(anchorKey);
-      check();
-    }
-  }
-
-  private void identifyBy(Key next) {
-    if (next != identity) {
-      holds = holds.moved(identity, next, base());
-      resumed = resumed.moved(identity, next, production);
-      identity = next;
-    }
-    holdOwnKeys();
-  }
-
-  private void holdOwnKeys() {
-    if (identity == branchKey) {
-      own.forEach(row -> hide(row.at(identity)));
-    }
-  }
-
-  private void hide(int key) {
-    holds.hidden().add(key);
-    resumed.hidden().add(key);
   }
 
   private boolean fits(Key key) {
-    List<Row> rows = Stream.concat(own.stream(), unhidden()).toList();
-    return rows.stream().map(row -> row.at(key)).distinct().count() == rows.size();
+    List<Row> rows = shown();
+    return !replacedAny
+        && unhidden().count() == base().size()
+        && rows.stream().map(row -> row.at(key)).distinct().count() == rows.size();
+  }
+
+  private void take(Key next) {
+    if (next != branchKey) {
+      branchKey = next;
+      hidden.clear();
+      own.forEach(row -> hidden.add(row.at(next)));
+    }
   }
 
   private List<Row> base() {
@@ -327,11 +248,11 @@ class RandomKeysTest {
   }
 
   private Stream<Row> unhidden() {
-    return base().stream().filter(row -> !holds.hidden().contains(row.at(identity)));
+    return base().stream().filter(row -> !hidden.contains(row.at(branchKey)));
   }
 
   private List<Row> shown() {
-    return Stream.concat(own.stream(), unhidden().filter(row -> find(own, row).isEmpty())).toList();
+    return Stream.concat(own.stream(), unhidden()).toList();
   }
 
   private Optional<Row> find(List<Row> rows, Row like) {

@@ -41,9 +41,9 @@ class ReplayedEntriesTest {
   void aMergeOfANewKeyMovesTheHiddenKeys() {
     pair.delete(branch, "1,1,10");
     pair.alterProduction(BY_CODE);
+    pair.put(PRODUCTION, "1,4,10", "1,1,11");
     pair.await(branch);
     pair.branches.upgrade();
-    pair.put(PRODUCTION, "1,4,10", "1,1,11");
     assertShows("1,1,11", "1,2,20");
     assertThat(pair.verify(branch).differences()).isEmpty();
   }
@@ -64,6 +64,8 @@ class ReplayedEntriesTest {
     pair.await(branch);
     pair.delete(branch, "1,1,10");
     pair.put(PRODUCTION, "1,4,40");
+    pair.await(branch);
+    pair.branches.upgrade();
     assertShows("1,2,20");
   }
 

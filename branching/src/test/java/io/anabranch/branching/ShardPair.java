@@ -33,7 +33,6 @@ import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchPlan;
-import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.sql.edit.EditContext;
 import io.anabranch.sql.edit.SchemaEditor;
@@ -48,11 +47,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -168,6 +165,14 @@ final class ShardPair implements AutoCloseable {
     assertThat(change(id, SwitchPlan.reset(schema(id).version(), anchors.get(id)))).isEmpty();
   }
 
+  void resetTable(DatabaseId id) {
+    assertThat(
+            change(
+                id,
+                SwitchPlan.reset(schema(id).version(), anchors.get(id), Set.of(table(id).id()))))
+        .isEmpty();
+  }
+
   /** Ends a pause, and swaps a reset before the branch is told that it has caught up. */
   void resumeAndReset(DatabaseId id) {
 
@@ -176,28 +181,6 @@ final class ShardPair implements AutoCloseable {
       resume(id);
       assertThat(change(id, plan)).isEmpty();
     });
-  }
-
-  /**
-   * Ends a pause, and lets the mirror pass a swap before the branch is told that it has caught up.
-   */
-  void resumeAtSwap(DatabaseId id, String sql) {
-    branches.withholdCatchUps(() -> {
-      resume(id);
-      alterProduction(sql);
-      awaitMirror();
-    });
-  }
-
-  /** Takes an own write's hold away, behind the branch's back. */
-  void unhide(DatabaseId id, String text) {
-    Table table = table(id);
-    branches.step(batch ->
-        batch.write(
-            hidden(id, table),
-            row(table, text).key(),
-            batch.get(hidden(id, table), row(table, text).key()),
-            null));
   }
 
   private TreeId hidden(DatabaseId id, Table table) {
@@ -398,42 +381,19 @@ final class ShardPair implements AutoCloseable {
     assertThat(change(PRODUCTION, change, null)).isEmpty();
   }
 
-  /** Commits the delete of a row that was found earlier, whatever the branch shows by now. */
-  void deleteAsFound(DatabaseId id, String found) {
-    RowChange row = row(table(id), found);
-    var delete = new RowChange(row.table(), row.key(), row.after(), null);
-    branches.step(batch -> branches.role.commit(batch, id, List.of(delete), 0));
-  }
-
   /** Returns the delete of a row as a statement finds it now. */
   RowChange deleteLater(DatabaseId id, String text) {
     RowChange row = row(table(id), text);
-    Bytes source =
-        branches.get(() ->
-            branches
-                .role
-                .database(id)
-                .table(row.table(), branches.store())
-                .sourceOf(row.key(), true));
-    return new RowChange(row.table(), row.key(), row.after(), null, source);
+    return new RowChange(row.table(), row.key(), row.after(), null, RowChange.FOUND);
   }
 
   void commit(DatabaseId id, List<RowChange> changes) {
     branches.step(batch -> branches.role.commit(batch, id, changes, 0));
   }
 
-  boolean holdsFor(DatabaseId id, Predicate<Database> question) {
-    return branches.get(() -> question.test(branches.role.database(id)));
-  }
-
-  /** Commits, and returns whether the branch's switch could swap in the next entry. */
-  boolean staysPlannedAfter(DatabaseId id, List<RowChange> changes) {
-    var planned = new AtomicBoolean();
-    branches.step(batch -> {
-      branches.role.commit(batch, id, changes, 0);
-      planned.set(branches.role.database(id).switchPlanned());
-    });
-    return planned.get();
+  boolean stopsSwitch(DatabaseId id, RowChange change) {
+    return branches.get(
+        () -> branches.role.database(id).stopsSwitch(List.of(change), branches.store()));
   }
 
   void deleteTogether(DatabaseId id, List<String> rows) {
@@ -482,6 +442,7 @@ final class ShardPair implements AutoCloseable {
             true,
             null,
             keepsRows,
+            null,
             null));
   }
 

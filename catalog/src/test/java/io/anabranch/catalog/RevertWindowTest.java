@@ -53,12 +53,10 @@ class RevertWindowTest extends CatalogFixture {
   }
 
   @Test
-  void theMirrorOutlivesItsBranchesWhileARevertCouldChangeKeys() {
+  void theMirrorGoesWithItsLastBranchThoughARevertCouldChangeKeys() {
     merge("b", "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id, v)", null);
     admin.await(admin.dropBranch("b"), _ -> {});
-    assertThat(catalog.branches.hasMirror()).isTrue();
-    admin.await(admin.finishMerge("b"), _ -> {});
-    catalog.await(() -> !catalog.branches.hasMirror());
+    assertThat(catalog.branches.hasMirror()).isFalse();
   }
 
   @Test

@@ -96,8 +96,17 @@ final class BranchCommand extends Subcommand {
   }
 
   @Command(name = "reset", description = "Discard the rows written on the branch.")
-  void reset(@Parameters(paramLabel = "NAME") String name) {
-    change(name, ApiClient::resetBranch);
+  void reset(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--table",
+              paramLabel = "TABLE",
+              description = "Discard only this table's. May be repeated.")
+          @Nullable List<String> tables) {
+    change(
+        name,
+        (client, branch) ->
+            tables == null ? client.resetBranch(branch) : client.resetTables(branch, tables));
   }
 
   @Command(name = "rebase", description = "Take production's newer schema changes into the branch.")

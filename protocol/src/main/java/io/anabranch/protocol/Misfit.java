@@ -15,6 +15,16 @@ public record Misfit(String table, List<KeyPart> key, SqlState state, String rea
     reason = Texts.abridge(reason);
   }
 
+  /** Returns what stops a branch's change of a table's primary key, in place of any one row. */
+  public static Misfit ofHiddenRows(String table) {
+    return new Misfit(
+        table,
+        List.of(),
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "cannot change the primary key of table \"%s\" while the branch's own writes hide rows of production"
+            .formatted(table));
+  }
+
   /** One key column, and its value as PostgreSQL prints it. */
   public record KeyPart(String column, Type type, String text) {
     public KeyPart {

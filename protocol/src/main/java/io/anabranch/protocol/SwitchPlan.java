@@ -2,6 +2,8 @@ package io.anabranch.protocol;
 
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.TableId;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param keepsRows true if a table is not copied where no stored byte must change. Replicas must
  *     agree on that too.
  * @param revert the change that would revert this one, if production is to keep its shadows current
+ * @param resetTables the only tables whose own rows a reset discards, or null for all
  */
 public record SwitchPlan(
     long fromVersion,
@@ -31,7 +34,8 @@ public record SwitchPlan(
     @Nullable Boolean keepsIndexes,
     @Nullable Overlap overlap,
     @Nullable Boolean keepsRows,
-    @Nullable SchemaChange revert) {
+    @Nullable SchemaChange revert,
+    @Nullable Set<TableId> resetTables) {
 
   /**
    * Lets a switch be pending beside others, each on its own tables.
@@ -42,36 +46,44 @@ public record SwitchPlan(
   public record Overlap(long switchId, Set<Long> earlier) {}
 
   public SwitchPlan(long fromVersion, SchemaChange change, @Nullable Anchor anchor) {
-    this(fromVersion, change, anchor, null, null, null, true, null, true, null);
+    this(fromVersion, change, anchor, null, null, null, true, null, true, null, null);
   }
 
   /** Returns the switch for DDL on a branch. */
   public static SwitchPlan edit(long fromVersion, SchemaChange change, Anchor anchor) {
-    return new SwitchPlan(fromVersion, change, anchor, null, null, true, null, null, true, null);
+    return new SwitchPlan(
+        fromVersion, change, anchor, null, null, true, null, null, true, null, null);
   }
 
   /** Returns a branch's rebase, which no own write to some of its tables may precede. */
   public static SwitchPlan rebase(
       long fromVersion, SchemaChange change, Anchor anchor, Set<TableId> unwritten) {
     return new SwitchPlan(
-        fromVersion, change, anchor, unwritten, null, null, true, null, true, null);
+        fromVersion, change, anchor, unwritten, null, null, true, null, true, null, null);
   }
 
   /** Returns the switch that keeps a branch's schema and discards its own rows. */
   public static SwitchPlan reset(long fromVersion, Anchor anchor) {
     return new SwitchPlan(
-        fromVersion, SchemaChange.NONE, anchor, null, true, null, null, null, null, null);
+        fromVersion, SchemaChange.NONE, anchor, null, true, null, null, null, null, null, null);
+  }
+
+  /** Returns the switch that discards a branch's own rows in some tables. */
+  public static SwitchPlan reset(long fromVersion, Anchor anchor, Set<TableId> tables) {
+    return new SwitchPlan(
+        fromVersion, SchemaChange.NONE, anchor, null, true, null, null, null, null, null, tables);
   }
 
   /** Returns a switch of production that needs some tables empty. */
   public static SwitchPlan direct(long fromVersion, SchemaChange change, Set<TableId> mustBeEmpty) {
     return new SwitchPlan(
-        fromVersion, change, null, mustBeEmpty, null, null, true, null, true, null);
+        fromVersion, change, null, mustBeEmpty, null, null, true, null, true, null, null);
   }
 
   /** Returns the switch for a merge that can be reverted by another change. */
   public static SwitchPlan revertible(long fromVersion, SchemaChange change, SchemaChange revert) {
-    return new SwitchPlan(fromVersion, change, null, null, null, null, true, null, true, revert);
+    return new SwitchPlan(
+        fromVersion, change, null, null, null, null, true, null, true, revert, null);
   }
 
   public SwitchPlan with(Overlap others) {
@@ -94,7 +106,8 @@ public record SwitchPlan(
         keepsIndexes,
         others,
         keepsRows,
-        revert);
+        revert,
+        resetTables);
   }
 
   /**
@@ -111,6 +124,11 @@ public record SwitchPlan(
 
   public boolean resets() {
     return Boolean.TRUE.equals(discardsOwnRows);
+  }
+
+  /** Returns whether it resets the whole branch, or one of these tables. */
+  public boolean resetsAny(Collection<TableId> tables) {
+    return resets() && (resetTables == null || !Collections.disjoint(resetTables, tables));
   }
 
   public boolean requiresEmpty(TableId table) {

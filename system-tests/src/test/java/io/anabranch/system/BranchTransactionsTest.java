@@ -1,14 +1,12 @@
 package io.anabranch.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.testkit.cluster.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 /** A transaction that stays open on a branch while its base rows, and its schema, move under it. */
@@ -60,7 +58,7 @@ class BranchTransactionsTest {
   }
 
   @Test
-  void itsWritesStayWithTheRowsThatProductionMoves() throws Exception {
+  void itsWritesStayWithTheirKeysWhenProductionMovesTheRows() throws Exception {
     try (TestCluster cluster = TestCluster.start(1, 1)) {
       // The second is large enough to be staged.
       for (int rows : new int[] {2, 10_000}) {
@@ -86,24 +84,20 @@ class BranchTransactionsTest {
               "UPDATE %s SET code = -code WHERE id > 0".formatted(t),
               "UPDATE %s SET code = 2 WHERE id = 0".formatted(t));
           cluster.ok("branch", "wait", t);
-          assertThatThrownBy(() ->
-                  cluster.execute(
-                      t,
-                      "SET lock_timeout = '200ms'",
-                      "UPDATE %s SET v = 'twice' WHERE code = -1".formatted(t)))
-              .hasMessageContaining("lock timeout");
+          cluster.execute(t, "DELETE FROM %s WHERE code < -1".formatted(t));
           cluster.execute(t, "ALTER TABLE %s ADD note text".formatted(t));
-          assertThat(statement.executeUpdate("UPDATE %s SET note = 'once'".formatted(t))).isOne();
+          assertThat(statement.executeUpdate("UPDATE %s SET note = 'once'".formatted(t)))
+              .isEqualTo(2);
           open.commit();
         }
         assertThat(cluster.query(t, "SELECT code, v FROM %s ORDER BY code".formatted(t)))
-            .containsExactly("1|mine", "2|p0");
+            .containsExactly("-1|p1", "1|mine");
       }
     }
   }
 
   @Test
-  void itFailsIfProductionTakesAnotherKeyForTheRowsThatItFound() throws Exception {
+  void itGoesOnIfProductionTakesAnotherKeyForTheRowsThatItFound() throws Exception {
     String key = "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (a, %s)";
     try (TestCluster cluster = TestCluster.start(1, 1)) {
       cluster.execute(
@@ -120,13 +114,14 @@ class BranchTransactionsTest {
           Connection locks = begin(cluster, BRANCH, "SELECT v FROM t WHERE id = 3 FOR UPDATE");
           Connection inserts = begin(cluster, BRANCH, "INSERT INTO t VALUES (1, 6, 6, 6, 0)");
           Connection plain = begin(cluster, "plain", "DELETE FROM t WHERE id > 1")) {
-        cluster.execute(PRODUCTION, "UPDATE t SET ref = -ref, code = -code");
+        cluster.execute(PRODUCTION, "UPDATE t SET ref = -ref");
         cluster.merge("other");
         cluster.ok("branch", "wait", BRANCH);
         cluster.ok("branch", "wait", "plain");
-        assertOvertaken(deletes::commit);
-        assertOvertaken(() -> updates.createStatement().execute("SELECT * FROM t"));
-        assertOvertaken(() -> locks.createStatement().execute("UPDATE t SET v = 1 WHERE id = 3"));
+        deletes.commit();
+        updates.commit();
+        locks.createStatement().execute("UPDATE t SET v = 1 WHERE id = 3");
+        locks.commit();
         inserts.commit();
         plain.commit();
       }
@@ -136,7 +131,7 @@ class BranchTransactionsTest {
         later.commit();
       }
       assertThat(cluster.query(BRANCH, "SELECT id, v FROM t ORDER BY id"))
-          .containsExactly("1|0", "2|0", "3|0", "5|0", "6|0");
+          .containsExactly("2|1", "3|1", "5|0", "6|0");
       assertThat(cluster.query("plain", "SELECT id FROM t")).containsExactly("1");
     }
   }
@@ -149,12 +144,6 @@ class BranchTransactionsTest {
       statement.execute(sql);
     }
     return connection;
-  }
-
-  private static void assertOvertaken(ThrowingCallable step) {
-    assertThatThrownBy(step)
-        .isInstanceOfSatisfying(
-            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("40001"));
   }
 
   private static void mergeOther(TestCluster cluster) throws SQLException {

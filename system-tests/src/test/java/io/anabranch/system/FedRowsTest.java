@@ -37,16 +37,15 @@ class FedRowsTest {
   }
 
   @Test
-  void itFollowsARowThatMovesAndLeavesTheOneThatTakesItsKey() throws Exception {
+  void itTakesARowWithAnotherKeyForAnotherRow() throws Exception {
     create("moved", true);
     assertThat(
             payAllAround(
                 "moved",
                 "UPDATE moved SET code = 25 WHERE id = 2",
-                "UPDATE moved SET code = 5 WHERE id = 3",
-                "INSERT INTO moved VALUES (1, 5, 20, 0)"))
-        .containsExactly(1, 2, 3, 4);
-    assertThat(rows("moved")).containsExactly("1|10|1", "2|25|1", "3|5|1", "4|40|1", "5|20|0");
+                "UPDATE moved SET paid = 5 WHERE id = 3"))
+        .containsExactly(1, 3, 4);
+    assertThat(rows("moved")).containsExactly("1|10|1", "2|25|0", "3|30|6", "4|40|1");
   }
 
   @Test
@@ -80,32 +79,11 @@ class FedRowsTest {
   }
 
   @Test
-  void aLoneWriteWaitsForTheTransactionThatHoldsAMovedRow() throws Exception {
-    create("held", true);
-    record Case(int id, String hold, boolean commits, List<Integer> taken) {}
-    for (Case each :
-        List.of(
-            new Case(1, "UPDATE held SET paid = 10 WHERE id = 1", true, List.of(1)),
-            new Case(2, "UPDATE held SET paid = 10 WHERE id = 2", false, List.of(2)),
-            new Case(3, "SELECT 1 FROM held WHERE id = 3 FOR UPDATE", true, List.of(3)),
-            new Case(4, "DELETE FROM held WHERE id = 4", true, List.of()))) {
-      String pay =
-          "UPDATE held SET paid = paid + 1 WHERE id = %d RETURNING id".formatted(each.id());
-      try (Connection holder = open("held", each.hold())) {
-        Future<List<Integer>> early = waiting("held", pay);
-        cluster.execute(PRODUCTION, "UPDATE held SET code = code + 1 WHERE id = " + each.id());
-        cluster.ok("branch", "wait", "held");
-        Future<List<Integer>> late = waiting("held", pay);
-        if (each.commits()) {
-          holder.commit();
-        } else {
-          holder.rollback();
-        }
-        assertThat(early.get()).as(each.hold()).isEqualTo(each.taken());
-        assertThat(late.get()).as(each.hold()).isEqualTo(each.taken());
-      }
-    }
-    assertThat(rows("held")).containsExactly("1|10|12", "2|21|2", "3|31|2");
+  void itKeepsARowWhoseKeyChangesOnlyInProduction() throws Exception {
+    create("renumbered", true);
+    assertThat(payAllAround("renumbered", "UPDATE renumbered SET id = 7 WHERE id = 2"))
+        .containsExactly(1, 3, 4, 7);
+    assertThat(rows("renumbered")).containsExactly("1|10|1", "3|30|1", "4|40|1", "7|20|1");
   }
 
   /** Makes a table, and a branch of the same name. */

@@ -130,7 +130,7 @@ class LostSeedTest {
         .untilAsserted(() ->
             assertThat(cluster.query("own", "SELECT * FROM keyed ORDER BY id"))
                 .containsExactly("2|2|0", "3|3|30", "4|4|40"));
-    // The mirror outlives its branches while a change of key can be reverted.
+
     cluster.ok("merge", "finish", "rekey");
     cluster.ok("branch", "drop", "own");
     cluster.ok("branch", "drop", "rekey");

@@ -40,6 +40,12 @@ public record Backfills(List<KeylessUpdate> updates) {
     return new Backfills(List.copyOf(all));
   }
 
+  /** Leaves out the updates of some tables. */
+  Backfills without(Set<TableId> tables) {
+    return new Backfills(
+        updates.stream().filter(update -> !tables.contains(update.table())).toList());
+  }
+
   /**
    * Returns those that a merge of the edits would lose. An update by key is more often a test's
    * write, so it counts only where the merge destroys values that it may have been filled from.

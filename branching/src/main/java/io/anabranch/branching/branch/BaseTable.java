@@ -1,6 +1,7 @@
 package io.anabranch.branching.branch;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
 import io.anabranch.base.Wire;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.read.PlacedReader;
@@ -40,7 +41,7 @@ public record BaseTable(
   public record Interim(@Nullable BaseTable target) {}
 
   /** Every shard works out the same mappings for every branch, so they keep one copy. */
-  BaseTable(
+  public BaseTable(
       Table source,
       TreeId sourceRows,
       RowMapping mapping,
@@ -103,12 +104,25 @@ public record BaseTable(
     return best.ownReader(table, trees);
   }
 
-  PlacedReader ownReader(Table table, Trees trees) {
+  public PlacedReader ownReader(Table table, Trees trees) {
     return new PlacedReader(table, placement, trees, projection);
   }
 
   public TableMisfits misfits(Table table, Trees trees) {
     return new TableMisfits(source, table, placement, keepsKey(), trees);
+  }
+
+  /** Returns a function from a row to its key after a mapping, even if other values fail. */
+  public static Function<Bytes, Optional<Bytes>> keysBy(RowMapping mapping) {
+    var translator =
+        new Translator(mapping.tryThen(RowMapping.keyOf(mapping.to())).orElse(mapping));
+    return row -> {
+      try {
+        return Optional.of(translator.translate(row).key());
+      } catch (SqlException _) {
+        return Optional.empty();
+      }
+    };
   }
 
   public boolean keepsKey() {

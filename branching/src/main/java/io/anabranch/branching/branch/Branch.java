@@ -1,11 +1,14 @@
 package io.anabranch.branching.branch;
 
-import io.anabranch.base.Bytes;
+import io.anabranch.branching.legacy.KeyChange;
+import io.anabranch.branching.legacy.OldRules;
+import io.anabranch.branching.legacy.Rekeying;
 import io.anabranch.branching.read.PlacedReader;
 import io.anabranch.branching.read.TableMisfits;
 import io.anabranch.branching.read.Trees;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -14,8 +17,6 @@ import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.Batch;
-import io.anabranch.store.FreezeId;
-import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.util.ArrayList;
@@ -23,7 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -52,13 +52,12 @@ public record Branch(
    *
    * @param base null until the mirror has reached the anchor's version
    * @param live whether the base follows the mirror, and so ends the hold
-   * @param newKeys the {@link KeyChange#ofRow}s of a switch that 0.2.0 planned
+   * @param newKeys only for the {@link OldRules}
    * @param defersBuild true if it swaps to interim tables where it can
-   * @param keyChanges for the tables whose rows in this base do not tell their present identities,
-   *     how the hidden keys become the keys of those rows
+   * @param keyChanges only for the {@link OldRules}
    * @param refused true if the new schema cannot be computed from production's rows. The base is
    *     empty then, and the switch never swaps.
-   * @param keyMoves for the tables whose hidden keys change at the swap
+   * @param keyMoves only for the {@link OldRules}
    */
   public record Pending(
       SchemaChange change,
@@ -85,33 +84,12 @@ public record Branch(
           keyMoves);
     }
 
-    Pending with(
-        Overlay next, @Nullable Map<TableId, KeyChange> changes, Map<TableId, Rekeying> moves) {
-      return new Pending(
-          change, anchor, next, base, live, Map.of(), defersBuild, changes, refused, moves);
-    }
-
-    Map<TableId, Rekeying> moves() {
-      return Objects.requireNonNullElse(keyMoves, Map.of());
-    }
-
-    /** Returns whether it is planned, and some hidden keys have yet to move. */
-    boolean movesKeys() {
-      return base != null && !moves().values().stream().allMatch(Rekeying::isDone);
-    }
-
-    Optional<KeyChange> keyChange(TableId table) {
-      return keyChanges != null
-          ? Optional.ofNullable(keyChanges.get(table))
-          : Optional.ofNullable(newKeys.get(table)).map(rows -> new KeyChange(rows, null));
-    }
-
-    boolean isRefused() {
+    public boolean isRefused() {
       return Boolean.TRUE.equals(refused);
     }
   }
 
-  Branch with(Overlay nextOverlay, @Nullable Pending nextPending) {
+  public Branch with(Overlay nextOverlay, @Nullable Pending nextPending) {
     return new Branch(
         startPosition,
         cutId,
@@ -137,21 +115,6 @@ public record Branch(
     return hold != null ? hold.trees(store) : Trees.live(store);
   }
 
-  @Nullable FreezeId freeze() {
-    return hold == null ? null : hold.freeze();
-  }
-
-  /** Returns the keys of the production rows that it has replaced or deleted. */
-  public HoldTree holds(TableId table) {
-    return new HoldTree(overlay.hidden(table), freeze());
-  }
-
-  /** Returns whether a table's hidden keys may move when production's key changes. */
-  public boolean holdsFollowProduction(TableId table) {
-    RowIdentity identity = overlay.identity(table, base().tables().get(table));
-    return !identity.isOwnKey() || identity.version() != null;
-  }
-
   /** Counts the rows that it has written or deleted. */
   public long ownRows(StoreReader store) {
     return ownRowsByTable(store).values().stream().mapToLong(Long::longValue).sum();
@@ -161,8 +124,7 @@ public record Branch(
   public Map<String, Long> ownRowsByTable(StoreReader store) {
     Map<String, Long> counts = new HashMap<>();
     for (Table table : schema().tables()) {
-      long written = store.tree(overlay.rows().placement(table.id()).rows(), null).count();
-      long count = Math.max(written, holds(table.id()).open(store).count());
+      long count = overlay.entries(table.id(), store);
       if (count > 0) {
         counts.put(table.name(), count);
       }
@@ -170,52 +132,9 @@ public record Branch(
     return counts;
   }
 
-  /** Returns the keys that are moving: for its switch, or else for the end of its hold. */
-  Map<TableId, Rekeying> moves() {
-    if (pending != null) {
-      return pending.moves();
-    }
-    return hold == null || hold.moves() == null ? Map.of() : hold.moves();
-  }
-
-  /** Returns whether {@link #moveKeys} has work. */
-  public boolean movesKeys() {
-    return pending != null
-        ? pending.movesKeys()
-        : !moves().values().stream().allMatch(Rekeying::isDone);
-  }
-
-  /** Returns whether its hold lasts only until its keys have moved. */
-  public boolean isHeldForKeys() {
-    return hold != null && hold.moves() != null;
-  }
-
-  /** Returns the tables whose keys it was held for, once all have moved and the hold can end. */
-  public Set<TableId> tablesWithMovedKeys() {
-    return isHeldForKeys() && !movesKeys() ? moves().keySet() : Set.of();
-  }
-
-  private Branch withMoves(Map<TableId, Rekeying> moves) {
-    if (moves.equals(moves())) {
-      return this;
-    }
-    return pending != null
-        ? with(overlay, pending.with(pending.overlay(), pending.keyChanges(), moves))
-        : with(Objects.requireNonNull(hold).withMoves(moves));
-  }
-
-  Branch with(Hold next) {
+  public Branch with(Hold next) {
     return new Branch(
         startPosition, cutId, paused, anchor, overlay, fed, next, catchUp, pending, keepsRows);
-  }
-
-  /** Returns the version of production's schema whose key a table's hidden keys are. */
-  long identityVersion(TableId table) {
-    BaseTable rows = base().tables().get(table);
-    return overlay.identities() == null && rows != null
-        ? base().productionVersion()
-        : Objects.requireNonNullElse(
-            overlay.identity(table, rows).version(), anchor.productionVersion());
   }
 
   /** Returns a table as clients see it. */
@@ -241,7 +160,7 @@ public record Branch(
       return BranchRequests.Feeding.PAUSED;
     }
     if (fed != null) {
-      return isHeldForKeys() ? BranchRequests.Feeding.CATCHING_UP : BranchRequests.Feeding.LIVE;
+      return BranchRequests.Feeding.LIVE;
     }
     return catchUp != null
         ? BranchRequests.Feeding.CATCHING_UP
@@ -280,7 +199,7 @@ public record Branch(
     if (catchUp != null) {
       trees.addAll(catchUp.trees());
     }
-    moves().values().forEach(move -> trees.addAll(move.trees()));
+    trees.addAll(OldRules.treesOfMoves(this));
     targetTrees().forEach(trees::addAll);
     return trees;
   }
@@ -322,53 +241,27 @@ public record Branch(
     return misfits;
   }
 
-  /**
-   * Applies a commit made on the branch. Returns this branch, unless a move of keys has more work
-   * now.
-   */
-  public Branch write(Batch batch, Store store, List<RowChange> changes, History history) {
-    Map<TableId, HiddenKeys> hidden = new HashMap<>();
-    Map<TableId, Rekeying.Routes> routes = new HashMap<>();
-    Map<TableId, Rekeying> moves = new HashMap<>(moves());
+  /** Applies a commit made on the branch. */
+  public void write(Batch batch, List<RowChange> changes) {
     for (RowChange change : changes) {
-      TableId table = change.table();
-      TreeId rows = overlay.rows().placement(table).rows();
-      Bytes before = batch.get(rows, change.key());
-      if (before != null || change.after() != null) {
-        batch.write(rows, change.key(), before, change.after());
-      }
-      if (history.rules() == Rules.FIRST) {
-        FirstHolds.note(batch, store, this, change);
-        continue;
-      }
-      Optional<Bytes> held =
-          hidden
-              .computeIfAbsent(table, _ -> new HiddenKeys(this, table, store, history))
-              .note(batch, change, before != null);
-      Rekeying move = moves.get(table);
-      if (move != null) {
-        Rekeying.Routes route =
-            routes.computeIfAbsent(
-                table, _ -> new Identities(history, store).routes(batch, this, table));
-        moves.put(table, move.follow(batch, route, change, held, before != null));
-      }
+      HiddenKeys.add(batch, overlay, change, overlay.writeRow(batch, change));
     }
-    return withMoves(moves);
   }
 
-  /** Moves a slice of the hidden keys that have to, if any are left. */
-  public Branch moveKeys(Batch batch, Store store, History history) {
-    Map<TableId, Rekeying> moves = new HashMap<>(moves());
-    for (Table table : schema().tables()) {
-      Rekeying move = moves.get(table.id());
-      if (move != null && !move.isDone()) {
-        Rekeying.Routes routes = new Identities(history, store).routes(batch, this, table.id());
-        moves.put(
-            table.id(),
-            move.step(batch, store, routes, overlay.rows().placement(table.id()).rows()));
-        return withMoves(moves);
+  /**
+   * Returns the tables of production's to which the pending switch gives another key. Hidden keys
+   * never move, so it must meet none there that hides a row.
+   */
+  List<Table> rekeyedTables() {
+    List<Table> tables = new ArrayList<>();
+    for (TableChange change :
+        pending == null ? List.<TableChange>of() : pending.change().tables()) {
+      if (change instanceof TableChange.Altered altered
+          && !altered.rows().keepsKey()
+          && !(anchor.edits().find(change.id()).orElse(null) instanceof TableChange.Created)) {
+        tables.add(schema().table(change.id()));
       }
     }
-    return this;
+    return tables;
   }
 }

@@ -1,6 +1,7 @@
 package io.anabranch.branching.branch;
 
 import io.anabranch.base.SqlState;
+import io.anabranch.branching.read.PlacedReader;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
@@ -17,7 +18,6 @@ import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -36,11 +36,6 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch cl
   @Override
   public TableReader table(TableId table, StoreReader store) {
     return branch.table(table, store);
-  }
-
-  @Override
-  public Long sourceNaming(TableId table) {
-    return branch.overlay().identity(table, branch.base().tables().get(table)).naming();
   }
 
   @Override
@@ -81,20 +76,22 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch cl
   @Override
   public boolean switchPlanned() {
     Branch.Pending pending = branch.pending();
-    return pending != null
-        && pending.base() != null
-        && !pending.movesKeys()
-        && (mirrorIsWhole || !pending.live());
+    return pending != null && pending.base() != null && (mirrorIsWhole || !pending.live());
   }
 
   @Override
-  public boolean putsSwitchBack(List<RowChange> changes) {
-    Map<TableId, Rekeying> moves = branch.moves();
-    return changes.stream()
-        .anyMatch(change -> {
-          Rekeying move = moves.get(change.table());
-          return move != null && move.isReopenedBy(change);
-        });
+  public boolean stopsSwitch(List<RowChange> changes, StoreReader store) {
+    for (Table table : branch.rekeyedTables()) {
+      TableReader own = PlacedReader.of(branch.overlay().rows(), table.id(), store);
+      if (changes.stream()
+          .anyMatch(change ->
+              change.table().equals(table.id())
+                  && change.foundRow()
+                  && own.get(change.key()) == null)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

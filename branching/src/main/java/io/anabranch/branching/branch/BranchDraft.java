@@ -1,6 +1,7 @@
 package io.anabranch.branching.branch;
 
 import com.google.common.collect.Sets;
+import io.anabranch.branching.legacy.OldRules;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.ProductionTables;
@@ -22,7 +23,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  * trees that can, and is fed again when they are complete; if its schema cannot be derived from
  * production's at all, it stays held until a rebase.
  *
- * <p>A hold also lasts while many hidden keys move to a key that production has taken, and while a
- * commit that names its rows by the former key is under way.
- *
  * <p>Every branch is also held while the mirror has only part of a transaction. No hold ends in
  * that time, and no switch swaps to trees that follow the mirror.
  *
@@ -46,8 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class BranchDraft {
   private final ChangeContext context;
   private final Branch original;
-  private final Predicate<TableId> committing;
-  private final Identities identities;
+  private final OldRules oldRules;
   private long startPosition;
   private long cutId;
   private boolean paused;
@@ -58,11 +54,10 @@ public final class BranchDraft {
   private @Nullable Hold hold;
   private Branch.@Nullable Pending pending;
 
-  public BranchDraft(ChangeContext context, Branch branch, Predicate<TableId> committing) {
+  public BranchDraft(ChangeContext context, Branch branch, OldRules oldRules) {
     this.context = context;
-    this.committing = committing;
+    this.oldRules = oldRules;
     original = branch;
-    identities = new Identities(context.history(), context.store());
     startPosition = branch.startPosition();
     cutId = branch.cutId();
     paused = branch.paused();
@@ -120,6 +115,11 @@ public final class BranchDraft {
     }
   }
 
+  /** Discards the own writes to some tables, just after a swap. */
+  public void reset(Set<TableId> tables) {
+    overlay = overlay.without(context.draft(), tables);
+  }
+
   public void note(List<KeylessUpdate> updates) {
     overlay = overlay.with(overlay.backfills().with(updates, anchor.edits()));
   }
@@ -130,7 +130,7 @@ public final class BranchDraft {
         new Branch.Pending(
             change,
             next,
-            overlay.shadow(context.draft(), change),
+            overlay.shadow(context.draft(), change, context.rules()),
             null,
             false,
             Map.of(),
@@ -210,7 +210,7 @@ public final class BranchDraft {
   /** Follows production's swap, which comes just after the given position. */
   public void follow(
       ProductionTables old, ProductionTables.Shadow swapped, LogTail before, Tables mirror) {
-    identities.swapsFrom(old.current());
+    oldRules.swapsFrom(old.current());
     SchemaChange change = swapped.change();
     Base base = fed;
     if (base == null) {
@@ -222,26 +222,16 @@ public final class BranchDraft {
         planned.flatMap(
             wanted -> withoutBuilding(base, wanted, change, old.treesOf(swapped), mirror));
     if (next.isPresent() && pendingCanFollow(mirror)) {
-      if (context.rules() == Rules.CURRENT && keysMustWait(next.get())) {
+      if (oldRules.keysMustWait(next.get())) {
         holdUnlessHeld(before, old.current());
       }
       fed = next.get();
     } else {
       detach(before, old.current());
     }
-    if (!wasHeld && hold != null && planned.isPresent() && context.rules() == Rules.CURRENT) {
-      hold =
-          hold.at(
-              new Hold.Swap(
-                  mirror.schema().version(), identities.rekeyedBy(original, planned.get())));
+    if (!wasHeld && hold != null && planned.isPresent()) {
+      hold = oldRules.atSwap(hold, planned.get());
     }
-  }
-
-  /** Returns whether the hidden keys cannot move to these rows within this command. */
-  private boolean keysMustWait(Base next) {
-    return identities.movesInSlices(original, next)
-        || (original.base().productionVersion() != next.productionVersion()
-            && identities.rekeyedBy(original, next).stream().anyMatch(committing));
   }
 
   private Optional<Base> planLive(Tables mirror, Map<TableId, BaseTable> kept) {
@@ -337,7 +327,10 @@ public final class BranchDraft {
       }
     }
     if (hold != null) {
-      hold = fed != null && !paused ? untilFed(hold, fed, whole) : hold.withMoves(Map.of());
+      hold =
+          fed != null && !paused
+              ? oldRules.untilFed(hold, fed, overlay, pending != null, whole)
+              : oldRules.lasting(hold);
     }
     Branch.Pending planned =
         pending == null ? null : plan(pending, mirror, paused || (!whole && switchesOnHold()));
@@ -364,38 +357,7 @@ public final class BranchDraft {
             catchUp,
             planned,
             keepsRows ? true : null);
-    if (context.rules() == Rules.FIRST) {
-      return FirstHolds.settle(context, original, next, identities.carriedByRows()::add);
-    }
-    next = next.with(identities.settle(context.batch(), original, next), planned);
-    return planned == null
-        ? next
-        : next.with(next.overlay(), identities.plan(context.draft(), next, planned, mirror));
-  }
-
-  /** Returns what is left of a hold that nothing asks for, and null if it can end. */
-  private @Nullable Hold untilFed(Hold held, Base next, boolean whole) {
-    // A swap has moved its own keys, and a reset leaves none.
-    boolean waits =
-        context.rules() == Rules.CURRENT
-            && overlay.rows().equals(original.overlay().rows())
-            && (original.isHeldForKeys() || keysMustWait(next));
-    if (waits && pending != null) {
-      // The switch moves them.
-      return held.withMoves(Map.of());
-    }
-    Map<TableId, Rekeying> moves =
-        waits ? identities.planFeeding(context.draft(), original.with(held), next) : Map.of();
-    return whole
-            && moves.values().stream().allMatch(Rekeying::isDone)
-            && moves.keySet().stream().noneMatch(committing)
-        ? null
-        : held.withMoves(moves);
-  }
-
-  /** Returns the trees of hidden keys that {@link #finish} translated by production's rows. */
-  public Set<TreeId> carriedByRows() {
-    return identities.carriedByRows();
+    return oldRules.finish(next, mirror);
   }
 
   private Base withTargets(Base base, TablePlanner planner, Branch.@Nullable Pending change) {

@@ -55,7 +55,7 @@ public record ChangeContext(
         });
   }
 
-  Rules rules() {
+  public Rules rules() {
     return history.rules();
   }
 

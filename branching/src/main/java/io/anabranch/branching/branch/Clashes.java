@@ -40,7 +40,7 @@ final class Clashes {
   private final TableMisfits listed;
   private final StoreReader store;
   private final List<Index> uniques;
-  private final boolean notesInserts;
+  private final boolean hasSerialKey;
 
   Clashes(Branch branch, Table table, BaseTable base, StoreReader store) {
     this.branch = branch;
@@ -52,13 +52,13 @@ final class Clashes {
     trees = branch.baseTrees(store);
     listed = base.misfits(table, trees);
     uniques = table.indexes().stream().filter(Index::unique).toList();
-    notesInserts = HiddenKeys.notesInserts(table, overlay.identity(table.id(), base));
+    hasSerialKey = HiddenKeys.hasSerialKey(table);
   }
 
   /** Returns the number of own unique values, which is what the time of a search grows with. */
   long ownValues() {
     return uniques.stream().mapToLong(index -> live(own.index(index.id())).count()).sum()
-        + (notesInserts ? live(overlay.hidden(table.id())).count() : 0);
+        + (hasSerialKey ? overlay.entries(table.id(), store) : 0);
   }
 
   /** Returns how many more rows than own values a search may meet, since they repeat a value. */
@@ -72,7 +72,7 @@ final class Clashes {
   List<Object> fingerprint() {
     List<Object> parts = new ArrayList<>();
     parts.add(live(overlay.hidden(table.id())).digest());
-    parts.add(branch.holds(table.id()));
+    parts.add(overlay.hidden(table.id()));
     for (Index index : uniques) {
       parts.add(index);
       parts.add(live(own.index(index.id())).digest());
@@ -82,7 +82,7 @@ final class Clashes {
       // A row that is set aside on each read is still in the indexes.
       base.placement().guards().forEach(guard -> parts.add(trees.open(guard.tree()).misfitCount()));
     }
-    if (notesInserts) {
+    if (hasSerialKey) {
       parts.add(trees.open(base.sourceRows()).digest());
     }
     if (listed.any()) {
@@ -120,7 +120,7 @@ final class Clashes {
               new EntryEncoder(table.layout(), index.parts(), index.predicate()),
               live(own.index(index.id()))));
     }
-    if (notesInserts) {
+    if (hasSerialKey) {
       searchInserts(note);
     }
     return new TableMisfits.Others(count.get(), first);
@@ -128,9 +128,9 @@ final class Clashes {
 
   private void searchInserts(Consumer<TableMisfits.Found> found) {
     TableReader production = base.reader(table, trees);
-    try (RowCursor held = branch.holds(table.id()).open(store).scan(KeyRange.ALL, false)) {
+    try (RowCursor held = HiddenKeys.scan(overlay, table, store)) {
       while (held.next()) {
-        if (held.value().equals(HoldNote.INSERTED) && production.get(held.key()) != null) {
+        if (held.value().equals(HiddenKeys.INSERTED_SERIAL) && production.get(held.key()) != null) {
           found.accept(
               new TableMisfits.Found(
                   base.sourceKeys(held.key(), trees).getFirst(),

@@ -11,12 +11,11 @@ import io.anabranch.shard.txn.FeedDeletes.Answer;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.StoreReader;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * Follows production's rows by their keys in production, from the snapshot in which a statement
- * found them to the branch as it is now.
+ * Tells whether production's rows that a statement found in a snapshot still have their keys on the
+ * branch.
  */
 public final class FollowedRows implements FedRows {
   /** A branch, and where it and the mirror stand in production's log. */
@@ -30,7 +29,6 @@ public final class FollowedRows implements FedRows {
   private final Snapshot snapshot;
   private final long foundAt;
   private final BaseTable baseThen;
-  private final RowIdentity identityThen;
   private final TableReader shownThen;
   private final OverlaidReader then;
   private final Supplier<Moment> present;
@@ -51,7 +49,6 @@ public final class FollowedRows implements FedRows {
     this.deletes = deletes;
     foundAt = new Moment(branch, snapshot, mirrorPosition).position();
     baseThen = Objects.requireNonNull(branch.base().tables().get(table));
-    identityThen = branch.overlay().identity(table, baseThen);
     shownThen = database.table(table, snapshot);
     then = new OverlaidReader(branch, table, baseThen, snapshot);
     deletes.keepAfter(foundAt);
@@ -77,50 +74,35 @@ public final class FollowedRows implements FedRows {
   public Fate fate(Bytes key) {
     Moment now = present.get();
     BaseTable base = now.branch().base().tables().get(table);
-    boolean sharesKey = baseThen.keepsKey() && base != null && base.keepsKey();
-    if (now.position() == foundAt && sharesKey) {
-      return Plain.UNTOUCHED;
+    if (base != null && now.position() == foundAt) {
+      return Fate.UNTOUCHED;
     }
     // Production's keys may mean other rows in another tree.
     if (base == null || !base.sourceRows().equals(baseThen.sourceRows())) {
-      return Plain.UNKNOWN;
+      return Fate.UNKNOWN;
     }
     Bytes source = then.sourceKey(key);
     if (source == null) {
-      return Plain.UNKNOWN;
+      return Fate.UNKNOWN;
     }
     Answer deleted = deleted(source, now);
+    boolean sharesKey = baseThen.keepsKey() && base.keepsKey();
     if (sharesKey && deleted == Answer.NO) {
-      return Plain.UNTOUCHED;
-    }
-    if (!identityThen.equals(now.branch().overlay().identity(table, base))) {
-      return Plain.UNKNOWN;
+      return Fate.UNTOUCHED;
     }
     var rows = new OverlaidReader(now.branch(), table, base, now.store());
     Bytes row = rows.sourceRow(source);
-    boolean written = then.identityOf(source).filter(rows::holds).isPresent();
-    if (row == null || deleted == Answer.YES) {
+    boolean hasLeft = !source.equals(rows.sourceKey(key));
+    if (row == null || deleted == Answer.YES || hasLeft) {
       // The branch's version outlives production's. And a row whose key in production has changed
-      // may be the same row by the key that the branch goes by.
-      return written || (row == null && !sharesKey && rows.get(key) != null)
-          ? Plain.UNKNOWN
-          : Plain.GONE;
+      // may be the same row by the branch's key.
+      return !rows.showsProductionAt(key) || (hasLeft && rows.get(key) != null)
+          ? Fate.UNKNOWN
+          : Fate.GONE;
     }
-    boolean unchanged = row.equals(then.sourceRow(source));
-    if (deleted == Answer.FORGOTTEN && !unchanged) {
-      return Plain.UNKNOWN;
-    }
-    if (sharesKey) {
-      return Plain.UNTOUCHED;
-    }
-    Optional<Bytes> keyNow = unchanged ? Optional.of(key) : rows.keyOf(row);
-    if (written) {
-      return keyNow.equals(Optional.of(key)) ? Plain.WRITTEN : Plain.UNKNOWN;
-    }
-    return keyNow
-        .filter(at -> rows.showsProductionAt(at) && source.equals(rows.sourceKey(at)))
-        .<Fate>map(Shown::new)
-        .orElse(Plain.GONE);
+    return deleted == Answer.FORGOTTEN && !row.equals(then.sourceRow(source))
+        ? Fate.UNKNOWN
+        : Fate.UNTOUCHED;
   }
 
   private Answer deleted(Bytes source, Moment now) {

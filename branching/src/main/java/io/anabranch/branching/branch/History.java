@@ -6,7 +6,6 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.Translator;
-import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -49,16 +48,8 @@ public record History(NavigableMap<Long, SchemaChange> changes, Rules rules) {
     return Optional.of(undone);
   }
 
-  /** Works out afresh how a table's production rows give the keys by which a branch hides them. */
-  public Optional<RowMapping> identityOf(Branch branch, TableId table, BaseTable base) {
-    Layout layout = base.source().layout();
-    return span(branch.base().productionVersion(), branch.identityVersion(table))
-        .key(table, layout)
-        .map(key -> key.reading(layout));
-  }
-
   /** Returns a table as production stored it at a version, unless it has not changed since. */
-  Optional<Table> formerTable(TableId table, long version) {
+  public Optional<Table> formerTable(TableId table, long version) {
     return changes.tailMap(version).values().stream()
         .flatMap(change -> change.find(table).stream())
         .findFirst()
@@ -71,7 +62,7 @@ public record History(NavigableMap<Long, SchemaChange> changes, Rules rules) {
   }
 
   /** Returns the way from one version to another, which may be the earlier one. */
-  Span span(long from, long to) {
+  public Span span(long from, long to) {
     if (from > to) {
       return new Span(visible(to, from), true);
     }
@@ -97,7 +88,7 @@ public record History(NavigableMap<Long, SchemaChange> changes, Rules rules) {
    * become the branch's. Changes made after the branch's anchor are undone on the row; if one
    * cannot be, or they add up to too large an expression, there is no answer.
    */
-  Optional<Map<TableId, RowMapping>> mappings(
+  public Optional<Map<TableId, RowMapping>> mappings(
       long version, SwitchPlan.Anchor anchor, Schema branch) {
     Span span = span(version, anchor.productionVersion());
     Map<TableId, RowMapping> mappings = new HashMap<>();
@@ -136,7 +127,7 @@ public record History(NavigableMap<Long, SchemaChange> changes, Rules rules) {
     // Once production has dropped a column of the old key, or of the branch's own, nothing tells
     // the branch's rows apart.
     if (merges.isEmpty()
-        || (rules == Rules.CURRENT
+        || (rules != Rules.FIRST
             && (span.key(table, edited.from()).isEmpty()
                 || losesOwnKey(table, span, edited)
                 || span.isUndoneByGuessing(table)))) {

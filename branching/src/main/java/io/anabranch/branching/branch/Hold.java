@@ -1,5 +1,8 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.branching.legacy.OldRules;
+import io.anabranch.branching.legacy.Rekeying;
+import io.anabranch.branching.legacy.Swap;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.Placer;
@@ -22,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param mirror the mirror's tables at P
  * @param frozen the trees that the freeze holds, as they were defined at P
  * @param base what the branch reads: frozen trees, and any that were built from them since
- * @param moves of the tables whose hidden keys must move before the branch can be fed
- * @param swap the one that came just after P, if it moves hidden keys
+ * @param moves only for the {@link OldRules}
+ * @param swap only for the {@link OldRules}
  */
 public record Hold(
     FreezeId freeze,
@@ -33,17 +36,6 @@ public record Hold(
     Base base,
     @Nullable Map<TableId, Rekeying> moves,
     @Nullable Swap swap) {
-  /**
-   * A swap of production's that gave these tables' hidden keys another identity. The frozen rows
-   * are of its moment, so they say which keys those are, whenever they move.
-   *
-   * @param version of production's schema after it
-   */
-  public record Swap(long version, Set<TableId> tables) {}
-
-  Hold at(Swap next) {
-    return new Hold(freeze, at, mirror, frozen, base, moves, next);
-  }
 
   public Trees trees(StoreReader store) {
     return Trees.of(store, tree -> frozen.containsKey(tree) ? freeze : null);
@@ -64,10 +56,6 @@ public record Hold(
 
   Hold withBase(Base next) {
     return new Hold(freeze, at, mirror, frozen, next, moves, swap);
-  }
-
-  Hold withMoves(Map<TableId, Rekeying> next) {
-    return new Hold(freeze, at, mirror, frozen, base, next.isEmpty() ? null : next, swap);
   }
 
   /** Returns a planner that uses frozen trees where they serve, and otherwise builds from them. */

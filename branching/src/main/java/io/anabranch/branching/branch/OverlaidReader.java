@@ -14,12 +14,8 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.role.TableReader;
-import io.anabranch.store.FreezeId;
 import io.anabranch.store.StoreReader;
-import java.util.List;
-import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.Predicate;
+import io.anabranch.store.TreeReader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,47 +27,25 @@ final class OverlaidReader implements TableReader {
   private final PlacedReader own;
   private final boolean hasOwnRows;
   private final boolean hidesRows;
-  private final HoldTree.Reader hidden;
-  private final @Nullable Predicate<Bytes> rekeyed;
+  private final TreeReader hidden;
   private final BaseTable base;
   private final PlacedReader baseRows;
   private final Trees trees;
-  private final boolean hidesOwnKeys;
-  private final RowIdentity identity;
-  private final Function<Bytes, Optional<Bytes>> identities;
 
-  /**
-   * Opens a table.
-   *
-   * @param freeze the one that the production rows are of, if any
-   * @param rekeyed tells the source keys of the hidden rows, if the overlay's identities cannot be
-   *     had from these rows
-   */
-  OverlaidReader(
-      TableId table,
-      Overlay overlay,
-      BaseTable base,
-      Trees trees,
-      @Nullable FreezeId freeze,
-      StoreReader store,
-      @Nullable Predicate<Bytes> rekeyed) {
-    this.rekeyed = rekeyed;
+  OverlaidReader(TableId table, Overlay overlay, BaseTable base, Trees trees, StoreReader store) {
     own = PlacedReader.of(overlay.rows(), table, store);
     hasOwnRows = store.tree(overlay.rows().placement(table).rows(), null).count() > 0;
-    hidden = new HoldTree(overlay.hidden(table), freeze).open(store);
-    hidesRows = hidden.mayHold();
+    hidden = store.tree(overlay.hidden(table), null);
+    hidesRows = hidden.count() > 0;
     this.base = base;
     this.trees = trees;
     this.table = overlay.rows().schema().table(table);
     baseRows = base.reader(this.table, trees);
-    identity = overlay.identity(table, base);
-    hidesOwnKeys = identity.isOwnKey();
-    identities = hidesRows ? identity.ofSource(base, trees) : _ -> Optional.empty();
   }
 
   /** Opens a table as the branch shows it. */
   OverlaidReader(Branch branch, TableId table, BaseTable base, StoreReader store) {
-    this(table, branch.overlay(), base, branch.baseTrees(store), branch.freeze(), store, null);
+    this(table, branch.overlay(), base, branch.baseTrees(store), store);
   }
 
   @Override
@@ -81,15 +55,8 @@ final class OverlaidReader implements TableReader {
   }
 
   @Override
-  public Bytes sourceOf(Bytes key, boolean found) {
-    if (!found || hidesOwnKeys || (hasOwnRows && own.get(key) != null)) {
-      return found ? RowChange.FOUND : Bytes.EMPTY;
-    }
-    return base.sourceKeys(key, trees).stream()
-        .findFirst()
-        .flatMap(hidesRows ? identities : identity.ofSource(base, trees))
-        .map(identity::sourceOf)
-        .orElse(RowChange.FOUND);
+  public Bytes sourceOf(boolean found) {
+    return found ? RowChange.FOUND : Bytes.EMPTY;
   }
 
   @Override
@@ -106,25 +73,6 @@ final class OverlaidReader implements TableReader {
     return trees.open(base.sourceRows()).get(sourceKey);
   }
 
-  /** Returns the key on the branch of one of production's rows, unless it cannot be converted. */
-  Optional<Bytes> keyOf(Bytes sourceRow) {
-    return RowIdentity.keysBy(base.mapping()).apply(sourceRow);
-  }
-
-  Optional<Bytes> identityOf(Bytes sourceKey) {
-    return identity.ofSource(base, trees).apply(sourceKey);
-  }
-
-  /** Returns whether the branch has replaced or deleted the row with an identity. */
-  boolean holds(Bytes rowIdentity) {
-    return hidesRows && hidden.get(rowIdentity) != null;
-  }
-
-  @Override
-  public boolean keysCanMove() {
-    return !hidesOwnKeys;
-  }
-
   /** Returns production's row with this key, unless the branch has replaced or deleted it. */
   @Nullable Bytes productionRow(Bytes key) {
     return isHidden(key) ? null : baseRows.get(key);
@@ -133,11 +81,9 @@ final class OverlaidReader implements TableReader {
   @Override
   public RowCursor scan(KeyRange range, boolean reverse) {
     RowCursor rows = baseRows.scan(range, reverse);
-    if (hidesRows && hidesOwnKeys) {
+    if (hidesRows) {
       JoinedCursor joined = new JoinedCursor(hidden.scan(range, reverse), rows, reverse);
       rows = new MappedCursor(joined, _ -> joined.left() == null ? joined.right() : null);
-    } else if (hidesRows) {
-      rows = new MappedCursor(rows, row -> isHidden(row.key()) ? null : row.value());
     }
     return hasOwnRows ? new JoinedCursor(own.scan(range, reverse), rows, reverse) : rows;
   }
@@ -164,20 +110,7 @@ final class OverlaidReader implements TableReader {
     return !isHidden(key) && own.get(key) == null;
   }
 
-  boolean hidesSource(Bytes sourceKey) {
-    return rekeyed != null
-        ? rekeyed.test(sourceKey)
-        : identities.apply(sourceKey).map(hidden::get).isPresent();
-  }
-
   private boolean isHidden(Bytes key) {
-    if (!hidesRows) {
-      return false;
-    }
-    if (hidesOwnKeys) {
-      return hidden.get(key) != null;
-    }
-    List<Bytes> sources = base.sourceKeys(key, trees);
-    return !sources.isEmpty() && hidesSource(sources.getFirst());
+    return hidesRows && hidden.get(key) != null;
   }
 }

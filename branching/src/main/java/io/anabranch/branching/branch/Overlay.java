@@ -1,13 +1,18 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.base.Bytes;
+import io.anabranch.branching.legacy.OldRules;
+import io.anabranch.branching.legacy.RowIdentity;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.store.Batch;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.util.HashMap;
@@ -20,11 +25,9 @@ import org.jspecify.annotations.Nullable;
  * A branch's own writes.
  *
  * @param rows the rows written on the branch, in tables like any other
- * @param hidden for each table, the identities of the production rows that the branch replaced or
- *     deleted
+ * @param hidden the {@link HiddenKeys} of each table
  * @param noted the keyless updates among those writes, or null for none
- * @param identities of the tables whose two sides do not share the anchor's key. It is null in what
- *     0.2.0 stored, where each identity is the key of the production rows that the branch reads.
+ * @param identities only for the {@link OldRules}
  */
 public record Overlay(
     Tables rows,
@@ -38,16 +41,17 @@ public record Overlay(
     return new Overlay(Tables.create(draft, schema), hidden, null, Map.of());
   }
 
-  Overlay shadow(ForestDraft draft, SchemaChange change) {
+  Overlay shadow(ForestDraft draft, SchemaChange change, Rules rules) {
     Map<TableId, TreeId> next = new HashMap<>(hidden);
     for (TableChange table : change.tables()) {
       switch (table) {
         case TableChange.Created(Table after) ->
             next.put(after.id(), draft.root(HiddenKeys.LAYOUT));
         case TableChange.Dropped(Table before) -> next.remove(before.id());
-        case TableChange.Altered(Table before, Table after, RowMapping _) -> {
+        case TableChange.Altered(Table before, Table after, RowMapping mapping) -> {
           next.remove(before.id());
-          next.put(after.id(), hidden(before.id()));
+          boolean keepsKeys = mapping.keepsKey() || rules != Rules.BRANCH_KEYS;
+          next.put(after.id(), keepsKeys ? hidden(before.id()) : draft.root(HiddenKeys.LAYOUT));
         }
       }
     }
@@ -59,28 +63,37 @@ public record Overlay(
     return new Overlay(rows.promote(draft), hidden, noted, identities);
   }
 
-  /** Returns what a table's hidden keys are, given the production rows that it lies over. */
-  public RowIdentity identity(TableId table, @Nullable BaseTable base) {
-    if (identities != null) {
-      return identities.getOrDefault(table, RowIdentity.SHARED_KEY);
-    }
-    return base == null || base.keepsKey() ? RowIdentity.SHARED_KEY : RowIdentity.SOURCE_KEY;
-  }
-
-  Overlay with(Map<TableId, RowIdentity> all) {
-    Map<TableId, RowIdentity> unusual = new HashMap<>(all);
-    unusual.values().removeIf(RowIdentity.SHARED_KEY::equals);
-    return new Overlay(rows, hidden, noted, unusual);
-  }
-
-  Overlay withHidden(TableId table, TreeId keys) {
+  public Overlay withHidden(TableId table, TreeId keys) {
     Map<TableId, TreeId> next = new HashMap<>(hidden);
     next.put(table, keys);
     return new Overlay(rows, next, noted, identities);
   }
 
-  Overlay withoutIdentities() {
-    return new Overlay(rows, hidden, noted, null);
+  public Overlay withIdentities(@Nullable Map<TableId, RowIdentity> next) {
+    return new Overlay(rows, hidden, noted, next);
+  }
+
+  /** Returns this overlay with none of the writes to some tables. */
+  Overlay without(ForestDraft draft, Set<TableId> tables) {
+    Map<TableId, TreeId> next = new HashMap<>(hidden);
+    Tables left = rows;
+    for (Table table : rows.schema().tables()) {
+      if (tables.contains(table.id())) {
+        next.put(table.id(), draft.root(HiddenKeys.LAYOUT));
+        left = left.emptied(draft, table);
+      }
+    }
+    return new Overlay(left, next, noted, identities).with(backfills().without(tables));
+  }
+
+  /** Applies a change to the own rows, and returns whether one of them had its key. */
+  public boolean writeRow(Batch batch, RowChange change) {
+    TreeId tree = rows.placement(change.table()).rows();
+    Bytes before = batch.get(tree, change.key());
+    if (before != null || change.after() != null) {
+      batch.write(tree, change.key(), before, change.after());
+    }
+    return before != null;
   }
 
   public Backfills backfills() {
@@ -102,10 +115,8 @@ public record Overlay(
     return trees;
   }
 
-  /**
-   * Returns the size of a table's larger tree, which may have keys that do not count at present.
-   */
-  long entries(TableId table, StoreReader store) {
+  /** Counts a table's written keys, too low if some own rows are older than its primary key. */
+  public long entries(TableId table, StoreReader store) {
     return Math.max(
         store.tree(rows.placement(table).rows(), null).count(),
         store.tree(hidden(table), null).count());

@@ -1,6 +1,5 @@
 package io.anabranch.branching.branch;
 
-import com.google.common.collect.Maps;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.placement.Placer;
@@ -19,23 +18,19 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.shard.role.TableReader;
-import io.anabranch.store.FreezeId;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeReader;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A branch as its pending switch will leave it, and the rows that stop the switch. As in
@@ -56,7 +51,6 @@ final class PendingView {
   private final Branch.Pending pending;
   private final Base base;
   private final Trees trees;
-  private final @Nullable FreezeId freeze;
   private final StoreReader store;
 
   PendingView(Branch branch, StoreReader store) {
@@ -65,7 +59,6 @@ final class PendingView {
     pending = Objects.requireNonNull(branch.pending(), "no switch is under way");
     base = Objects.requireNonNull(pending.base(), "the switch is not planned yet");
     trees = pending.live() ? Trees.live(store) : branch.baseTrees(store);
-    freeze = pending.live() ? null : branch.freeze();
   }
 
   TableReader table(TableId table) {
@@ -75,46 +68,19 @@ final class PendingView {
         : overlaid(table, after);
   }
 
-  /** The swap translates the hidden keys to a new identity; until then it is done here. */
   private OverlaidReader overlaid(TableId table, BaseTable after) {
-    KeyChange change = pending.keyChange(table).orElse(null);
-    if (change == null) {
-      return new OverlaidReader(table, pending.overlay(), after, trees, freeze, store, null);
-    }
-    return new OverlaidReader(
-        table, pending.overlay(), after, trees, freeze, store, rekeyed(table, after, change));
-  }
-
-  private Predicate<Bytes> rekeyed(TableId next, BaseTable after, KeyChange change) {
-    // A table that both sides created gets production's id.
-    TableId table =
-        Maps.filterValues(branch.overlay().hidden(), pending.overlay().hidden(next)::equals)
-            .keySet()
-            .iterator()
-            .next();
-    Rekeying move = pending.moves().get(table);
-    if (move != null && move.isDone()) {
-      HoldTree.Reader moved = new HoldTree(move.keys(), freeze).open(store);
-      Function<Bytes, Optional<Bytes>> identities = move.identity().ofSource(after, trees);
-      // An own row that only shares its new key with a row of production's has not replaced it.
-      return source ->
-          identities
-              .apply(source)
-              .map(moved::get)
-              .filter(note -> !note.equals(HoldNote.OWN_ROW))
-              .isPresent();
-    }
-    Set<Bytes> keys = new HashSet<>();
-    if (change.ofRow() != null || change.ofKey() != null) {
-      new KeyMover(branch, table, store, change).move((key, _) -> keys.add(key));
-    }
-    return keys::contains;
+    return new OverlaidReader(table, pending.overlay(), after, trees, store);
   }
 
   /** Lists the first misfits. The count stops at the limit too. */
   Misfit.Listing misfits(int limit) {
     if (pending.isRefused()) {
       return new Misfit.Listing(1, List.of(UNPLANNED));
+    }
+    for (Table table : branch.rekeyedTables()) {
+      if (HiddenKeys.hideRows(branch, table, store)) {
+        return new Misfit.Listing(1, List.of(Misfit.ofHiddenRows(table.name())));
+      }
     }
     List<Misfit> found = new ArrayList<>();
     Predicate<Misfit> report = misfit -> found.add(misfit) && found.size() < limit;
@@ -144,9 +110,10 @@ final class PendingView {
     TableMisfits production = after.misfits(table, trees);
     if (production.any()) {
       Predicate<TableMisfits.Found> known = knownMisfits(change, after);
+      Function<Bytes, Optional<Bytes>> keys = BaseTable.keysBy(after.mapping());
       production.visit(misfit ->
           known.test(misfit)
-              || !shows(misfit, table, reader)
+              || !shows(misfit, table, reader, keys)
               || report.test(production.describe(misfit)));
     }
     searchCollisions(change, reader, report);
@@ -165,7 +132,7 @@ final class PendingView {
       return _ -> false;
     }
     TreeReader sourceRows = presentTrees.open(present.sourceRows());
-    Function<Bytes, Optional<Bytes>> keys = RowIdentity.keysBy(present.mapping());
+    Function<Bytes, Optional<Bytes>> keys = BaseTable.keysBy(present.mapping());
     // Where the rows are production's own, each has its key there, even one that cannot be
     // converted.
     Function<Bytes, Optional<Bytes>> keyOf =
@@ -208,14 +175,17 @@ final class PendingView {
   private static boolean shows(
       TableMisfits.Found misfit,
       Table table,
-      OverlaidReader
-          reader) { // Of rows that collide on the key only one can show, even if the branch has
-    // deleted it.
+      OverlaidReader reader,
+      Function<Bytes, Optional<Bytes>> keyOfSourceRow) {
+    // Of rows that collide on the key only one can show, even if the branch has deleted it.
     if (misfit.key() == null && misfit.state() == SqlState.UNIQUE_VIOLATION) {
       return true;
     }
-    if (reader.hidesSource(misfit.sourceKey())
-        || (misfit.key() != null && !reader.showsProductionAt(misfit.key()))) {
+    Optional<Bytes> key =
+        Optional.ofNullable(misfit.key())
+            .or(() ->
+                Optional.ofNullable(reader.sourceRow(misfit.sourceKey())).flatMap(keyOfSourceRow));
+    if (key.isPresent() && !reader.showsProductionAt(key.get())) {
       return false;
     }
     Index index = misfit.index();

@@ -18,7 +18,11 @@ public enum Rules {
 
   /** Those of 0.3.0. */
   @WireTag(0x9c04e6)
-  CURRENT;
+  PRODUCTION_KEYS,
+
+  /** Those since 0.4.0, by which a branch knows a row by the primary key in its own schema. */
+  @WireTag(0x3b7e41)
+  BRANCH_KEYS;
 
   /** Returns how older branches undo one table of a change. */
   Optional<RowMapping.Inverse> inverse(SchemaChange change, TableChange.Altered table) {

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  *
  * @param backward whether the way leads from the later version to the earlier one
  */
-record Span(List<SchemaChange> changes, boolean backward) {
+public record Span(List<SchemaChange> changes, boolean backward) {
   /** Returns whether the table is neither created nor dropped on the way. */
   boolean keeps(TableId table) {
     return steps(table).allMatch(TableChange.Altered.class::isInstance);
@@ -42,7 +42,7 @@ record Span(List<SchemaChange> changes, boolean backward) {
   }
 
   /** Returns a table's changes as one, from the earlier version on, if it is altered and kept. */
-  Optional<RowMapping> net(TableId table) {
+  public Optional<RowMapping> net(TableId table) {
     List<RowMapping> steps =
         keeps(table) ? alterations(table).map(TableChange.Altered::rows).toList() : List.of();
     Optional<RowMapping> all = steps.stream().findFirst();
@@ -57,7 +57,7 @@ record Span(List<SchemaChange> changes, boolean backward) {
    *
    * @param unchanged the table's layout, in case nothing alters it
    */
-  Optional<RowMapping> key(TableId table, Layout unchanged) {
+  public Optional<RowMapping> key(TableId table, Layout unchanged) {
     if (!keeps(table)) {
       return Optional.empty();
     }

@@ -37,7 +37,6 @@ final class FeedWriter {
 
   private final MirrorHost host;
   private final SeedWatch watch;
-  private final RekeyWait rekeyWait;
   private volatile boolean stopped;
   private CompletableFuture<Void> inFlight = CompletableFuture.completedFuture(null);
   private @Nullable CompletableFuture<Void> shadowsBuilt;
@@ -46,7 +45,6 @@ final class FeedWriter {
   FeedWriter(MirrorHost host, SeedWatch watch) {
     this.watch = watch;
     this.host = host;
-    rekeyWait = new RekeyWait(host);
     turnEndsAtNanos = host.scheduler().nanos();
   }
 
@@ -138,8 +136,7 @@ final class FeedWriter {
         new MirrorCommand.ApplyEvent(entry.bytes()),
         switch (entry.event()) {
           case LogEvent.Marker(long cutId) -> () -> !pausesAt(cutId) || awaitSecured();
-          case LogEvent.Swapped swapped ->
-              () -> awaitSecured() && rekeyWait.isOver(swapped) && takeBuiltShadows(swapped);
+          case LogEvent.Swapped swapped -> () -> awaitSecured() && takeBuiltShadows(swapped);
           case LogEvent.LargeBegun _ -> this::mayHoldBranches;
           case LogEvent.LargeEnded _ -> this::beginTurn;
           default -> () -> true;

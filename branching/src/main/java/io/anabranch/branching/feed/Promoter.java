@@ -4,7 +4,6 @@ import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.mirror.BranchEntry;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorState;
-import io.anabranch.branching.seed.GuardedDatabase;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.store.TreeId;
 import java.time.Duration;
@@ -42,9 +41,7 @@ final class Promoter {
     }
     for (BranchEntry entry : host.data().entries()) {
       Branch branch = entry.branch();
-      if (branch != null
-          && branch.catchUp() != null
-          && (host.data().isSecured() || !GuardedDatabase.hasOwnKey(branch.catchUp()))) {
+      if (branch != null && branch.catchUp() != null) {
         due.put(
             new MirrorCommand.CaughtUp(entry.id(), branch.catchUp().trees()),
             branch.catchUp().trees());

@@ -99,7 +99,7 @@ public sealed interface MirrorCommand {
   @WireTag(0x72c5e8)
   record Rename(Map<DatabaseId, String> names) implements MirrorCommand {}
 
-  /** Moves the next slice of the hidden keys that a branch's pending switch changes. */
+  /** Moves a slice of a branch's hidden keys. Only logs of 0.3.0 hold it. */
   @WireTag(0x83f1c9)
   record MoveKeys(DatabaseId branch) implements MirrorCommand {}
 

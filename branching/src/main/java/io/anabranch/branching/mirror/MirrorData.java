@@ -112,10 +112,8 @@ public final class MirrorData {
   }
 
   /**
-   * Returns who must have the seed under way before it is adopted. A branch knows the rows that it
-   * replaced by production's keys, and needs the mirror's rows to follow a change of those keys. No
-   * such change can be merged before the first seed is secured, since the branch that makes it
-   * waits for that. Afterwards one can come at any time, so later seeds are never on one disk.
+   * Returns who must have the seed under way before it is adopted. Adopting a later seed holds the
+   * branches on their old rows, so it is never on one disk.
    */
   public BuildQuorum seedQuorum() {
     return mirror.tables() == null ? BuildQuorum.SERVING_REPLICA : BuildQuorum.MAJORITY;

@@ -5,6 +5,7 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDraft;
 import io.anabranch.branching.branch.Rules;
+import io.anabranch.branching.legacy.OldRules;
 import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.log.LogRun;
@@ -21,9 +22,11 @@ import io.anabranch.store.LogExtent;
 import io.anabranch.store.TreeId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +42,8 @@ public final class MirrorMachine {
   /**
    * Makes one.
    *
-   * @param committing whether the log has a commit under way in a branch's table
+   * @param committing whether the log has a commit under way in a branch's table, which only the
+   *     {@link OldRules} ask
    * @param deletes a list that it keeps up to date and never reads, if this replica wants one
    */
   public MirrorMachine(
@@ -123,11 +127,16 @@ public final class MirrorMachine {
   public void commit(Batch batch, DatabaseId id, List<RowChange> changes) {
     BranchEntry entry = data.entry(id);
     Branch branch = entry == null ? null : entry.branch();
-    if (entry != null && branch != null) {
-      Branch next = branch.write(batch, data.store(), changes, data.history());
-      if (!next.equals(branch)) {
-        data.put(batch, entry.with(next));
-      }
+    if (entry == null || branch == null) {
+      return;
+    }
+    if (data.rules() == Rules.BRANCH_KEYS) {
+      branch.write(batch, changes);
+      return;
+    }
+    Branch next = OldRules.write(batch, data.store(), branch, changes, data.history());
+    if (!next.equals(branch)) {
+      data.put(batch, entry.with(next));
     }
   }
 
@@ -145,9 +154,10 @@ public final class MirrorMachine {
     if (entry == null || branch == null || !data.isWhole()) {
       return;
     }
-    if (branch.movesKeys()) {
-      data.put(batch, entry.with(branch.moveKeys(batch, data.store(), data.history())));
-    } else if (branch.isHeldForKeys()) {
+    Optional<Branch> moved = OldRules.moveKeys(batch, data.store(), branch, data.history());
+    if (moved.isPresent()) {
+      data.put(batch, entry.with(moved.get()));
+    } else if (OldRules.isHeldForKeys(branch)) {
       edit(batch, id, _ -> {});
     }
   }
@@ -167,20 +177,26 @@ public final class MirrorMachine {
   }
 
   private void upgrade(Batch batch, Rules rules) {
+    boolean converts = rules == Rules.BRANCH_KEYS && data.rules() != rules;
     data.put(batch, rules);
-    List<BranchEntry> unsound =
-        data.entries().stream()
-            .filter(
-                entry -> entry.branch() != null && entry.branch().isFedByGuessing(data.history()))
-            .toList();
-    if (!unsound.isEmpty()) {
-      LogTail at = data.feed().applied();
-      Tables mirror = data.tables().current();
-      reshape(
-          batch,
-          reshaping ->
-              unsound.forEach(entry -> reshaping.edit(entry, branch -> branch.detach(at, mirror))));
+    Predicate<Branch> unsound = branch -> branch.isFedByGuessing(data.history());
+    if (data.branches().noneMatch(branch -> converts || unsound.test(branch))) {
+      return;
     }
+    LogTail at = data.feed().applied();
+    Tables mirror = data.tables().current();
+    reshape(
+        batch,
+        reshaping -> {
+          if (converts) {
+            reshaping.convertKeys();
+          }
+          for (BranchEntry entry : List.copyOf(data.entries())) {
+            if (entry.branch() != null && unsound.test(entry.branch())) {
+              reshaping.edit(entry, branch -> branch.detach(at, mirror));
+            }
+          }
+        });
   }
 
   private void want(Batch batch, MirrorCommand.Want want) {

@@ -3,6 +3,8 @@ package io.anabranch.branching.mirror;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDraft;
 import io.anabranch.branching.branch.ChangeContext;
+import io.anabranch.branching.legacy.KeyConversion;
+import io.anabranch.branching.legacy.OldRules;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.ProductionTables;
@@ -78,14 +80,29 @@ final class Reshaping {
       data.put(batch, entry);
       return;
     }
-    BranchDraft next =
-        new BranchDraft(context, branch, table -> committing.test(entry.id(), table));
+    var oldRules = new OldRules(context, branch, table -> committing.test(entry.id(), table));
+    var next = new BranchDraft(context, branch, oldRules);
     change.accept(next);
     Branch changed = next.finish(Objects.requireNonNull(tables).current(), data.isWhole(tables));
     data.put(batch, entry.with(changed));
+    oldRules.carriedByRows().forEach(hidden -> carriedByRows(branch, hidden));
+  }
+
+  /** Brings every branch that an earlier release left to today's rules. */
+  void convertKeys() {
+    for (BranchEntry entry : List.copyOf(data.entries())) {
+      Branch old = entry.branch();
+      if (old != null) {
+        var conversion = new KeyConversion(context, old, hidden -> carriedByRows(old, hidden));
+        edit(entry.with(conversion.upgrade()), _ -> {});
+      }
+    }
+  }
+
+  /** Notes a tree of hidden keys as lost, if converting it took rows that this store lacks. */
+  private void carriedByRows(Branch branch, TreeId hidden) {
     if (data.lost().byMajority() && data.lost().rowsOf(branch)) {
-      // Carrying a branch's replaced rows over to another key took rows that this store lacks.
-      next.carriedByRows().forEach(hidden -> data.put(batch, data.lost().withHiddenKeys(hidden)));
+      data.put(batch, data.lost().withHiddenKeys(hidden));
     }
   }
 

@@ -37,6 +37,13 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
         .stored(table, draft.root(table.layout()), table, RowMapping.identity(table.layout()));
   }
 
+  /** Returns these tables with new, empty trees for one of them. */
+  public Tables emptied(ForestDraft draft, Table table) {
+    Map<TableId, Placement> next = new HashMap<>(placements);
+    next.put(table.id(), empty(draft, table));
+    return new Tables(schema, next);
+  }
+
   public Placement placement(TableId table) {
     return Objects.requireNonNull(placements.get(table), "unplaced table");
   }

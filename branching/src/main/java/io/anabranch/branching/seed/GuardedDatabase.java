@@ -1,7 +1,5 @@
 package io.anabranch.branching.seed;
 
-import io.anabranch.branching.branch.Base;
-import io.anabranch.branching.branch.BaseTable;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.mirror.LostRows;
 import io.anabranch.branching.mirror.MirrorData;
@@ -13,9 +11,8 @@ import io.anabranch.store.StoreReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A branch whose seed is not secured, whose rows this replica has lost, or whose mirror has
- * diverged. It reads nothing that is lost, and holds back a switch that the seed's state does not
- * allow yet.
+ * A branch whose rows this replica has lost, or whose mirror has diverged. It reads nothing that is
+ * lost, and holds back a switch that would.
  */
 public record GuardedDatabase(
     Database below, Branch branch, LostRows lost, boolean maySwitch, boolean diverged)
@@ -25,25 +22,10 @@ public record GuardedDatabase(
     LostRows lost = data.lost();
     boolean empty = lost.rowsOf(branch);
     Branch.Pending pending = branch.pending();
-    boolean maySwitch =
-        (data.isSecured() || !switchesToOwnKey(branch))
-            && !lost.mirror()
-            && (!empty || (pending != null && pending.live()));
+    boolean maySwitch = !lost.mirror() && (!empty || (pending != null && pending.live()));
     return maySwitch && !empty && !lost.hiddenKeysOf(branch) && !data.diverged()
         ? database
         : new GuardedDatabase(database, branch, lost, maySwitch, data.diverged());
-  }
-
-  /**
-   * Under a key of its own, a branch's write looks up the production rows that it replaces. Such a
-   * write could not be applied again without the mirror, so a majority must have that first.
-   */
-  public static boolean hasOwnKey(@Nullable Base base) {
-    return base != null && !base.tables().values().stream().allMatch(BaseTable::keepsKey);
-  }
-
-  static boolean switchesToOwnKey(Branch branch) {
-    return branch.pending() != null && hasOwnKey(branch.pending().base());
   }
 
   @Override

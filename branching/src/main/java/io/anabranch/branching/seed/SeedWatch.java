@@ -115,21 +115,12 @@ public final class SeedWatch {
           adoption.lender(), new FeedRequests.RenewCheckpoint(adoption.checkpointId()));
     }
     boolean awaited =
-        (!adoption.secured() && (now - hurriedUntilNanos < 0 || isAwaitedByTheState()))
+        (!adoption.secured() && (now - hurriedUntilNanos < 0 || data.get().mirror().seed() != null))
             || backlogBytes.get() > backlogLimit(adoption) / 4;
     copier
         .peers()
         .ask(new SeedRequests.Offer(of.generation, awaited))
         .thenAcceptAsync(answers -> heard(of, answers.values()), host.loop());
-  }
-
-  private boolean isAwaitedByTheState() {
-    return data.get().mirror().seed() != null
-        || data.get()
-            .branches()
-            .anyMatch(branch ->
-                GuardedDatabase.switchesToOwnKey(branch)
-                    || GuardedDatabase.hasOwnKey(branch.catchUp()));
   }
 
   private void heard(Round of, Collection<Answer> answers) {

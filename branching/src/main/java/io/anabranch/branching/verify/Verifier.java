@@ -183,13 +183,7 @@ public final class Verifier {
                     scanner,
                     findings)
                 .run(scene.branch().baseTrees(snapshot));
-            scene
-                .history()
-                .identityOf(scene.branch(), table.id(), built)
-                .ifPresent(identity ->
-                    new HoldCheck(
-                            scene.branch(), table, built, identity, snapshot, scanner, findings)
-                        .run());
+            new OverlayCheck(scene.branch(), table, built, snapshot, scanner, findings).run();
           }
         }
       } finally {

@@ -77,7 +77,7 @@ final class BranchDriver {
     var patience = new Patience(leader.scheduler(), Comparators.max(Patience.LIMIT, copying));
     for (int tries = 1; ; tries++) {
       Failpoints.reach("catalog.branch.seeded");
-      if (paused || Keeping.holdsMirror(term.state())) {
+      if (paused) {
         secureMirror();
       }
       showCut("starting", tries);
@@ -299,7 +299,7 @@ final class BranchDriver {
     OptionalLong release =
         term.decide(draft -> {
           draft.add(new Edit.RemoveBranch(id));
-          return draft.state().branches().isEmpty() && !Keeping.holdsMirror(draft.state())
+          return draft.state().branches().isEmpty()
               ? OptionalLong.of(draft.nextOrder())
               : OptionalLong.empty();
         });

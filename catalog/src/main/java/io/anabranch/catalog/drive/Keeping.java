@@ -152,15 +152,9 @@ final class Keeping {
   }
 
   /**
-   * Returns whether the mirror must stay although no branch is left. A branch's own deletes outlast
-   * a change of key only if a majority has the mirror, and a first seed starts on one replica.
+   * Forgets a window, and deletes a mirror that may have stayed for it alone, as up to 0.3.0 it did
+   * for a change of key.
    */
-  static boolean holdsMirror(CatalogState state) {
-    return state.windows().values().stream()
-        .anyMatch(window -> window.isOpen() && window.kept().changesKeys());
-  }
-
-  /** Forgets a window, and deletes a mirror that may have stayed for it alone. */
   static void close(Draft draft, long mergeId, String user) {
     RevertWindow window = draft.state().windows().get(mergeId);
     if (window == null) {

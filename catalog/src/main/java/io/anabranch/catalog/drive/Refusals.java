@@ -38,9 +38,20 @@ public final class Refusals {
   }
 
   /** Fails as PostgreSQL would on the first row that does not fit. */
-  static Failure rowsDoNotFit(SwitchDriver.Built built) {
+  static Failure rowsDoNotFit(String branch, SwitchDriver.Built built) {
     List<Failure.ShardMisfit> named = name(built);
     Misfit first = named.getFirst().misfit();
+    if (first.equals(Misfit.ofHiddenRows(first.table()))) {
+      return new Failure(
+          Problem.Kind.REFUSED,
+          first.state(),
+          first.reason(),
+          "The branch knows the rows that it has updated or deleted by their present key.",
+          "Discard the table's own writes first: anabranch branch reset %s --table %s"
+              .formatted(branch, shellWord(first.table())),
+          List.of(),
+          List.of());
+    }
     if (first.key().isEmpty()) {
       return Failure.of(new SqlException(first.state(), first.reason()));
     }
@@ -49,6 +60,10 @@ public final class Refusals {
             .formatted(MisfitViews.text(first.key()), first.table(), rows(built.misfitCount()));
     return new Failure(
         Problem.Kind.REFUSED, first.state(), first.reason(), detail, null, List.of(), named);
+  }
+
+  private static String shellWord(String text) {
+    return text.matches("\\w+") ? text : "'" + text.replace("'", "'\\''") + "'";
   }
 
   static Failure blocked(Merge merge, SwitchDriver.Built built) {

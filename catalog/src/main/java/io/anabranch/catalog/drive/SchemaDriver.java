@@ -36,6 +36,7 @@ import io.anabranch.sql.syntax.Parsed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +44,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans and runs the switches that fail on a misfit: DDL, rebase, reset, and a merged branch's
@@ -131,21 +133,41 @@ final class SchemaDriver implements SwitchDriver.Owner {
     draft.put(task, new Switch(draft.nextOrder(), database, plan, List.of()));
   }
 
-  void reset() {
+  void reset(@Nullable List<String> tables) {
     run(() -> {
       Branch.Definition now = term.state().branch(database).definition();
-      noteHistory();
-      plan(
-          SwitchPlan.reset(now.version(), new SwitchPlan.Anchor(now.baseVersion(), now.edits())),
-          List.of());
+      var anchor = new SwitchPlan.Anchor(now.baseVersion(), now.edits());
+      SwitchPlan plan =
+          tables == null
+              ? SwitchPlan.reset(now.version(), anchor)
+              : SwitchPlan.reset(now.version(), anchor, idsOf(tables));
+      noteHistory(table -> tables == null || tables.contains(table));
+      plan(plan, List.of());
     });
   }
 
+  /** DDL that was ahead in the queue may have taken a name away. */
+  private Set<TableId> idsOf(List<String> tables) {
+    Schema schema = term.state().schema(database);
+    Set<TableId> ids = new HashSet<>();
+    for (String name : tables) {
+      ids.add(
+          schema
+              .findTable(name)
+              .orElseThrow(() ->
+                  new SqlException(
+                      SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist".formatted(name)))
+              .id());
+    }
+    return ids;
+  }
+
   /** A reset keeps what a migration did to the schema, and discards its record, in any table. */
-  private void noteHistory() {
+  private void noteHistory(Predicate<String> isReset) {
     List<String> tables =
-        List.copyOf(
-            Summary.rowsByTable(leader.branches().askAll(new Summarize(database))).keySet());
+        Summary.rowsByTable(leader.branches().askAll(new Summarize(database))).keySet().stream()
+            .filter(isReset)
+            .toList();
     if (!tables.isEmpty()) {
       term.update(
           draft -> MigrationHistory.discarding(draft, draft.state().branch(database), tables));
@@ -335,7 +357,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
       Failure failure =
           database.equals(DatabaseId.PRODUCTION)
               ? Refusals.notEmpty(firstMisfit(built).table())
-              : Refusals.rowsDoNotFit(built);
+              : Refusals.rowsDoNotFit(task.databaseName(), built);
       if (mayBeOvertaken(failure)) {
         awaitOpenAttempt(DatabaseId.PRODUCTION);
       }

@@ -136,7 +136,7 @@ public final class ApiService {
     routes.add(Endpoint.DROP, DEVELOPERS, (caller, name, _) -> commands.drop(caller, name));
     routes.add(Endpoint.PAUSE, REVIEWERS, (caller, name, _) -> commands.pause(caller, name));
     routes.add(Endpoint.RESUME, REVIEWERS, (caller, name, _) -> commands.resume(caller, name));
-    routes.add(Endpoint.RESET, DEVELOPERS, (caller, name, _) -> commands.reset(caller, name));
+    routes.add(Endpoint.RESET, DEVELOPERS, commands::reset);
     routes.add(Endpoint.REBASE, REVIEWERS, (caller, name, _) -> commands.rebase(caller, name));
     routes.add(Endpoint.OPERATION, REVIEWERS, (_, id, _) -> commands.follow(id));
     routes.add(Endpoint.VERIFY, DEVELOPERS, (caller, name, _) -> reports.verify(caller, name));

@@ -17,8 +17,10 @@ import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Receipt;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -121,13 +123,31 @@ final class BranchCommands {
         (_, branch) -> Guards.requireSteward(caller, branch, "resume"));
   }
 
-  Operation reset(Caller caller, String name) {
-    return queue(
+  Operation reset(Caller caller, String name, Messages.Reset request) {
+    List<String> tables =
+        request.tables() == null ? null : request.tables().stream().distinct().toList();
+    if (tables != null && tables.isEmpty()) {
+      throw new ApiException(
+          Kind.BAD_REQUEST, "name at least one table, or leave tables out to reset all");
+    }
+    return submit(
         caller,
         "branch.reset",
         name,
-        new Task.Reset(),
-        (_, branch) -> requireOwner(caller, branch, "reset"));
+        tables == null ? "" : "only " + String.join(", ", tables),
+        draft -> {
+          Branch branch = Guards.branch(draft.state(), name);
+          requireOwner(caller, branch, "reset");
+          Schema schema = draft.state().schema(branch.id());
+          for (String table : tables == null ? List.<String>of() : tables) {
+            if (schema.findTable(table).isEmpty()) {
+              throw new ApiException(
+                  Kind.NOT_FOUND, "branch %s has no table \"%s\"".formatted(name, table));
+            }
+          }
+          Guards.enqueue(
+              draft, new Task(caller.taskId(), branch, caller.name(), new Task.Reset(tables)));
+        });
   }
 
   Operation rebase(Caller caller, String name) {
@@ -168,11 +188,16 @@ final class BranchCommands {
   }
 
   private Operation submit(Caller caller, String action, String name, Consumer<Draft> start) {
+    return submit(caller, action, name, "", start);
+  }
+
+  private Operation submit(
+      Caller caller, String action, String name, String detail, Consumer<Draft> start) {
     caller.once(
         term,
         draft -> {
           start.accept(draft);
-          draft.audit(caller.name(), action, name, "");
+          draft.audit(caller.name(), action, name, detail);
           return 0;
         });
     return view(term.state(), caller.taskId());

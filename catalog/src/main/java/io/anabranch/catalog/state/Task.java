@@ -40,9 +40,9 @@ public record Task(
   @WireTag(0xddf6a5)
   public record Resume() implements Command {}
 
-  /** Discards the branch's own rows. */
+  /** Discards the branch's own rows in these tables, or without a list in all. */
   @WireTag(0xd342ce)
-  public record Reset() implements SwitchCommand {}
+  public record Reset(@Nullable List<String> tables) implements SwitchCommand {}
 
   /** Removes the branch. */
   @WireTag(0xc5ccb0)

@@ -87,6 +87,17 @@ final class Branch {
     history.add(new Event.Reshape(name, Span.since(start), generation));
   }
 
+  /** Asks for a rebase that would change the key of its own writes, which must stay as they are. */
+  void failToRebase() {
+    state();
+    client.scan(false);
+    var answer = commands.insist(it -> it.errorKind().equals("refused"), "branch", "rebase", name);
+    if (!answer.toString().contains("branch reset " + name + " --table")) {
+      throw new IllegalStateException("a rebase over own writes was not refused: " + answer);
+    }
+    client.scan(true);
+  }
+
   /** Waits for the rebase that a rewrite, allowed since then, must bring about by itself. */
   void followRewrite(long allowed, int generation) {
     commands.insist("branch", "wait", name);

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Branches, alters and merges, again and again. Beside each cycle's branch stands a steady one,
- * which takes own writes and lives through the merges. There may also be an untouched one, which is
- * only read, and so is rebased by itself after a rewrite.
+ * which takes own writes and lives through the merges, until a rebase would change its key. There
+ * may also be an untouched one, which is only read, and so is rebased by itself after a rewrite.
  */
 public final class Cycles {
   /** The steady branch writes accounts below this, which production writes most. */
@@ -33,8 +33,8 @@ public final class Cycles {
   private final boolean withUntouched;
   private @Nullable Steady steady;
 
-  /** The branch of the last merge, if that changed the keys and has not been finished. */
-  private Optional<String> revertible = Optional.empty();
+  /** Whether the steady branch could not be rebased, so that a new one must take its place. */
+  private boolean steadyIsLeftBehind;
 
   /** The last cycle's reads of its branches, which go on while the next one prepares its merge. */
   private CompletableFuture<Void> inspection = CompletableFuture.completedFuture(null);
@@ -63,7 +63,7 @@ public final class Cycles {
     RIVALLED
   }
 
-  private record Steady(Branch branch, Optional<Branch> untouched, Crew crew) {}
+  private record Steady(Branch branch, Optional<Branch> untouched, Crew crew, boolean rekeyed) {}
 
   Cycles(
       Commands commands,
@@ -109,10 +109,9 @@ public final class Cycles {
   void runOne() {
     Course drawn = Course.values()[random.nextInt(1, Course.values().length)];
     if (drawn == Course.SEEDED || favoured == Course.SEEDED) {
-      // The mirror outlives its branches while a change of key can be reverted.
-      revertible.ifPresent(name -> commands.insist("merge", "finish", name));
-      revertible = Optional.empty();
       dropSteady();
+    } else if (steadyIsLeftBehind) {
+      replaceSteady();
     }
     Branch bystander = steady().branch();
     Optional<Branch> untouched = steady().untouched();
@@ -131,8 +130,6 @@ public final class Cycles {
     long allowed = Span.now();
     applied.incrementAndGet();
     if (finish(merge, next.number(), favoured == Course.ANY ? drawn : favoured)) {
-      revertible =
-          next.rekeyed() != current.rekeyed() ? Optional.of(branch.name()) : Optional.empty();
       current = next;
       swaps.incrementAndGet();
     }
@@ -140,12 +137,15 @@ public final class Cycles {
 
     Generation after = current;
     boolean rebases = after.epoch() > before.epoch() || random.nextInt(3) == 0;
+    boolean changesKey = after.rekeyed() != steady().rekeyed();
+    steadyIsLeftBehind = rebases && changesKey;
     inspection =
         CompletableFuture.allOf(
             inBackground(() -> inspectMerged(branch, before, after)),
             inBackground(
                 () -> untouched.ifPresent(it -> inspectUntouched(it, allowed, before, after))),
-            inBackground(() -> inspectBystander(bystander, held, rebases ? after : null)));
+            inBackground(
+                () -> inspectBystander(bystander, held, rebases ? after : null, changesKey)));
   }
 
   /** Stops the steady branch's client, which a cycle that broke down has left running. */
@@ -187,9 +187,13 @@ public final class Cycles {
   }
 
   private static void inspectBystander(
-      Branch bystander, List<Long> held, @Nullable Generation newBase) {
+      Branch bystander, List<Long> held, @Nullable Generation newBase, boolean changesKey) {
     if (!held.isEmpty()) {
       bystander.resume(held);
+    }
+    if (newBase != null && changesKey) {
+      bystander.failToRebase();
+      return;
     }
     if (newBase != null) {
       bystander.rebase(newBase.number());
@@ -292,7 +296,10 @@ public final class Cycles {
           client::close);
       steady =
           new Steady(
-              branch, withUntouched ? Optional.of(startUntouched(crew)) : Optional.empty(), crew);
+              branch,
+              withUntouched ? Optional.of(startUntouched(crew)) : Optional.empty(),
+              crew,
+              current.rekeyed());
     }
     return steady;
   }
@@ -308,11 +315,24 @@ public final class Cycles {
   private void dropSteady() {
     inspection.join();
     if (steady != null) {
-      steady.crew().close();
-      steady.branch().drop();
-      steady.untouched().ifPresent(Branch::drop);
+      drop(steady);
       steady = null;
     }
+  }
+
+  /** The new one comes first, so that the mirror stays. */
+  private void replaceSteady() {
+    Steady old = steady();
+    steady = null;
+    steady();
+    inspection.join();
+    drop(old);
+  }
+
+  private static void drop(Steady old) {
+    old.crew().close();
+    old.branch().drop();
+    old.untouched().ifPresent(Branch::drop);
   }
 
   private Branch create(String name, boolean paused) {

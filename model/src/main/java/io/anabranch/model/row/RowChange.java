@@ -2,16 +2,13 @@ package io.anabranch.model.row;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.model.schema.TableId;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One row's change in a commit. An insert has no before image, and a delete no after image.
  *
- * @param source on a branch, names the row of production's that the transaction found under the
- *     key, or is empty if it found none. The feed takes no locks, so by the commit another row may
- *     have the key.
+ * @param source on a branch, empty if the transaction found no row under the key. The feed takes no
+ *     locks, so the before image of a write that was made again may say otherwise.
  */
 public record RowChange(
     TableId table,
@@ -19,7 +16,7 @@ public record RowChange(
     @Nullable Bytes before,
     @Nullable Bytes after,
     @Nullable Bytes source) {
-  /** The source of a change that found a row, and need not say which. */
+  /** The source of a change that found a row. */
   public static final Bytes FOUND = Bytes.wrap(new byte[] {1});
 
   public RowChange(TableId table, Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
@@ -31,18 +28,8 @@ public record RowChange(
     return before != null || after != null || (source != null && source.length() > 0);
   }
 
-  /** Returns the source of a change that found the row which production knows by this key. */
-  public static Bytes sourceNaming(Bytes key) {
-    return Bytes.wrap(
-        ByteBuffer.allocate(1 + key.length()).put(FOUND.array()).put(key.array()).array());
-  }
-
-  public static boolean namesRow(@Nullable Bytes source) {
-    return source != null && source.length() > FOUND.length();
-  }
-
-  /** Returns the key in a source that names a row. */
-  public static Bytes keyIn(Bytes source) {
-    return Bytes.wrap(Arrays.copyOfRange(source.array(), FOUND.length(), source.length()));
+  /** Returns whether its transaction found a row under the key. */
+  public boolean foundRow() {
+    return source == null ? before != null : source.length() > 0;
   }
 }

@@ -218,16 +218,12 @@ public final class Committer {
 
   private @Nullable CompletableFuture<Void> obstacle(ShardTransaction transaction, boolean votes) {
     transaction.requireAlive();
-    transaction.found().requireSameNames(term.database(transaction.database()));
     CompletableFuture<Void> unsettled = transactions.earlyReleases().turnOf(transaction);
     if (unsettled == null) {
       unsettled = transactions.unsettled(transaction);
     }
     if (unsettled == null) {
       unsettled = transactions.stager().moveRest(transaction);
-    }
-    if (unsettled == null) {
-      unsettled = transaction.found().obstacle(term, transaction.database(), votes);
     }
     if (unsettled != null) {
       return unsettled;

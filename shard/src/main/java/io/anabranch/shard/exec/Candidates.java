@@ -7,7 +7,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.role.FedRows;
-import io.anabranch.shard.role.FedRows.Plain;
+import io.anabranch.shard.role.FedRows.Fate;
 import io.anabranch.shard.txn.MoveHistory;
 import io.anabranch.shard.txn.MoveHistory.Since;
 import io.anabranch.shard.txn.Moves.Departed;
@@ -57,30 +57,18 @@ final class Candidates implements AutoCloseable {
   /** Returns the key that a candidate has now, or null if the statement must leave it alone. */
   @Nullable Bytes follow(Bytes key, TableAccess rows) {
     requireHistorySince(found.index());
-    FedRows.Fate fate = fed == null ? Plain.UNTOUCHED : fed.fate(key);
-    if (fate == Plain.UNTOUCHED || wasOwn(key, rows)) {
+    Fate fate = fed == null ? Fate.UNTOUCHED : fed.fate(key);
+    if (fate == Fate.UNTOUCHED || wasOwn(key, rows)) {
       return followCommits(key, rows);
     }
-    return switch (fate) {
-      // A write that is not applied yet may be about to take the place of a row that has moved.
-      case FedRows.Shown(Bytes now) when now.equals(key) || rows.isFed(now) -> now;
-      case Plain plain when plain == Plain.GONE -> null;
-      case Plain plain when plain == Plain.WRITTEN -> followWritten(key, rows);
-      case FedRows.Shown _, Plain _ -> throw StatementRequests.movesForgotten();
-    };
+    if (fate == Fate.UNKNOWN) {
+      throw StatementRequests.movesForgotten();
+    }
+    return null;
   }
 
   private boolean wasOwn(Bytes key, TableAccess rows) {
     return fed == null || concluded.contains(key) || rows.writtenEarlier(key) || !fed.wasFed(key);
-  }
-
-  /** The branch's version of a row is elsewhere if its writer found it before the feed moved it. */
-  private @Nullable Bytes followWritten(Bytes key, TableAccess rows) {
-    Bytes now = followCommits(key, rows);
-    if (now != null && (rows.current(now) == null || rows.isFed(now))) {
-      throw StatementRequests.movesForgotten();
-    }
-    return now;
   }
 
   private @Nullable Bytes followCommits(Bytes key, TableAccess rows) {

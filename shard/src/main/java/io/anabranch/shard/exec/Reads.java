@@ -142,9 +142,6 @@ public final class Reads {
           concluded.stream().filter(change -> own.write(table, change.key()) == null).toList();
     }
     TableReader rows = database.table(table, store);
-    if (rows.keysCanMove() && (own != null || !writes.isEmpty())) {
-      rows = new UnmovedRows(rows, compiled.rules().table(), writes.values(), own);
-    }
     return new Scan(
         compiled.plan(),
         statement.arguments(),

@@ -167,12 +167,12 @@ final class RowWork {
     }
     if (plan.hasVolatileCondition()) {
       // A changed row gets one more test, so that must wait until it can change no more.
-      table.lockFoundRow(key);
+      table.lockRow(key);
     }
     if (!candidate.isUnchanged(row) && !matches(row)) {
       return false;
     }
-    table.lockFoundRow(key);
+    table.lockRow(key);
     if (plan.operation() instanceof Operation.Update) {
       replace(key, row, plan.assign(frame.row(row), row));
     } else {
@@ -257,7 +257,7 @@ final class RowWork {
   /** Returns the key of a row that is in the way, locked, or null once none can get there. */
   private @Nullable Bytes conflict(Bytes key, Bytes row, List<IndexId> arbiters) {
     if (arbiters.isEmpty() || arbiters.contains(rules.table().primaryKey().id())) {
-      table.lockFoundRow(key);
+      table.lockRow(key);
       if (table.current(key) != null) {
         return key;
       }
@@ -267,7 +267,7 @@ final class RowWork {
         // A row is locked before its values, here as everywhere, or the two orders could deadlock.
         Bytes holder = table.holderOf(value);
         if (holder != null) {
-          table.lockFoundRow(holder);
+          table.lockRow(holder);
           return holder;
         }
         table.lockValue(value);

@@ -33,23 +33,14 @@ public interface Database {
    */
   int rowCost(TableId table);
 
-  /**
-   * Returns a number that changes whenever a table's rows get other {@linkplain
-   * TableReader#sourceOf sources}, which takes no swap of this database. It is null if they have
-   * none.
-   */
-  default @Nullable Long sourceNaming(TableId table) {
-    return null;
-  }
-
   /** Returns a table as its pending switch will have it. Its trees must be complete. */
   TableReader shadow(TableId table, StoreReader store);
 
   /** Returns false while the pending switch cannot name its trees yet, or may not read them. */
   boolean switchPlanned();
 
-  /** Returns whether a commit would give the pending switch more to do before it can swap. */
-  default boolean putsSwitchBack(List<RowChange> changes) {
+  /** Returns whether the pending switch could not swap after a commit, though its rows may fit. */
+  default boolean stopsSwitch(List<RowChange> changes, StoreReader store) {
     return false;
   }
 

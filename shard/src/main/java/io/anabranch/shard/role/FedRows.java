@@ -8,18 +8,10 @@ import io.anabranch.base.Bytes;
  */
 public interface FedRows extends AutoCloseable {
   /** What has become of one of production's rows. */
-  sealed interface Fate {}
-
-  /** It still shows, under this key, and the branch has not written it. */
-  record Shown(Bytes key) implements Fate {}
-
-  /** The fates that need no key. */
-  enum Plain implements Fate {
+  enum Fate {
     /** Only the branch's own transactions can have taken it from its key. */
     UNTOUCHED,
-    /** The branch has replaced or deleted it, perhaps under a key that it had earlier. */
-    WRITTEN,
-    /** It is deleted, or no longer shows. */
+    /** Production has deleted it, or given it another key, which makes it another row. */
     GONE,
     UNKNOWN
   }

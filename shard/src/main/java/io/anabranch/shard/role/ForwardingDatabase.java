@@ -1,5 +1,6 @@
 package io.anabranch.shard.role;
 
+import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
@@ -38,8 +39,8 @@ public interface ForwardingDatabase extends Database {
   }
 
   @Override
-  default @Nullable Long sourceNaming(TableId table) {
-    return below().sourceNaming(table);
+  default boolean stopsSwitch(List<RowChange> changes, StoreReader store) {
+    return below().stopsSwitch(changes, store);
   }
 
   @Override

@@ -53,7 +53,7 @@ public interface ShardHost {
 
   /**
    * Returns whether writes to a table can no longer fail, and are yet to reach the role. Replicas
-   * agree on that at each entry of the log.
+   * agree on that at each entry of the log. Only entries that 0.3.0 logged depend on it.
    */
   boolean isCommitting(DatabaseId database, TableId table);
 

@@ -140,19 +140,6 @@ public interface ShardRole extends AutoCloseable {
    */
   Set<TreeId> requires(Bytes command);
 
-  /**
-   * Returns whether a command that is about to be logged may change a {@linkplain
-   * Database#sourceNaming naming}. No commit of rows that were found before it is logged behind it.
-   */
-  default boolean mayRename(Bytes command) {
-    return false;
-  }
-
-  /** Returns whether a database's naming changes as soon as none of its commits is under way. */
-  default boolean isAboutToRename(DatabaseId id) {
-    return false;
-  }
-
   /** Applies one of the role's own commands. */
   void apply(Batch batch, Bytes command);
 

@@ -18,22 +18,14 @@ public interface TableReader {
   /**
    * Returns the source of a change to a row, where rows can change under their locks.
    *
-   * @param found whether the writer has just found a row under the key
+   * @param found whether the writer has just found a row under its key
    */
-  default @Nullable Bytes sourceOf(Bytes key, boolean found) {
+  default @Nullable Bytes sourceOf(boolean found) {
     return null;
   }
 
   /** Returns whether a row under the key would be production's on a branch, and not its own. */
   default boolean isFed(Bytes key) {
-    return false;
-  }
-
-  /**
-   * Returns whether the feed can give a row another key. Then a source names the row itself, and a
-   * transaction may meet a row again that it has written under its earlier key.
-   */
-  default boolean keysCanMove() {
     return false;
   }
 }

@@ -68,18 +68,13 @@ public final class StagedTable implements TableReader {
   }
 
   @Override
-  public @Nullable Bytes sourceOf(Bytes key, boolean found) {
-    return below.sourceOf(key, found);
+  public @Nullable Bytes sourceOf(boolean found) {
+    return below.sourceOf(found);
   }
 
   @Override
   public boolean isFed(Bytes key) {
     return staged.write(table, key) == null && below.isFed(key);
-  }
-
-  @Override
-  public boolean keysCanMove() {
-    return below.keysCanMove();
   }
 
   /** An entry may be that of a version which was replaced or undone. */

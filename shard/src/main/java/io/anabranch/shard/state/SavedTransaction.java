@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     in common with the state that the token named
  * @param doom why it can no longer commit, if it is kept only to say so
  * @param scratch where its other writes and locks are, if it has staged any
- * @param namings on a branch, how the rows that it has found in each table were named
+ * @param namings unused, but 0.3.0 stored it
  */
 public record SavedTransaction(
     DatabaseId database,

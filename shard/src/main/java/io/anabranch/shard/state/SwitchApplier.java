@@ -167,9 +167,8 @@ final class SwitchApplier {
         .forEach((table, since) -> rewrittenAt.merge(table, since, Math::max));
     if (plan.resets()) {
       // Whatever a transaction has read may have come from a row that is gone.
-      Objects.requireNonNull(role.database(id))
-          .schema()
-          .tables()
+      Objects.requireNonNull(role.database(id)).schema().tables().stream()
+          .filter(table -> plan.resetsAny(Set.of(table.id())))
           .forEach(table -> rewrittenAt.put(table.id(), plan.fromVersion() + 1));
     }
     return rewrittenAt;

@@ -5,6 +5,7 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.SwitchPlan;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The schema version that last changed each table. It is replicated, so that work on an untouched
@@ -22,7 +23,8 @@ public record TableVersions(long through, long allChangedAt, Map<TableId, Long> 
 
   TableVersions after(SwitchPlan swapped) {
     long made = swapped.fromVersion() + 1;
-    if (swapped.resets() || !swapped.change().types().isEmpty()) {
+    Set<TableId> reset = swapped.resetTables();
+    if ((swapped.resets() && reset == null) || !swapped.change().types().isEmpty()) {
       return new TableVersions(made, made, Map.of());
     }
     boolean follows = swapped.fromVersion() == through;
@@ -33,6 +35,9 @@ public record TableVersions(long through, long allChangedAt, Map<TableId, Long> 
       } else {
         next.put(table.id(), made);
       }
+    }
+    if (reset != null) {
+      reset.forEach(table -> next.put(table, made));
     }
     return new TableVersions(made, follows ? allChangedAt : swapped.fromVersion(), next);
   }

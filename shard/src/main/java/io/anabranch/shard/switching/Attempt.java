@@ -199,17 +199,18 @@ final class Attempt {
   @Nullable CompletableFuture<Void> obstacle(
       ShardTransaction transaction, List<RowChange> changes) {
     metWrites = true;
-    if (resets && !transaction.autocommit()) {
+    boolean isReset = resets && plan.resetsAny(transaction.tables());
+    if (isReset && !transaction.autocommit()) {
       // It may be prepared on a shard that is waiting for it to end, so it cannot wait here.
       throw Carryover.overtakenByReset();
     }
-    if (resets || stage == Stage.SWAPPING) {
+    if (isReset || stage == Stage.SWAPPING) {
       return blockUntil(over);
     }
     long rows = check.touching(changes);
     // No swap may come between the commit of a large transaction and the end of its drain.
     if (transaction.staging().writes() == null
-        && !term.database(database).putsSwitchBack(changes)
+        && !stopsSwitch(changes)
         && (rows == 0
             || (rows <= MAX_CHECKED_ROWS
                 && shadowsComplete()
@@ -352,8 +353,12 @@ final class Attempt {
             <= MAX_CHECKED_ROWS
         && prepared().stream()
             .allMatch(transaction ->
-                !term.database(database).putsSwitchBack(transaction.writes().changes())
+                !stopsSwitch(transaction.writes().changes())
                     && check.fits(transaction, transaction.writes().changes()));
+  }
+
+  private boolean stopsSwitch(List<RowChange> changes) {
+    return term.database(database).stopsSwitch(changes, term.shard().store());
   }
 
   private List<ShardTransaction> prepared() {

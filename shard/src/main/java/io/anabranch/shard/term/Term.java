@@ -17,7 +17,6 @@ import io.anabranch.shard.state.ShardState;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One spell of leadership, and the only way that a leader's parts reach the log and the loop. Once
@@ -34,7 +33,6 @@ public final class Term {
   private final long number;
   private final LocalShard shard;
   private CompletableFuture<Long> lastProposal = CompletableFuture.completedFuture(0L);
-  private CompletableFuture<Long> lastRenaming = lastProposal;
 
   private final Stamps stamps = new Stamps(this);
   private final Agreement agreement = new Agreement(this);
@@ -114,17 +112,7 @@ public final class Term {
 
   /** Logs one of the role's own commands. */
   public CompletableFuture<Long> proposeForRole(Bytes command) {
-    boolean renames = shard.role().mayRename(command);
-    CompletableFuture<Long> applied = propose(new ShardCommand.ForRole(command));
-    if (renames) {
-      lastRenaming = lastProposal;
-    }
-    return applied;
-  }
-
-  /** Returns the end of the proposed commands that may rename rows, or null if there are none. */
-  public @Nullable CompletableFuture<Void> renaming() {
-    return lastRenaming.isDone() ? null : onLoop(lastRenaming).thenApply(_ -> null);
+    return propose(new ShardCommand.ForRole(command));
   }
 
   public long bytesInFlight() {

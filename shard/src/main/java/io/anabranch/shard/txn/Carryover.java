@@ -85,7 +85,7 @@ public final class Carryover {
 
   void rideThrough(ShardTransaction transaction, Translation translation, Schema schema) {
     SwitchPlan swap = term.state().switchesOf(transaction.database()).history().plan();
-    boolean resets = swap != null && swap.resets();
+    boolean resets = swap != null && swap.resetsAny(transaction.tables());
     if (!resets && transaction.tables().stream().noneMatch(translation::affects)) {
       return;
     }

@@ -118,7 +118,7 @@ public final class Saves {
             transaction.missedSwaps().stream().map(Translation::change).toList(),
             doom == null ? null : Reply.Failed.of(doom),
             scratch,
-            transaction.found().saved());
+            null);
     transaction.saveState().saved(copyOf(transaction, saved));
     lastChange = term.propose(new ShardCommand.Save(transaction.id(), saved));
   }

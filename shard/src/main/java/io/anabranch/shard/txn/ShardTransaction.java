@@ -55,7 +55,6 @@ public final class ShardTransaction {
   private final WriteSet writes = new WriteSet(memory);
   private final HeldLocks locks = new HeldLocks(memory);
   private final Moves moves = new Moves();
-  private final FoundRows found = new FoundRows();
   private final Staging staging = new Staging(memory);
   private final Answers answers = new Answers();
   private final SaveState saveState = new SaveState();
@@ -123,10 +122,6 @@ public final class ShardTransaction {
 
   public Moves moves() {
     return moves;
-  }
-
-  public FoundRows found() {
-    return found;
   }
 
   public Staging staging() {
@@ -219,7 +214,6 @@ public final class ShardTransaction {
     doom = saved.doom() == null ? null : saved.doom().error();
     lineage.inherit(saved.stepsByToken());
     tables.addAll(saved.tables());
-    found.restore(saved.namings());
     saved.missedSwaps().forEach(change -> missedSwaps.add(new Translation(change)));
   }
 
@@ -258,13 +252,12 @@ public final class ShardTransaction {
     tables.add(table);
   }
 
-  Set<TableId> tables() {
+  public Set<TableId> tables() {
     return Collections.unmodifiableSet(tables);
   }
 
   void forgetTables() {
     tables.clear();
-    found.clear();
     missedSwaps.clear();
   }
 

@@ -3,15 +3,12 @@ package io.anabranch.shard.txn;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
-import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.query.TableRules.UniqueValue;
 import io.anabranch.shard.query.Violations;
-import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.shard.staging.RowVersion;
 import io.anabranch.shard.staging.StagedRows;
@@ -19,7 +16,6 @@ import io.anabranch.shard.staging.StagedTable;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.term.Term;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * lock throws {@link LockTable.Busy} before it has written anything.
  */
 public final class TableAccess {
-  /** No source starts with this. */
-  private static final byte FOUND_ROW = 2;
 
   private final Transactions transactions;
   private final ShardTransaction transaction;
@@ -42,7 +36,6 @@ public final class TableAccess {
   private final CommittedRows committed;
   private final int trees;
   private @Nullable StagedRows staged;
-  private @Nullable Long naming;
 
   public TableAccess(
       Transactions transactions,
@@ -59,25 +52,12 @@ public final class TableAccess {
     this.committed = new CommittedRows(reader());
     this.trees = term.database(transaction.database()).rowCost(table);
     this.staged = stagedRows();
-    this.naming = presentNaming();
   }
 
   /** Starts a new task: since the last one, a branch may have moved the table to other trees. */
   public void refresh() {
     committed.readFrom(reader(), term.shard().store().appliedIndex());
     staged = stagedRows();
-    naming = presentNaming();
-  }
-
-  /** Fails if the rows that the transaction has found had other names. */
-  private @Nullable Long presentNaming() {
-    Database database = term.database(transaction.database());
-    transaction.found().requireSameNames(database);
-    Long present = database.sourceNaming(table);
-    if (present != null) {
-      transactions.writesUnder(transaction.database(), table, present);
-    }
-    return present;
   }
 
   private @Nullable StagedRows stagedRows() {
@@ -167,34 +147,6 @@ public final class TableAccess {
         && committed.table().isFed(key);
   }
 
-  /**
-   * Locks the row that has a key. If the feed can give it another, it is first locked by its
-   * source, so that the lock stays with it. That is not the lock of {@link #claimSource}, which
-   * says that the row was written.
-   */
-  public void lockFoundRow(Bytes key) {
-    transaction.found().note(table, naming);
-    TableReader rows = committed.table();
-    if (rows.keysCanMove() && !writtenAfter(-1, key) && committed.get(key) != null) {
-      Bytes source = rows.sourceOf(key, true);
-      if (source != null && RowChange.namesRow(source)) {
-        Bytes name =
-            Bytes.wrap(
-                ByteBuffer.allocate(1 + source.length())
-                    .put(FOUND_ROW)
-                    .put(source.array())
-                    .array());
-        transactions
-            .locks()
-            .acquire(
-                transaction,
-                LockKey.unique(transaction.database(), rules.table().primaryKey().id(), name),
-                step);
-      }
-    }
-    lockRow(key);
-  }
-
   /** Locks a row. One that earlier writers have released is busy until they are logged. */
   public void lockRow(Bytes key) {
     LockKey row = LockKey.row(transaction.database(), table, key);
@@ -230,8 +182,7 @@ public final class TableAccess {
     if (after == null) {
       return false;
     }
-    transaction.found().note(table, naming);
-    put(key, before, after, committed.table().sourceOf(key, true));
+    put(key, before, after, committed.table().sourceOf(true));
     transaction.wentAhead();
     if (unlogged != null) {
       lines.follow(transaction, row, update);
@@ -300,29 +251,7 @@ public final class TableAccess {
   /** Replaces, makes or deletes a locked row. */
   private void write(Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
     claimUniqueValues(key, before, after);
-    Bytes source = committed.table().sourceOf(key, before != null);
-    if (source != null && RowChange.namesRow(source)) {
-      claimSource(key, source);
-    }
-    put(key, before, after, source);
-  }
-
-  /** Keeps one row of production's from being replaced under two keys, which would double it. */
-  private void claimSource(Bytes key, Bytes source) {
-    if (transaction.writes().find(table, key) != null
-        || (staged != null && staged.write(table, key) != null)) {
-      return;
-    }
-    LockKey lock = LockKey.unique(transaction.database(), rules.table().primaryKey().id(), source);
-    ShardTransaction holder = transactions.locks().holder(lock);
-    if (holder == null) {
-      transactions.locks().acquire(transaction, lock, step);
-    } else if (holder.writes().find(table, key) == null) {
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE,
-          "production has changed the key of a row in \"%s\" that an open transaction has written"
-              .formatted(rules.table().name()));
-    }
+    put(key, before, after, committed.table().sourceOf(before != null));
   }
 
   /** Makes a write again, with the source that it had the first time. */
@@ -335,7 +264,7 @@ public final class TableAccess {
   /** A bulk load gives its new rows no source. */
   private void put(
       Bytes key, @Nullable Bytes before, @Nullable Bytes after, @Nullable Bytes source) {
-    Bytes known = source != null ? source : committed.table().sourceOf(key, false);
+    Bytes known = source != null ? source : committed.table().sourceOf(false);
     transaction.writes().put(step, new RowChange(table, key, before, after, known), trees);
   }
 

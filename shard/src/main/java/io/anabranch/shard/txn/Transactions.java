@@ -2,18 +2,15 @@ package io.anabranch.shard.txn;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.query.Compiler;
-import io.anabranch.shard.role.Database;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.ShardTransaction.Stage;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,13 +24,7 @@ public final class Transactions {
 
   private static final int MAX_OPEN = 20_000;
 
-  /** A naming that is forgotten costs one more look at the open transactions. */
-  private static final int MOST_NAMINGS = 10_000;
-
-  private record BranchTable(DatabaseId database, TableId table) {}
-
   private final Term term;
-  private final Map<BranchTable, Long> lastNamings = new HashMap<>();
   private final LockTable locks;
   private final EarlyReleases earlyReleases;
   private final Saves saves;
@@ -190,44 +181,8 @@ public final class Transactions {
       undoAfter(transaction, step.keepThrough());
       transaction.startStep(step.number(), step.keepThrough() > 0);
     }
-    checkFoundRows(transaction);
     transaction.requireAlive();
     return transaction;
-  }
-
-  /**
-   * Fails those who found rows under another naming, before anybody locks one under this. A revert
-   * may bring theirs back, and they could then not tell that their locks had lapsed.
-   */
-  void writesUnder(DatabaseId database, TableId table, Long naming) {
-    if (lastNamings.size() >= MOST_NAMINGS) {
-      lastNamings.clear();
-    }
-    if (naming.equals(lastNamings.put(new BranchTable(database, table), naming))) {
-      return;
-    }
-    for (ShardTransaction transaction : all()) {
-      if (transaction.database().equals(database)
-          && (transaction.stage() == Stage.OPEN || transaction.stage() == Stage.COMMITTING)) {
-        checkFoundRows(transaction);
-      }
-    }
-  }
-
-  /** The feed takes no locks, so a transaction learns only now that its rows have other names. */
-  private void checkFoundRows(ShardTransaction transaction) {
-    if (!transaction.found().any()) {
-      return;
-    }
-    Database database = term.shard().role().database(transaction.database());
-    if (database == null || !transaction.found().areRenamedIn(database)) {
-      return;
-    }
-    if (transaction.holdsLocks()) {
-      doom(transaction, FoundRows.renamed());
-    } else {
-      transaction.found().clear();
-    }
   }
 
   public void undoAfter(ShardTransaction transaction, int step) {

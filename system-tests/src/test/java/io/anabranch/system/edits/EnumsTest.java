@@ -59,7 +59,12 @@ class EnumsTest {
     assertThat(control.misfits(name)).hasSize(2);
     control.verify(name);
 
+    // The rebase renumbers the branch's values, and so changes the key of its delete.
+    assertThat(control.rebase(name)).isFalse();
+    control.reset(name);
+    run(name, "INSERT INTO @ VALUES ('mine', 3), ('too', 4)");
     assertThat(control.rebase(name)).isTrue();
+    run(name, "DELETE FROM @ WHERE s = 'done'");
     assertThat(read(name, "SELECT * FROM @ ORDER BY s, id"))
         .containsExactly("first|6", "new|1", "new|7", "theirs|5", "mine|3", "too|4");
     assertThat(read(name, "SELECT id FROM @ WHERE s = 'mine' AND id = 3")).containsExactly("3");

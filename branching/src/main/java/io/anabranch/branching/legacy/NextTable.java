@@ -1,5 +1,7 @@
-package io.anabranch.branching.branch;
+package io.anabranch.branching.legacy;
 
+import io.anabranch.branching.branch.Base;
+import io.anabranch.branching.branch.BaseTable;
 import io.anabranch.branching.read.Trees;
 import io.anabranch.model.schema.Table;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,12 @@
-package io.anabranch.branching.branch;
+package io.anabranch.branching.legacy;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.branching.branch.Base;
+import io.anabranch.branching.branch.BaseTable;
+import io.anabranch.branching.branch.Branch;
+import io.anabranch.branching.branch.HiddenKeys;
+import io.anabranch.branching.branch.History;
+import io.anabranch.branching.branch.Overlay;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.Tables;
@@ -88,11 +94,13 @@ final class Identities {
       identities.put(table.id(), next.identity());
       if (former != null) {
         Rekeying move =
-            switched || before.pending() == null ? before.moves().get(former.table().id()) : null;
+            switched || before.pending() == null
+                ? OldBranch.moves(before).get(former.table().id())
+                : null;
         overlay = overlay.withHidden(table.id(), carry(batch, before, former, after, next, move));
       }
     }
-    return overlay.with(identities);
+    return OldBranch.with(overlay, identities);
   }
 
   private NextTable next(Branch before, @Nullable FormerTable former, Branch after, Table table) {
@@ -157,7 +165,7 @@ final class Identities {
 
   /** Returns the moves that must be done before a held branch reads fed rows. */
   Map<TableId, Rekeying> planFeeding(ForestDraft draft, Branch branch, Base fed) {
-    Map<TableId, Rekeying> begun = branch.pending() == null ? branch.moves() : Map.of();
+    Map<TableId, Rekeying> begun = branch.pending() == null ? OldBranch.moves(branch) : Map.of();
     Map<TableId, Rekeying> moves = new HashMap<>();
     feedingTargets(branch, fed)
         .forEachOrdered(target -> {
@@ -256,7 +264,7 @@ final class Identities {
       NextTable next,
       @Nullable Rekeying move) {
     TableId id = former.table().id();
-    HiddenKeys keys = new HiddenKeys(before, id, store, history);
+    NotedKeys keys = new NotedKeys(before, id, store, history);
     boolean unnoted =
         (before.overlay().identities() == null || KeyMappings.isCreated(before.anchor(), id))
             && keys.missOwnRows();
@@ -289,7 +297,7 @@ final class Identities {
   Branch.Pending plan(ForestDraft draft, Branch branch, Branch.Pending pending, Tables mirror) {
     Base base = pending.base();
     if (base == null) {
-      return pending.with(pending.overlay(), null, Map.of());
+      return OldBranch.with(pending, pending.overlay(), null, Map.of());
     }
     Map<TableId, FormerTable> formers = formers(branch, pending.overlay(), pending.change());
     Map<TableId, RowIdentity> identities = new HashMap<>();
@@ -310,13 +318,13 @@ final class Identities {
             same
                 ? KeyMove.Phase.MASKED_ONLY
                 : former.uncoversRows() ? KeyMove.Phase.MASKED : KeyMove.Phase.LOOKUP;
-        FreezeId freeze = same || pending.live() ? null : branch.freeze();
+        FreezeId freeze = same || pending.live() ? null : OldBranch.freeze(branch);
         moves.put(
             former.table().id(),
             rekeying(
                 draft,
                 target,
-                pending.moves().get(former.table().id()),
+                OldBranch.moves(pending).get(former.table().id()),
                 first,
                 freeze,
                 asStored(mirror, table.id())));
@@ -334,12 +342,12 @@ final class Identities {
       }
       identities.put(table.id(), identity);
     }
-    return pending.with(pending.overlay().with(identities), changes, moves);
+    return OldBranch.with(pending, OldBranch.with(pending.overlay(), identities), changes, moves);
   }
 
   /** Returns what moves the hidden keys of a table that has a {@link Rekeying}. */
   Rekeying.Routes routes(Batch batch, Branch branch, TableId table) {
-    Rekeying move = Objects.requireNonNull(branch.moves().get(table));
+    Rekeying move = Objects.requireNonNull(OldBranch.moves(branch).get(table));
     Branch.Pending pending = branch.pending();
     Overlay after = pending == null ? branch.overlay() : pending.overlay();
     Map.Entry<TableId, FormerTable> heir =
@@ -361,7 +369,7 @@ final class Identities {
             live ? Trees.live(store) : branch.baseTrees(store),
             live && branch.hold() != null,
             true);
-    HiddenKeys hidden = new HiddenKeys(branch, table, store, history);
+    NotedKeys hidden = new NotedKeys(branch, table, store, history);
     Function<Bytes, Optional<Bytes>> ownRows = former.ownRowsAs(move.identity());
     Rekeying.Ahead ahead = move.ahead();
     var route =
@@ -414,9 +422,8 @@ final class Identities {
     for (Table table : before.schema().tables()) {
       TableId heir = owners.get(before.overlay().hidden(table.id()));
       if (heir != null) {
-        BaseTable rows = before.base().tables().get(table.id());
-        RowIdentity identity = before.overlay().identity(table.id(), rows);
-        long version = before.identityVersion(table.id());
+        RowIdentity identity = OldBranch.identity(before, table.id());
+        long version = OldBranch.identityVersion(before, table.id());
         RowMapping edit =
             change.find(table.id()).orElse(null) instanceof TableChange.Altered altered
                 ? altered.rows()

@@ -1,7 +1,8 @@
-package io.anabranch.branching.branch;
+package io.anabranch.branching.legacy;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
+import io.anabranch.branching.branch.BaseTable;
 import io.anabranch.branching.read.Trees;
 import io.anabranch.model.change.OneToOne;
 import io.anabranch.model.change.RowMapping;
@@ -34,15 +35,14 @@ public record RowIdentity(
     @Nullable RowMapping fromRow,
     @Nullable RowMapping fromSource) {
   private static final long ANCHOR = -1;
-  private static final long NO_NAMES = -2;
 
   /** What a source says: a row's identity, and the version of that. */
   record Name(@Nullable Long version, Bytes key) {
     static Optional<Name> in(@Nullable Bytes source) {
-      if (source == null || !RowChange.namesRow(source)) {
+      if (source == null || source.length() <= RowChange.FOUND.length()) {
         return Optional.empty();
       }
-      byte[] name = RowChange.keyIn(source).array();
+      byte[] name = Arrays.copyOfRange(source.array(), RowChange.FOUND.length(), source.length());
       long tag = ByteBuffer.wrap(name).getLong();
       Bytes key = Bytes.wrap(Arrays.copyOfRange(name, Long.BYTES, name.length));
       return Optional.of(new Name(tag == ANCHOR ? null : tag, key));
@@ -67,28 +67,9 @@ public record RowIdentity(
             .allMatch(value -> value instanceof Expr.ColumnRef || !hasEqualForms(value.type()));
   }
 
-  /** Returns the source of a change that found the row with this identity. */
-  Bytes sourceOf(Bytes key) {
-    return RowChange.sourceNaming(
-        Bytes.wrap(
-            ByteBuffer.allocate(Long.BYTES + key.length())
-                .putLong(tag())
-                .put(key.array())
-                .array()));
-  }
-
   /** Returns the identity in a source, unless the keys have moved since the statement ran. */
   Optional<Bytes> namedBy(@Nullable Bytes source) {
     return Name.in(source).filter(name -> Objects.equals(name.version(), version)).map(Name::key);
-  }
-
-  /** Returns a number that two identities share if they give a row the same source. */
-  long naming() {
-    return isOwnKey ? NO_NAMES : tag();
-  }
-
-  private long tag() {
-    return version == null ? ANCHOR : version;
   }
 
   static boolean hasEqualForms(Type type) {

@@ -1,7 +1,9 @@
-package io.anabranch.branching.branch;
+package io.anabranch.branching.legacy;
 
 import com.google.common.base.Suppliers;
 import io.anabranch.base.Bytes;
+import io.anabranch.branching.branch.BaseTable;
+import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.read.Trees;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.row.KeyRange;
@@ -77,7 +79,7 @@ final class KeyMover {
 
   /** Makes one that goes only by the rows that the branch has been reading. */
   KeyMover(Branch branch, TableId table, StoreReader store, KeyChange change) {
-    this(branch, table, branch.holds(table), store, change, null, Hints.NONE);
+    this(branch, table, OldBranch.holds(branch, table), store, change, null, Hints.NONE);
   }
 
   /**
@@ -97,7 +99,7 @@ final class KeyMover {
     this.hidden = hidden;
     this.store = store;
     BaseTable base = branch.base().tables().get(table);
-    RowIdentity identity = branch.overlay().identity(table, base);
+    RowIdentity identity = OldBranch.identity(branch, table);
     Trees trees = branch.baseTrees(store);
     RowMapping ofRow = change.ofRow();
     RowMapping fromSource = identity.fromSource();
@@ -238,7 +240,7 @@ final class KeyMover {
     return hidden;
   }
 
-  private static void each(RowCursor cursor, BiConsumer<Bytes, Bytes> work) {
+  static void each(RowCursor cursor, BiConsumer<Bytes, Bytes> work) {
     try (cursor) {
       while (cursor.next()) {
         work.accept(cursor.key(), cursor.value());

@@ -1,7 +1,7 @@
-package io.anabranch.branching.branch;
+package io.anabranch.branching.legacy;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.branching.branch.HoldNote.OneSided;
+import io.anabranch.branching.legacy.HoldNote.OneSided;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.MappedCursor;
 import io.anabranch.model.row.RowCursor;
@@ -20,19 +20,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param freeze the one in which the branch stands still, if it does
  */
-public record HoldTree(TreeId id, @Nullable FreezeId freeze, Side side) {
+record HoldTree(TreeId id, @Nullable FreezeId freeze, Side side) {
   /** A NULL, which no row's key has. Its entry counts the keys that only one side holds. */
   private static final Bytes COUNTS = Bytes.wrap(new byte[] {0});
 
   /** Which rows a key is written for. Those of both sides are read as the branch stands. */
-  public enum Side {
+  enum Side {
     BOTH,
     FROZEN,
     FED
   }
 
   /** Reads the keys that count. It lasts as long as the reader that it was opened on. */
-  public final class Reader {
+  final class Reader {
     private final TreeReader tree;
 
     private Reader(TreeReader tree) {
@@ -40,22 +40,16 @@ public record HoldTree(TreeId id, @Nullable FreezeId freeze, Side side) {
     }
 
     /** Returns false only if no key counts. */
-    public boolean mayHold() {
+    boolean mayHold() {
       return tree.count() > 0;
     }
 
-    /** Returns how many keys count. */
-    long count() {
-      long entries = tree.count();
-      HoldNote.Split counts = entries == 0 ? null : HoldNote.splitOf(tree.get(COUNTS));
-      if (counts == null) {
-        return entries;
-      }
-      OneSided keys = Objects.requireNonNull(counts.oneSided());
-      return entries - 1 - (counts.freeze().equals(freeze) ? keys.fed() : keys.frozen());
+    /** Returns whether some key may count for only one side. */
+    boolean hasSides() {
+      return tree.get(COUNTS) != null;
     }
 
-    public @Nullable Bytes get(Bytes key) {
+    @Nullable Bytes get(Bytes key) {
       return seen(tree.get(key));
     }
 
@@ -68,7 +62,7 @@ public record HoldTree(TreeId id, @Nullable FreezeId freeze, Side side) {
     this(id, freeze, Side.BOTH);
   }
 
-  public Reader open(StoreReader store) {
+  Reader open(StoreReader store) {
     return new Reader(store.tree(id, null));
   }
 

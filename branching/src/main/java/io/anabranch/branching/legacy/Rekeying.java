@@ -1,6 +1,7 @@
-package io.anabranch.branching.branch;
+package io.anabranch.branching.legacy;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.branching.branch.Base;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.store.Batch;
 import io.anabranch.store.FreezeId;
@@ -50,11 +51,7 @@ public record Rekeying(
     return ahead == null ? null : ahead.freeze();
   }
 
-  boolean isReopenedBy(RowChange change) {
-    return moves().anyMatch(each -> each.isReopenedBy(change));
-  }
-
-  List<TreeId> trees() {
+  public List<TreeId> trees() {
     return Stream.concat(Stream.of(keys), moves().flatMap(each -> each.trees().stream())).toList();
   }
 

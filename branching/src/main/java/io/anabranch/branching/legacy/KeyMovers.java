@@ -1,7 +1,9 @@
-package io.anabranch.branching.branch;
+package io.anabranch.branching.legacy;
 
 import com.google.common.base.Suppliers;
 import io.anabranch.base.Bytes;
+import io.anabranch.branching.branch.BaseTable;
+import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.row.KeyRange;
@@ -87,7 +89,7 @@ final class KeyMovers {
         former.table().id(),
         next.leavesHold()
             ? new HoldTree(before.overlay().hidden(former.table().id()), null)
-            : before.holds(former.table().id()),
+            : OldBranch.holds(before, former.table().id()),
         reader,
         mappings.change(before, former, next.identity(), next.version()),
         later,
@@ -122,7 +124,7 @@ final class KeyMovers {
   }
 
   private boolean movesAsOfSwap(Branch before, FormerTable former, NextTable next) {
-    Hold.Swap swap = before.hold() == null ? null : before.hold().swap();
+    Swap swap = before.hold() == null ? null : before.hold().swap();
     Table table = former.table();
     return swap != null
         && swap.tables().contains(table.id())

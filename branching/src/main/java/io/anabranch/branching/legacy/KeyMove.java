@@ -1,7 +1,8 @@
-package io.anabranch.branching.branch;
+package io.anabranch.branching.legacy;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.WireTag;
+import io.anabranch.branching.branch.HiddenKeys;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowChange;

@@ -1,4 +1,4 @@
-package io.anabranch.branching.branch;
+package io.anabranch.branching.legacy;
 
 import io.anabranch.model.change.RowMapping;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,10 @@
-package io.anabranch.branching.branch;
+package io.anabranch.branching.legacy;
 
+import io.anabranch.branching.branch.Base;
+import io.anabranch.branching.branch.BaseTable;
+import io.anabranch.branching.branch.Branch;
+import io.anabranch.branching.branch.History;
+import io.anabranch.branching.branch.Span;
 import io.anabranch.model.change.OneToOne;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.TableChange;

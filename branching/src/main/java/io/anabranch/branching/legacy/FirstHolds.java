@@ -1,5 +1,11 @@
-package io.anabranch.branching.branch;
+package io.anabranch.branching.legacy;
 
+import io.anabranch.branching.branch.Base;
+import io.anabranch.branching.branch.BaseTable;
+import io.anabranch.branching.branch.Branch;
+import io.anabranch.branching.branch.ChangeContext;
+import io.anabranch.branching.branch.History;
+import io.anabranch.branching.branch.Span;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
@@ -22,7 +28,7 @@ final class FirstHolds {
   static void note(Batch batch, StoreReader store, Branch branch, RowChange change) {
     BaseTable base = branch.base().tables().get(change.table());
     if (base != null) {
-      HoldTree hidden = branch.holds(change.table());
+      HoldTree hidden = OldBranch.holds(branch, change.table());
       base.sourceKeys(change.key(), branch.baseTrees(store))
           .forEach(key -> hidden.hide(batch, key, HoldNote.WRITTEN));
     }
@@ -53,7 +59,7 @@ final class FirstHolds {
           new Branch.Pending(
               pending.change(),
               pending.anchor(),
-              pending.overlay().withoutIdentities(),
+              pending.overlay().withIdentities(null),
               base,
               pending.live(),
               base == null ? Map.of() : newKeys(context.history(), after.base(), base),
@@ -62,7 +68,7 @@ final class FirstHolds {
               null,
               null);
     }
-    return after.with(after.overlay().withoutIdentities(), pending);
+    return after.with(after.overlay().withIdentities(null), pending);
   }
 
   /** Returns the mappings of the tables whose keys production changed between two bases. */
