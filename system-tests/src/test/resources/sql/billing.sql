@@ -143,3 +143,9 @@ BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY
 SELECT sum(balance_cents) FROM ledger_balances
 SELECT account_id FROM ledger_entries GROUP BY 1 HAVING sum(amount_cents) <> 0 ORDER BY 1
 COMMIT
+
+-- cash per month without gaps (generate_series of dates, LEFT JOIN)
+SELECT m::date, coalesce(sum(p.amount_cents), 0) FROM generate_series(timestamp '2024-01-01', timestamp '2024-05-01', interval '1 month') m LEFT JOIN payments p ON p.account_id = 2 AND date_trunc('month', p.received_on::timestamp) = m GROUP BY m ORDER BY m
+
+-- amount formatted for print (to_char of a number)
+SELECT to_char(amount_cents / 100.0, 'FM999,999,990.00') FROM payments WHERE account_id = 1 AND payment_id = 2

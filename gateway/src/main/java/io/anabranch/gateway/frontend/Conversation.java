@@ -351,7 +351,7 @@ final class Conversation implements AutoCloseable {
 
   private void describeResult(PreparedStatement statement, Formats formats) {
     if (statement.shared != null && runner.givesRows(statement.shared)) {
-      runner.describe(statement.describe(statement.shared.plan(session)), formats);
+      runner.describe(runner.columnsOf(statement), formats);
     } else {
       output.empty('n');
     }
@@ -414,8 +414,7 @@ final class Conversation implements AutoCloseable {
 
   private void endBatch() {
     if (work.status() == Work.Status.IDLE) {
-      objects.closePortals();
-      work.commit();
+      objects.commit(work);
     }
   }
 
@@ -453,7 +452,7 @@ final class Conversation implements AutoCloseable {
         };
     output.error(error, failure instanceof LocatedException located ? located.place() : null);
     switch (work.status()) {
-      case IDLE -> objects.closePortals();
+      case IDLE -> objects.closePortalsFrom(0);
       case IN_BLOCK -> objects.abortPortalsFrom(work.savepointCount());
       case FAILED -> {
         /* The first error has done it. */

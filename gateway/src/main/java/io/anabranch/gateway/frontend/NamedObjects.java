@@ -1,5 +1,7 @@
 package io.anabranch.gateway.frontend;
 
+import java.util.Optional;
+import io.anabranch.gateway.session.Work;
 import com.google.common.collect.Maps;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -23,7 +25,10 @@ final class NamedObjects implements AutoCloseable {
   /** The depth is how many savepoints were open when a portal was made, or remain of those. */
   private record Entry<T>(T object, long bytes, int depth) {}
 
-  private final Map<String, Entry<PreparedStatement>> statements = new HashMap<>();
+  /** The depth of a cursor WITH HOLD whose transaction has committed. */
+private static final int LASTING = -1;
+
+private final Map<String, Entry<PreparedStatement>> statements = new HashMap<>();
   private final Map<String, Entry<Portal>> portals = new HashMap<>();
   private final MemoryBudget.Account memory;
 
@@ -70,7 +75,14 @@ final class NamedObjects implements AutoCloseable {
     return find(portals, name, SqlState.INVALID_CURSOR_NAME, "portal");
   }
 
-  void closeStatement(String name) {
+  Optional<Portal> findPortal(String name) { return Optional.ofNullable(portals.get(name)).map(Entry::object); }
+
+/** Commits, which ends all portals but the cursors WITH HOLD. */
+void commit(Work work) { closePortal("");
+if (!portals.isEmpty()) { closePortalsIf(entry -> !entry.object().isHeld()); }
+work.commit(); releasePortalsTo(LASTING); }
+
+void closeStatement(String name) {
     remove(statements, name);
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.gateway.frontend;
 
+import io.anabranch.base.SqlState;
 import io.anabranch.base.SqlException;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.session.Session;
@@ -38,7 +39,7 @@ final class Portal implements AutoCloseable {
   final SentParameters parameters;
   final Formats resultFormats;
   private State state = State.OPEN;
-  private boolean cursor;
+  private boolean cursor; private boolean held;
   private @Nullable Started started;
   private @Nullable SqlException postponed;
 
@@ -77,7 +78,14 @@ final class Portal implements AutoCloseable {
     return cursor;
   }
 
-  State state() {
+  /** Lets it outlive the commit of its transaction. */
+void hold() { held = true; }
+
+boolean isHeld() { return held; }
+
+static SqlException cannotRun() { return new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again"); }
+
+State state() {
     return state;
   }
 
@@ -89,7 +97,9 @@ final class Portal implements AutoCloseable {
   /** Returns the columns to tell the client, of a statement that has started and gives rows. */
   List<ResultColumn> describe() {
     Started known = Objects.requireNonNull(started);
-    return statement.describe(Objects.requireNonNull(known.columns()), known.positions());
+    List<ResultColumn> columns = Objects.requireNonNull(known.columns());
+// One FETCH may serve cursors with different columns.
+return Objects.requireNonNull(statement.shared).isPlanned() ? statement.describe(columns, known.positions()) : columns;
   }
 
   /** Starts the statement, unless that has been done. */

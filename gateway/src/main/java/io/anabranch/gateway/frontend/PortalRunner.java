@@ -44,7 +44,7 @@ final class PortalRunner {
   private final PlanRunner plans;
   private final SessionCommands commands;
   private final NamedObjects objects;
-  private final Batch batch;
+  private final Batch batch; private final Cursors cursors;
 
   PortalRunner(
       Session session,
@@ -59,7 +59,7 @@ final class PortalRunner {
     this.input = input;
     this.output = output;
     this.plans = new PlanRunner(session);
-    this.commands = new SessionCommands(session, objects, batch);
+    this.cursors = new Cursors(session, objects, plans); this.commands = new SessionCommands(session, objects, batch);
   }
 
   /**
@@ -107,10 +107,12 @@ final class PortalRunner {
 
   /** Returns whether the statement gives rows, which no schema can change. */
   boolean givesRows(SharedStatement statement) {
-    return statement.isPlanned()
-        && !(statement.statement() instanceof Copy)
-        && statement.plan(session).columns() != null;
-  }
+    return sendsRowsOfPlan(statement) ? statement.plan(session).columns() != null : cursors.fetchedBy(statement.statement()).isPresent(); }
+
+/** Returns the columns to tell the client, of a statement that gives rows. */
+List<ResultColumn> columnsOf(PreparedStatement statement) { SharedStatement shared = Objects.requireNonNull(statement.shared); return cursors.fetchedBy(shared.statement()).orElseGet(() -> statement.describe(shared.plan(session))); }
+
+private static boolean sendsRowsOfPlan(SharedStatement statement) { return statement.isPlanned() && !(statement.statement() instanceof Copy) && !(statement.statement() instanceof SessionStatement.Declare); }
 
   void describe(List<ResultColumn> columns, Formats formats) {
     formats.requireFor(columns.size(), "result columns");
@@ -148,8 +150,7 @@ final class PortalRunner {
     try {
       if (portal.state() != Portal.State.OPEN
           && (portal.state() != Portal.State.FINISHED || portal.columns() == null)) {
-        throw new SqlException(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");
+        throw Portal.cannotRun();
       }
       if (maxRows > 0) {
         portal.noteCursor();
@@ -193,8 +194,7 @@ final class PortalRunner {
     Planned plan = statement.lastPlan();
     if (description != Description.NONE
         && plan != null
-        && plan.columns() != null
-        && !(statement.statement() instanceof Copy)
+        && plan.columns() != null && sendsRowsOfPlan(statement)
         && (description == Description.ALWAYS || !plan.writes())) {
       describe(portal.statement.describe(plan), portal.resultFormats);
     }
@@ -202,7 +202,8 @@ final class PortalRunner {
 
   private Portal.Started start(Portal portal, SharedStatement statement, boolean alone) {
     session.advisoryLocks().requireStillHeld();
-    if (statement.statement() instanceof SessionStatement command && !statement.isPlanned()) {
+    if (statement.statement() instanceof SessionStatement.Fetch fetch) { batch.noteStatement(); return cursors.fetch(fetch); }
+if (statement.statement() instanceof SessionStatement command && !statement.isPlanned()) {
       return new Portal.Started(Outcome.done(commands.run(command, portal)));
     }
     batch.noteStatement();
@@ -218,7 +219,7 @@ final class PortalRunner {
       case Copy.TableOut copy -> copyOut(plans.start(portal, statement, alone), copy.options());
       case Copy.QueryOut copy -> copyOut(plans.start(portal, statement, alone), copy.options());
 
-      case Ddl ddl -> ddl(ddl, statement.parsed(), alone);
+      case SessionStatement.Declare declare -> cursors.declare(declare, portal, work.status() != Work.Status.IDLE || batch.isStringOfStatements()); case Ddl ddl -> ddl(ddl, statement.parsed(), alone);
       default -> plans.start(portal, statement, alone);
     };
   }

@@ -60,7 +60,10 @@ final class SharedStatement {
     return declaredTypes;
   }
 
-  /** Returns the same statement with other declared types. The last one is kept. */
+  /** Returns a statement inside this one, with the same parameters. */
+SharedStatement part(Statement inner) { return new SharedStatement(new Parsed(inner, parsed.text(), parsed.parameterCount(), parsed.tokens()), declaredTypes); }
+
+/** Returns the same statement with other declared types. The last one is kept. */
   SharedStatement withTypes(List<@Nullable Type> types) {
     SharedStatement known = retyped;
     if (known == null || !known.declaredTypes.equals(types)) {
@@ -80,7 +83,7 @@ final class SharedStatement {
           Write _,
           Copy.QueryOut _,
           Copy.TableOut _,
-          SessionStatement.Explain _,
+          SessionStatement.Declare _, SessionStatement.Explain _,
           SessionStatement.Show _ ->
           true;
       default -> false;
@@ -167,7 +170,7 @@ final class SharedStatement {
   private Planned make(Schema schema, Map<Integer, Integer> arrayCapacities, Session session) {
     Statement toPlan =
         switch (statement()) {
-          case Copy.QueryOut copy -> copy.query();
+          case SessionStatement.Declare declare -> declare.query(); case Copy.QueryOut copy -> copy.query();
           case Copy.TableOut copy -> CopyOut.query(copy, schema);
           default -> statement();
         };

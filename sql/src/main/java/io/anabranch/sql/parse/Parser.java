@@ -31,8 +31,8 @@ public final class Parser {
   private static final Set<String> OTHER_STATEMENTS =
       Names.words(
           """
-          analyse analyze call checkpoint close cluster declare execute fetch grant import
-          listen load lock merge move notify prepare reassign refresh reindex revoke security
+          analyse analyze call checkpoint cluster execute grant import
+          listen load lock merge notify prepare reassign refresh reindex revoke security
           unlisten vacuum
           """);
 
@@ -124,8 +124,7 @@ public final class Parser {
       case "show" -> new SessionParser(in).show();
       case "discard" -> new SessionParser(in).discard();
       case "deallocate" -> new SessionParser(in).deallocate();
-      case String word when word.equals("close") && in.accept("all") ->
-          new SessionStatement.CloseAll();
+      case "declare" -> new CursorParser(in).declare(); case "fetch", "move" -> new CursorParser(in).fetch(first.is("move")); case "close" -> in.accept("all") ? new SessionStatement.CloseAll() : new SessionStatement.Close(in.name());
       case String word when word.equals("unlisten") && in.accept("*") ->
           new SessionStatement.UnlistenAll();
       case "explain" -> explain(in);
