@@ -31,5 +31,8 @@ costs time and never a row, and the keys can pass through projections, groups an
 **What went wrong.** The generated queries found two wrong answers in their first full run: `RETURNING` read the joined table's columns one place off, and `>= ANY` tested the variables
 of its query instead of those of the kept copy. Reading found a third: `RETURNING (SELECT ... FROM old)` ran the `WITH` query after the write. An existing test caught that `excluded` had stopped making names ambiguous.
 
+**Checked.** 4,800 generated statements, from 12 seeds, gave PostgreSQL's answers. So did 6,828 queries sampled at even steps from 11 files of sqllogictest (`select1` to `select5`, and the first of four `random`
+and two `index` sets), on two shards, with unique indexes made plain and rows compared without their order. 32 of the billing application's 37 cases are now a test; the others need isolation levels, views or foreign keys. Nothing was timed.
+
 **Left.** Joins run on the gateway, so an invoice with its customer and lines takes three round trips to its one shard. Module `query` does not depend on the protocol, so that a shard can come to run a whole tree.
 The catalogs' arrays are still text, and allowed only in queries of the catalogs.

@@ -40,6 +40,9 @@ final class RandomQueries {
     for (int table = 0; table < TABLES; table++) {
       statements.add(insert(table(table), 14));
     }
+    if (seed % 2 == 0) {
+      statements.add("BEGIN");
+    }
     return statements;
   }
 

@@ -1,15 +1,15 @@
 package io.anabranch.gateway.frontend;
 
-import java.util.Optional;
-import io.anabranch.gateway.session.Work;
 import com.google.common.collect.Maps;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
+import io.anabranch.gateway.session.Work;
 import io.anabranch.query.run.MemoryBudget;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +26,9 @@ final class NamedObjects implements AutoCloseable {
   private record Entry<T>(T object, long bytes, int depth) {}
 
   /** The depth of a cursor WITH HOLD whose transaction has committed. */
-private static final int LASTING = -1;
+  private static final int LASTING = -1;
 
-private final Map<String, Entry<PreparedStatement>> statements = new HashMap<>();
+  private final Map<String, Entry<PreparedStatement>> statements = new HashMap<>();
   private final Map<String, Entry<Portal>> portals = new HashMap<>();
   private final MemoryBudget.Account memory;
 
@@ -75,14 +75,21 @@ private final Map<String, Entry<PreparedStatement>> statements = new HashMap<>()
     return find(portals, name, SqlState.INVALID_CURSOR_NAME, "portal");
   }
 
-  Optional<Portal> findPortal(String name) { return Optional.ofNullable(portals.get(name)).map(Entry::object); }
+  Optional<Portal> findPortal(String name) {
+    return Optional.ofNullable(portals.get(name)).map(Entry::object);
+  }
 
-/** Commits, which ends all portals but the cursors WITH HOLD. */
-void commit(Work work) { closePortal("");
-if (!portals.isEmpty()) { closePortalsIf(entry -> !entry.object().isHeld()); }
-work.commit(); releasePortalsTo(LASTING); }
+  /** Commits, which ends all portals but the cursors WITH HOLD. */
+  void commit(Work work) {
+    closePortal("");
+    if (!portals.isEmpty()) {
+      closePortalsIf(entry -> !entry.object().isHeld());
+    }
+    work.commit();
+    releasePortalsTo(LASTING);
+  }
 
-void closeStatement(String name) {
+  void closeStatement(String name) {
     remove(statements, name);
   }
 

@@ -1,7 +1,7 @@
 package io.anabranch.gateway.frontend;
 
-import io.anabranch.base.SqlState;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.query.bind.Positions;
@@ -39,7 +39,8 @@ final class Portal implements AutoCloseable {
   final SentParameters parameters;
   final Formats resultFormats;
   private State state = State.OPEN;
-  private boolean cursor; private boolean held;
+  private boolean cursor;
+  private boolean held;
   private @Nullable Started started;
   private @Nullable SqlException postponed;
 
@@ -79,13 +80,20 @@ final class Portal implements AutoCloseable {
   }
 
   /** Lets it outlive the commit of its transaction. */
-void hold() { held = true; }
+  void hold() {
+    held = true;
+  }
 
-boolean isHeld() { return held; }
+  boolean isHeld() {
+    return held;
+  }
 
-static SqlException cannotRun() { return new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again"); }
+  static SqlException cannotRun() {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal cannot be run again");
+  }
 
-State state() {
+  State state() {
     return state;
   }
 
@@ -98,8 +106,10 @@ State state() {
   List<ResultColumn> describe() {
     Started known = Objects.requireNonNull(started);
     List<ResultColumn> columns = Objects.requireNonNull(known.columns());
-// One FETCH may serve cursors with different columns.
-return Objects.requireNonNull(statement.shared).isPlanned() ? statement.describe(columns, known.positions()) : columns;
+    // One FETCH may serve cursors with different columns.
+    return Objects.requireNonNull(statement.shared).isPlanned()
+        ? statement.describe(columns, known.positions())
+        : columns;
   }
 
   /** Starts the statement, unless that has been done. */

@@ -44,7 +44,8 @@ final class PortalRunner {
   private final PlanRunner plans;
   private final SessionCommands commands;
   private final NamedObjects objects;
-  private final Batch batch; private final Cursors cursors;
+  private final Batch batch;
+  private final Cursors cursors;
 
   PortalRunner(
       Session session,
@@ -59,7 +60,8 @@ final class PortalRunner {
     this.input = input;
     this.output = output;
     this.plans = new PlanRunner(session);
-    this.cursors = new Cursors(session, objects, plans); this.commands = new SessionCommands(session, objects, batch);
+    this.cursors = new Cursors(session, objects, plans);
+    this.commands = new SessionCommands(session, objects, batch);
   }
 
   /**
@@ -107,12 +109,24 @@ final class PortalRunner {
 
   /** Returns whether the statement gives rows, which no schema can change. */
   boolean givesRows(SharedStatement statement) {
-    return sendsRowsOfPlan(statement) ? statement.plan(session).columns() != null : cursors.fetchedBy(statement.statement()).isPresent(); }
+    return sendsRowsOfPlan(statement)
+        ? statement.plan(session).columns() != null
+        : cursors.fetchedBy(statement.statement()).isPresent();
+  }
 
-/** Returns the columns to tell the client, of a statement that gives rows. */
-List<ResultColumn> columnsOf(PreparedStatement statement) { SharedStatement shared = Objects.requireNonNull(statement.shared); return cursors.fetchedBy(shared.statement()).orElseGet(() -> statement.describe(shared.plan(session))); }
+  /** Returns the columns to tell the client, of a statement that gives rows. */
+  List<ResultColumn> columnsOf(PreparedStatement statement) {
+    SharedStatement shared = Objects.requireNonNull(statement.shared);
+    return cursors
+        .fetchedBy(shared.statement())
+        .orElseGet(() -> statement.describe(shared.plan(session)));
+  }
 
-private static boolean sendsRowsOfPlan(SharedStatement statement) { return statement.isPlanned() && !(statement.statement() instanceof Copy) && !(statement.statement() instanceof SessionStatement.Declare); }
+  private static boolean sendsRowsOfPlan(SharedStatement statement) {
+    return statement.isPlanned()
+        && !(statement.statement() instanceof Copy)
+        && !(statement.statement() instanceof SessionStatement.Declare);
+  }
 
   void describe(List<ResultColumn> columns, Formats formats) {
     formats.requireFor(columns.size(), "result columns");
@@ -194,7 +208,8 @@ private static boolean sendsRowsOfPlan(SharedStatement statement) { return state
     Planned plan = statement.lastPlan();
     if (description != Description.NONE
         && plan != null
-        && plan.columns() != null && sendsRowsOfPlan(statement)
+        && plan.columns() != null
+        && sendsRowsOfPlan(statement)
         && (description == Description.ALWAYS || !plan.writes())) {
       describe(portal.statement.describe(plan), portal.resultFormats);
     }
@@ -202,8 +217,11 @@ private static boolean sendsRowsOfPlan(SharedStatement statement) { return state
 
   private Portal.Started start(Portal portal, SharedStatement statement, boolean alone) {
     session.advisoryLocks().requireStillHeld();
-    if (statement.statement() instanceof SessionStatement.Fetch fetch) { batch.noteStatement(); return cursors.fetch(fetch); }
-if (statement.statement() instanceof SessionStatement command && !statement.isPlanned()) {
+    if (statement.statement() instanceof SessionStatement.Fetch fetch) {
+      batch.noteStatement();
+      return cursors.fetch(fetch);
+    }
+    if (statement.statement() instanceof SessionStatement command && !statement.isPlanned()) {
       return new Portal.Started(Outcome.done(commands.run(command, portal)));
     }
     batch.noteStatement();
@@ -219,7 +237,10 @@ if (statement.statement() instanceof SessionStatement command && !statement.isPl
       case Copy.TableOut copy -> copyOut(plans.start(portal, statement, alone), copy.options());
       case Copy.QueryOut copy -> copyOut(plans.start(portal, statement, alone), copy.options());
 
-      case SessionStatement.Declare declare -> cursors.declare(declare, portal, work.status() != Work.Status.IDLE || batch.isStringOfStatements()); case Ddl ddl -> ddl(ddl, statement.parsed(), alone);
+      case SessionStatement.Declare declare ->
+          cursors.declare(
+              declare, portal, work.status() != Work.Status.IDLE || batch.isStringOfStatements());
+      case Ddl ddl -> ddl(ddl, statement.parsed(), alone);
       default -> plans.start(portal, statement, alone);
     };
   }

@@ -60,12 +60,18 @@ final class SessionCommands {
               });
       case SessionStatement.Discard discard -> discard(discard.what().toUpperCase(Locale.ROOT));
       case SessionStatement.Deallocate deallocate -> deallocate(deallocate.name());
-      case SessionStatement.Close(String name) -> { var _ = objects.portal(name); yield tagged("CLOSE CURSOR", () -> objects.closePortal(name)); }
-case SessionStatement.CloseAll _ ->
+      case SessionStatement.Close(String name) -> {
+        var _ = objects.portal(name);
+        yield tagged("CLOSE CURSOR", () -> objects.closePortal(name));
+      }
+      case SessionStatement.CloseAll _ ->
           tagged("CLOSE CURSOR ALL", () -> objects.closePortalsBut(portal));
       // There is no LISTEN, but pools send this whenever they take a connection back.
       case SessionStatement.UnlistenAll _ -> "UNLISTEN";
-      case SessionStatement.Show _, SessionStatement.Explain _, SessionStatement.Declare _, SessionStatement.Fetch _ ->
+      case SessionStatement.Show _,
+          SessionStatement.Explain _,
+          SessionStatement.Declare _,
+          SessionStatement.Fetch _ ->
           throw new IllegalArgumentException("a statement about rows is no command");
     };
   }
@@ -87,7 +93,12 @@ case SessionStatement.CloseAll _ ->
           new SqlException(
               SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress"));
     }
-    batch.noteCommitOrRollback(); if (commit) { return tagged("COMMIT", () -> objects.commit(work)); } objects.closePortalsFrom(0); return tagged("ROLLBACK", work::rollback);
+    batch.noteCommitOrRollback();
+    if (commit) {
+      return tagged("COMMIT", () -> objects.commit(work));
+    }
+    objects.closePortalsFrom(0);
+    return tagged("ROLLBACK", work::rollback);
   }
 
   private String release(String savepoint) {

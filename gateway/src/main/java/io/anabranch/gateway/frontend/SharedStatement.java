@@ -61,9 +61,12 @@ final class SharedStatement {
   }
 
   /** Returns a statement inside this one, with the same parameters. */
-SharedStatement part(Statement inner) { return new SharedStatement(new Parsed(inner, parsed.text(), parsed.parameterCount(), parsed.tokens()), declaredTypes); }
+  SharedStatement part(Statement inner) {
+    return new SharedStatement(
+        new Parsed(inner, parsed.text(), parsed.parameterCount(), parsed.tokens()), declaredTypes);
+  }
 
-/** Returns the same statement with other declared types. The last one is kept. */
+  /** Returns the same statement with other declared types. The last one is kept. */
   SharedStatement withTypes(List<@Nullable Type> types) {
     SharedStatement known = retyped;
     if (known == null || !known.declaredTypes.equals(types)) {
@@ -83,7 +86,8 @@ SharedStatement part(Statement inner) { return new SharedStatement(new Parsed(in
           Write _,
           Copy.QueryOut _,
           Copy.TableOut _,
-          SessionStatement.Declare _, SessionStatement.Explain _,
+          SessionStatement.Declare _,
+          SessionStatement.Explain _,
           SessionStatement.Show _ ->
           true;
       default -> false;
@@ -170,7 +174,8 @@ SharedStatement part(Statement inner) { return new SharedStatement(new Parsed(in
   private Planned make(Schema schema, Map<Integer, Integer> arrayCapacities, Session session) {
     Statement toPlan =
         switch (statement()) {
-          case SessionStatement.Declare declare -> declare.query(); case Copy.QueryOut copy -> copy.query();
+          case SessionStatement.Declare declare -> declare.query();
+          case Copy.QueryOut copy -> copy.query();
           case Copy.TableOut copy -> CopyOut.query(copy, schema);
           default -> statement();
         };

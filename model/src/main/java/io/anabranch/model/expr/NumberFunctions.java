@@ -60,7 +60,10 @@ final class NumberFunctions {
   }
 
   private static void defineIntegerFunctions(Library library, Kind kind) {
-library.define("to_char", Kind.TEXT, kind, Kind.TEXT).stable().as(a -> NumberTemplate.format(BigDecimal.valueOf(a.integer(0)), a.text(1)));
+    library
+        .define("to_char", Kind.TEXT, kind, Kind.TEXT)
+        .stable()
+        .as(a -> NumberTemplate.format(BigDecimal.valueOf(a.integer(0)), a.text(1)));
     Type type = Type.of(kind);
     int bits = Math.max(type.size(), Integer.BYTES) * Byte.SIZE;
     int spare = Long.SIZE - type.size() * Byte.SIZE;
@@ -88,7 +91,10 @@ library.define("to_char", Kind.TEXT, kind, Kind.TEXT).stable().as(a -> NumberTem
   }
 
   private static void defineNumeric(Library library) {
-library.define("to_char", Kind.TEXT, NUMERIC, Kind.TEXT).stable().as(a -> NumberTemplate.format(a.numeric(0), a.text(1)));
+    library
+        .define("to_char", Kind.TEXT, NUMERIC, Kind.TEXT)
+        .stable()
+        .as(a -> NumberTemplate.format(a.numeric(0), a.text(1)));
     library
         .define("+", NUMERIC, NUMERIC, NUMERIC)
         .as(a -> Numerics.checked(a.numeric(0).add(a.numeric(1))));

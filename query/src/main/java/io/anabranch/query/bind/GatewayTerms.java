@@ -378,13 +378,24 @@ final class GatewayTerms {
     }
   }
 
-  /** Binds an array, which is held as its text. */
+  /**
+   * Binds an array, which is held as its text. Outside the catalogs, only a system function gives
+   * one.
+   */
   private Expr arrayValue(Term term) {
-    if (!(term instanceof Term.Call) && !(term instanceof Term.Subquery)) {
+    if (!(term instanceof Term.Call call
+            && names.binding().database().function(call.name()).isPresent())
+        && !(term instanceof Term.Subquery)) {
       requireCatalogs(names);
     }
-
-    return binder.bindAs(term, Type.TEXT, "an array operation");
+    Expr array = binder.bindOpen(term);
+    if (term instanceof Term.Subquery) {
+      requireCatalogs(names);
+    }
+    if (array.type().equals(Type.JSONB)) {
+      throw SqlException.unsupported("using jsonb as an array");
+    }
+    return binder.convert(array, Type.TEXT, "an array operation");
   }
 
   private Expr element(Term arrayTerm, Term indexTerm, Type otherwise) {

@@ -124,7 +124,12 @@ public final class Parser {
       case "show" -> new SessionParser(in).show();
       case "discard" -> new SessionParser(in).discard();
       case "deallocate" -> new SessionParser(in).deallocate();
-      case "declare" -> new CursorParser(in).declare(); case "fetch", "move" -> new CursorParser(in).fetch(first.is("move")); case "close" -> in.accept("all") ? new SessionStatement.CloseAll() : new SessionStatement.Close(in.name());
+      case "declare" -> new CursorParser(in).declare();
+      case "fetch", "move" -> new CursorParser(in).fetch(first.is("move"));
+      case "close" ->
+          in.accept("all")
+              ? new SessionStatement.CloseAll()
+              : new SessionStatement.Close(in.name());
       case String word when word.equals("unlisten") && in.accept("*") ->
           new SessionStatement.UnlistenAll();
       case "explain" -> explain(in);

@@ -46,15 +46,15 @@ public sealed interface SessionStatement extends Statement {
   record Deallocate(@Nullable String name) implements SessionStatement {}
 
   /** DECLARE. A cursor WITH HOLD outlives its transaction's commit. */
-record Declare(String name, boolean hold, Query query) implements SessionStatement {}
+  record Declare(String name, boolean hold, Query query) implements SessionStatement {}
 
-/** FETCH of at most so many further rows, or MOVE past them. */
-record Fetch(String name, long count, boolean move) implements SessionStatement {}
+  /** FETCH of at most so many further rows, or MOVE past them. */
+  record Fetch(String name, long count, boolean move) implements SessionStatement {}
 
-/** CLOSE of one cursor. */
-record Close(String name) implements SessionStatement {}
+  /** CLOSE of one cursor. */
+  record Close(String name) implements SessionStatement {}
 
-/** CLOSE ALL. */
+  /** CLOSE ALL. */
   record CloseAll() implements SessionStatement {}
 
   /** UNLISTEN of every channel. */

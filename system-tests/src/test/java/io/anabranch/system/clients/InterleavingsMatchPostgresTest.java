@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
@@ -74,6 +75,12 @@ class InterleavingsMatchPostgresTest {
           "UPDATE t SET v = v + 10 WHERE @ RETURNING k, id, v, tag",
           "SELECT k, id, v, tag FROM t WHERE @ FOR UPDATE",
           "SELECT k, id, v, tag FROM t WHERE @ ORDER BY tag LIMIT I FOR UPDATE");
+
+  private static final List<String> JOINED_WAITERS =
+      List.of(
+          "DELETE FROM t USING generate_series(1, 2) g WHERE @ RETURNING k, id, v, tag",
+          "UPDATE t SET v = v + g FROM generate_series(10, 10) g WHERE @ RETURNING k, id, v, tag",
+          "SELECT k, id, v, tag FROM t, generate_series(0, 2) g WHERE v >= 0 * g AND @ FOR UPDATE");
 
   /** What happens while the first connection's transaction is open. */
   enum Event {
@@ -127,10 +134,19 @@ class InterleavingsMatchPostgresTest {
   @ParameterizedTest
   @CsvSource({"1, NOTHING", "2, NOTHING", "3, NOTHING", "4, SWAP", "5, RESTART"})
   void aStatementTakesTheRowsOfOneInstant(int round, Event event) throws Exception {
+    playRound(round, event, WAITERS);
+  }
+
+  @Test
+  void aJoinedStatementDoesSoToo() throws Exception {
+    playRound(6, Event.NOTHING, JOINED_WAITERS);
+  }
+
+  private void playRound(int round, Event event, List<String> waiters) throws Exception {
     var random = new SplittableRandom(100 * SEED + round);
     List<Story> stories =
         IntStream.range(0, MOST_STORIES)
-            .mapToObj(i -> story("t" + round + "_" + i, random))
+            .mapToObj(i -> story("t" + round + "_" + i, waiters, random))
             .toList();
     cluster.execute(
         PRODUCTION,
@@ -220,14 +236,14 @@ class InterleavingsMatchPostgresTest {
   }
 
   /** A story keeps to one value of k where it names one, so that its statements meet. */
-  private static Story story(String table, RandomGenerator random) {
+  private static Story story(String table, List<String> waiters, RandomGenerator random) {
     int k = random.nextInt(1, 4);
     var changes = new ArrayList<String>();
     for (int i = random.nextInt(1, 4); i > 0; i--) {
       changes.add(
           filled(pick(CHANGES, random), table, k, random).replaceAll("\\bN\\b", "" + 100 * i));
     }
-    String waiter = pick(WAITERS, random).replace("@", pick(CONDITIONS, random));
+    String waiter = pick(waiters, random).replace("@", pick(CONDITIONS, random));
     return new Story(
         table,
         changes,

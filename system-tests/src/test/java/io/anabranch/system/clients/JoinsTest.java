@@ -199,6 +199,8 @@ class JoinsTest {
         "SELECT * FROM (SELECT * FROM heads) h FOR UPDATE",
         "WITH i AS (INSERT INTO heads VALUES (9, 9)) DELETE FROM heads",
         "INSERT INTO heads VALUES (9, 9) RETURNING (SELECT max(n) FROM lines WHERE lines.k = heads.k)",
+        "SELECT (jsonb_build_array(k, id))[1] FROM heads",
+        "SELECT (lower(filler))[1] FROM big",
         "EXPLAIN ANALYZE DELETE FROM heads"
       })
   void whatIsNotSupportedIsRefused(String sql) {
