@@ -318,6 +318,14 @@ public final class ApiClient {
     return call(Endpoint.UPGRADE_FINISH, "");
   }
 
+  public MoveList applyConfig(String text) {
+    return call(Endpoint.CONFIG_APPLY, "", new MoveList.Apply(text));
+  }
+
+  public MoveList moves() {
+    return call(Endpoint.MOVES, "");
+  }
+
   public AuditLog audit() {
     return call(Endpoint.AUDIT, "");
   }

@@ -111,6 +111,9 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
   public static final Endpoint<Empty, UpgradeStatus> UPGRADE = get("/upgrade", UpgradeStatus.class);
   public static final Endpoint<Empty, UpgradeStatus> UPGRADE_FINISH =
       post("/upgrade/finish", UpgradeStatus.class);
+  public static final Endpoint<Empty, MoveList> MOVES = get("/config/moves", MoveList.class);
+  public static final Endpoint<MoveList.Apply, MoveList> CONFIG_APPLY =
+      new Endpoint<>(Method.POST, "/config/apply", MoveList.Apply.class, MoveList.class);
   public static final Endpoint<Empty, AuditLog> AUDIT = get("/audit", AuditLog.class);
 
   public static final Endpoint<Empty, Backups.Status> BACKUP = get("/backup", Backups.Status.class);

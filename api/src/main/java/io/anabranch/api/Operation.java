@@ -22,6 +22,7 @@ public record Operation(
   /** What progress counts. */
   public enum Unit {
     BYTES,
-    ROWS
+    ROWS,
+    REPLICAS
   }
 }

@@ -73,7 +73,7 @@ public final class BranchRole implements ShardRole {
   public BranchRole(ShardHost shard, Transport transport, Topology topology) {
     host = new MirrorHost(shard, this::data, new Waiters(shard.loop()));
     production = new ProductionLink(transport, shard.scheduler(), topology, shard.shard());
-    copier = new SeedCopier(shard, transport, topology.branch().get(shard.shard()), this::data);
+    copier = new SeedCopier(shard, transport, this::data);
     handlers = new Handlers(shard, transport);
     clashes = new ClashWatch(shard.scheduler(), shard.loop(), shard::store, this::ledBranches);
     new BranchService(host, copier, clashes, this::leadership).register(handlers);

@@ -6,6 +6,7 @@ import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.net.NodeId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchPlan;
@@ -273,5 +274,10 @@ final class LoneShard implements ShardHost, AutoCloseable {
     run(role::close);
     loop.close();
     store.abandon();
+  }
+
+  @Override
+  public List<NodeId> voters() {
+    return List.of();
   }
 }

@@ -14,6 +14,9 @@ import io.anabranch.catalog.drive.SchemaLimit;
 import io.anabranch.catalog.drive.Shards;
 import io.anabranch.catalog.drive.StalenessCheck;
 import io.anabranch.catalog.drive.UserPublisher;
+import io.anabranch.catalog.moves.Healer;
+import io.anabranch.catalog.moves.Layouts;
+import io.anabranch.catalog.moves.MoveDriver;
 import io.anabranch.catalog.service.ApiCall;
 import io.anabranch.catalog.service.ApiService;
 import io.anabranch.catalog.service.DdlService;
@@ -29,6 +32,7 @@ import io.anabranch.net.Peer;
 import io.anabranch.net.Request;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
+import io.anabranch.net.layout.KnownLayout;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.control.DdlRequests;
@@ -60,6 +64,8 @@ public final class Catalog implements AutoCloseable {
   private static final Duration LEADER_CHECK = Duration.ofMillis(100);
   private final Transport transport;
   private final Scheduler scheduler;
+  private final KnownLayout layout;
+  private final Duration rebuildAfter;
   private final Topology topology;
   private final SchemaLimit schemaLimit;
   private final BranchRoom branchRoom;
@@ -104,7 +110,9 @@ public final class Catalog implements AutoCloseable {
   private Catalog(CatalogSettings settings, Transport transport, Scheduler scheduler) {
     this.transport = transport;
     this.scheduler = scheduler;
-    topology = settings.topology();
+    layout = settings.layout();
+    rebuildAfter = settings.rebuildAfter();
+    topology = layout.topology();
     this.schemaLimit = new SchemaLimit(settings.schemaHeapBytes());
     this.branchRoom = new BranchRoom(settings.branchHeapBytes());
     this.machines =
@@ -113,7 +121,7 @@ public final class Catalog implements AutoCloseable {
     branches = new Shards(new Router(transport, scheduler, topology.branch()), scheduler);
     api =
         new ApiService(
-            new Nodes(settings.members(), topology, transport, scheduler), settings.adminToken());
+            new Nodes(settings.members(), layout, transport, scheduler), settings.adminToken());
     loop = scheduler.loop("catalog");
     replica =
         new CatalogReplica(settings.folder().resolve("state"), scheduler, raft::join, this::lead);
@@ -133,7 +141,7 @@ public final class Catalog implements AutoCloseable {
             settings.folder().resolve("raft"),
             Topology.CATALOG_GROUP,
             transport.self(),
-            settings.topology().catalog(),
+            catalog.topology.catalog(),
             null);
     scheduler.await(
         catalog.raft.completeAsync(
@@ -154,8 +162,7 @@ public final class Catalog implements AutoCloseable {
         GATEWAYS,
         (office, gateway, request) -> office.ddl().riderPrepared(gateway, request));
     catalog.registrations.add(
-        transport.relay(
-            Topology.CATALOG_GROUP, Set.copyOf(settings.topology().catalog()), GATEWAYS));
+        transport.relay(Topology.CATALOG_GROUP, catalog.topology.catalog()::contains, GATEWAYS));
     return catalog;
   }
 
@@ -233,7 +240,9 @@ public final class Catalog implements AutoCloseable {
             new ProgressBoard(),
             schemaLimit,
             branchRoom);
-    ApiService.Leading leading = api.lead(leader);
+    var layouts = new Layouts(term, layout, transport, scheduler);
+    var healer = new Healer(layouts, scheduler, rebuildAfter);
+    ApiService.Leading leading = api.lead(leader, layouts, healer);
     var staleness = new StalenessCheck(leader);
     var dispatcher = new Dispatcher(leader, staleness);
     office = new Office(term, leading, new DdlService(leader), staleness);
@@ -248,6 +257,8 @@ public final class Catalog implements AutoCloseable {
           staleness.awaitAllClear();
           dispatcher.run();
         });
+    during(term, "catalog-moves", new MoveDriver(leader, layouts, healer::silent)::run);
+    during(term, "catalog-healer", healer::look);
     during(term, "catalog-upgrades", leading::driveUpgrades);
     for (Runnable duty : leading.backupDuties()) {
       during(

@@ -2,8 +2,9 @@ package io.anabranch.catalog;
 
 import io.anabranch.catalog.service.Member;
 import io.anabranch.catalog.service.Token;
-import io.anabranch.net.Topology;
+import io.anabranch.net.layout.KnownLayout;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -17,7 +18,8 @@ import java.util.List;
  */
 public record CatalogSettings(
     Path folder,
-    Topology topology,
+    KnownLayout layout,
+    Duration rebuildAfter,
     List<Member> members,
     Token adminToken,
     long schemaHeapBytes,

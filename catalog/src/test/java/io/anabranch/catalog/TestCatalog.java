@@ -24,6 +24,8 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
+import io.anabranch.net.layout.ClusterLayout;
+import io.anabranch.net.layout.KnownLayout;
 import io.anabranch.net.memory.MemoryNetwork;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.control.DdlRequests;
@@ -108,7 +110,11 @@ final class TestCatalog implements AutoCloseable {
     var settings =
         new CatalogSettings(
             folder.resolve(id.name()),
-            new Topology(production.replicas(), branches.replicas(), ids),
+            new KnownLayout(
+                ClusterLayout.founding(
+                    new Topology(production.replicas(), branches.replicas(), ids), List.of()),
+                _ -> {}),
+            Duration.ofMinutes(10),
             members,
             new Token(ADMIN_TOKEN),
             16 << 20,

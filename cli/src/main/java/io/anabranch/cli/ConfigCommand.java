@@ -1,7 +1,10 @@
 package io.anabranch.cli;
 
+import io.anabranch.api.ApiClient;
 import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.ClusterStatus.NodeRole;
+import io.anabranch.api.MoveList;
+import io.anabranch.api.Operation;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.ClusterFile;
 import io.anabranch.api.config.NodeConfig;
@@ -13,9 +16,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -25,8 +30,11 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "config",
     addMethodSubcommands = false,
-    description = "Check a cluster file, generate its credentials, or replace a machine.")
+    description =
+        "Check a cluster file, generate its credentials, add or drain machines, or replace one.")
 final class ConfigCommand extends Subcommand {
+  private static final Duration POLL = Duration.ofMillis(200);
+
   record Plan(List<Planned> nodes, Set<String> criticalZones, Set<String> soleGatewayZones) {}
 
   record Planned(
@@ -104,6 +112,58 @@ final class ConfigCommand extends Subcommand {
         _ ->
             "Wrote credentials for %d nodes. Give each machine the cluster file and only its own folder of %s."
                 .formatted(issued.size(), config.credentials().resolve("nodes")));
+  }
+
+  @Command(
+      name = "apply",
+      description =
+          "Make the cluster match a file in which shard nodes were added or taken out, and wait until the replicas have moved. Start the added nodes first.")
+  void apply(
+      @Parameters(paramLabel = "FILE") Path file,
+      @Option(names = "--no-wait", description = "Return once the moves are planned.")
+          boolean noWait) {
+    String text = ClusterFile.text(file);
+    ClusterFile.parse(text, file).resolve(file);
+    ApiClient client = tool.client();
+    var drained = new ArrayList<>(client.moves().nodes());
+    MoveList planned = client.applyConfig(text);
+    MoveList left = noWait ? planned : awaitMoves(client, planned);
+    drained.removeAll(left.nodes());
+    tool.print(
+        left,
+        _ ->
+            left.moves().isEmpty()
+                ? "The cluster matches the file."
+                    + (drained.isEmpty()
+                        ? ""
+                        : " These nodes can be stopped: " + String.join(", ", drained))
+                : Words.table(
+                    "CLUSTER,SHARD,FROM,TO",
+                    left.moves(),
+                    move -> List.of(move.cluster(), move.shard(), move.from(), move.to())));
+  }
+
+  private MoveList awaitMoves(ApiClient client, MoveList planned) {
+    long total = replicasIn(planned);
+    MoveList left = planned;
+    try (var progress = tool.progress()) {
+      while (!left.moves().isEmpty()) {
+        List<String> silent =
+            left.moves().stream().flatMap(move -> move.silent().stream()).distinct().toList();
+        progress.update(
+            silent.isEmpty() ? "moving" : "moving, and waiting for " + String.join(", ", silent),
+            Math.max(0, total - replicasIn(left)),
+            total,
+            Operation.Unit.REPLICAS);
+        LockSupport.parkNanos(POLL.toNanos());
+        left = client.moves();
+      }
+    }
+    return left;
+  }
+
+  private static long replicasIn(MoveList moves) {
+    return moves.moves().stream().mapToLong(move -> move.to().size()).sum();
   }
 
   @Command(

@@ -71,7 +71,7 @@ final class ProgressBar implements CommandContext.Progress {
     if (done > 0) {
       text.append("  ").append(amount(done, unit));
     }
-    if (rate > 0) {
+    if (rate >= 1) {
       text.append(", ").append(amount((long) rate, unit)).append("/s");
     }
     if (rate > 0 && total > done) {
@@ -92,6 +92,10 @@ final class ProgressBar implements CommandContext.Progress {
   }
 
   private static String amount(long count, Operation.Unit unit) {
-    return unit == Operation.Unit.BYTES ? Words.bytes(count) : Words.count(count) + " rows";
+    return switch (unit) {
+      case BYTES -> Words.bytes(count);
+      case ROWS -> Words.count(count) + " rows";
+      case REPLICAS -> Words.count(count) + " replicas";
+    };
   }
 }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +71,7 @@ public final class Relay {
       Transport transport,
       Services services,
       int group,
-      Set<NodeId> members,
+      Predicate<NodeId> members,
       Set<NodeKind> callers) {
     var registrations =
         List.of(
@@ -106,8 +107,8 @@ public final class Relay {
     return () -> registrations.forEach(Transport.Registration::close);
   }
 
-  private static void requireMember(Set<NodeId> members, NodeId node) {
-    if (!members.contains(node)) {
+  private static void requireMember(Predicate<NodeId> members, NodeId node) {
+    if (!members.test(node)) {
       throw new CallException.Refused(node + " is not a member of the group");
     }
   }

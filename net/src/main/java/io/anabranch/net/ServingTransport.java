@@ -2,6 +2,7 @@ package io.anabranch.net;
 
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /** The serving half of a transport, which is the same whatever carries the bytes. */
 public abstract class ServingTransport implements Transport {
@@ -34,7 +35,7 @@ public abstract class ServingTransport implements Transport {
   }
 
   @Override
-  public final Registration relay(int group, Set<NodeId> members, Set<NodeKind> callers) {
+  public final Registration relay(int group, Predicate<NodeId> members, Set<NodeKind> callers) {
     return Relay.serve(this, services, group, members, callers);
   }
 

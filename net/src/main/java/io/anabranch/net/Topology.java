@@ -3,7 +3,8 @@ package io.anabranch.net;
 import java.util.List;
 
 /**
- * Which nodes hold what. It never changes while a cluster lives, though a node's address may.
+ * Which nodes hold what. Replicas move, and a running node's lists of shards follow them, so look a
+ * shard up at each use.
  *
  * @param production the replicas of each production shard, by shard number
  * @param branch the replicas of each branch shard; branch shard n mirrors production shard n
@@ -19,5 +20,14 @@ public record Topology(
 
   public int shardCount() {
     return production.size();
+  }
+
+  /** What never changes while a cluster lives. */
+  public record Shape(int shards, int replicas, List<NodeId> catalog) {}
+
+  /** Returns the shape, of a topology in which nothing is moving. */
+  public Shape shape() {
+    return new Shape(
+        shardCount(), production.isEmpty() ? 0 : production.getFirst().size(), catalog);
   }
 }

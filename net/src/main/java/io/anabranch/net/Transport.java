@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,7 +79,7 @@ public interface Transport {
   /**
    * Has this node pass the callers' requests on to the group's other members: see {@link Relay}.
    */
-  Registration relay(int group, Set<NodeId> members, Set<NodeKind> callers);
+  Registration relay(int group, Predicate<NodeId> members, Set<NodeKind> callers);
 
   /**
    * Receives a record class, or every record of a sealed interface, from the given kinds of node.

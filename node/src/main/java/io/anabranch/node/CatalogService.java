@@ -23,7 +23,8 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
     var settings =
         new CatalogSettings(
             node.folder().resolve("catalog"),
-            node.topology(),
+            node.layout(),
+            node.cluster().rebuildAfter(),
             members,
             new Token(node.secret(ClusterCredentials.ADMIN_TOKEN)),
             Memory.schemaBytes(node.cluster(), node.topology()),

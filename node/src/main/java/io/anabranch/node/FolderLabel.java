@@ -22,6 +22,7 @@ final class FolderLabel {
   private static final List<String> COPIES = List.of("label", "label.copy");
 
   private static final String VERSION_IN_USE = "version";
+  private static final int FIRST_WITH_MOVES = 5;
 
   /**
    * Every release reads this, and refuses a format above its own. It must gain no field, or they
@@ -92,6 +93,11 @@ final class FolderLabel {
         this::save);
   }
 
+  /** Returns whether the folder is of a release in which the cluster file placed every replica. */
+  boolean predatesMoves() {
+    return format < FIRST_WITH_MOVES;
+  }
+
   private void save(VersionGate.Level level) {
     try {
       write(level.bound());
@@ -123,11 +129,17 @@ final class FolderLabel {
     if (!found.owner.equals(wanted.owner)) {
       return Optional.of(folder + " holds the data of " + found.owner + ", not of " + wanted.owner);
     }
-    return found.topology.equals(wanted.topology)
+    if (found.format < FIRST_WITH_MOVES && !found.topology.equals(wanted.topology)) {
+      return Optional.of(
+          "the cluster file places shards differently than when "
+              + folder
+              + " was created. Upgrade with the file unchanged.");
+    }
+    return found.topology.shape().equals(wanted.topology.shape())
         ? Optional.empty()
         : Optional.of(
             "the cluster file places shards differently than when "
                 + folder
-                + " was created. Restore shards, replicas, and the ids and zones of the shard and catalog nodes.");
+                + " was created. Restore shards, replicas, and the ids of the catalog nodes.");
   }
 }

@@ -31,8 +31,7 @@ record GatewayService(Gateway gateway) implements Service {
     node.keepConnectedToShards(Lane.CONTROL);
     node.topology().catalog().forEach(id -> node.transport().keepConnected(id, Lane.FOREGROUND));
     // As on shard nodes, a cluster without replicas promises nothing of a restart.
-    if (config.cluster() == Cluster.PRODUCTION
-        && node.topology().production().getFirst().size() > 1) {
+    if (config.cluster() == Cluster.PRODUCTION && node.cluster().replicas() > 1) {
       GatewayRehearsal.run(node.clientTls(), node.folder().scratch());
     }
     var address = new SqlAddress(sqlAddress(config), config.needsTls());

@@ -6,10 +6,16 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.Json;
+import io.anabranch.api.config.ClusterConfig;
+import io.anabranch.api.config.NodeConfig;
+import io.anabranch.base.Secrets;
+import io.anabranch.net.tls.Credentials;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftStatus;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -21,12 +27,14 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -41,19 +49,24 @@ final class Monitor implements java.io.Closeable {
   private final Supplier<ClusterStatus.Node> status;
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Map<String, MultiGauge> gauges = new HashMap<>();
+  private volatile Supplier<Map<Integer, RaftGroup<?>>> replicas = Map::of;
+  private boolean started;
 
-  Monitor(NodeRuntime node, Supplier<ClusterStatus.Node> status) throws IOException {
+  Monitor(
+      ClusterConfig cluster,
+      NodeConfig node,
+      Credentials credentials,
+      Supplier<ClusterStatus.Node> status)
+      throws IOException {
     this.status = status;
     authorization =
-        ("Bearer " + node.secret(ClusterCredentials.MONITOR_TOKEN))
+        ("Bearer "
+                + Secrets.read(cluster.credentials(node).resolve(ClusterCredentials.MONITOR_TOKEN)))
             .getBytes(StandardCharsets.UTF_8);
     registry
         .config()
-        .commonTags(
-            "node",
-            node.config().id(),
-            "cluster",
-            node.config().cluster().name().toLowerCase(Locale.ROOT));
+        .commonTags("node", node.id(), "cluster", node.cluster().name().toLowerCase(Locale.ROOT));
     Metrics.addRegistry(registry);
     Gauge.builder("anabranch.node.up", () -> status.get().up() ? 1 : 0).register(registry);
     List.of(
@@ -61,27 +74,42 @@ final class Monitor implements java.io.Closeable {
             new ProcessorMetrics(),
             new UptimeMetrics(),
             new FileDescriptorMetrics(),
-            new DiskSpaceMetrics(node.config().dataDir().toFile()))
+            new DiskSpaceMetrics(node.dataDir().toFile()))
         .forEach(binder -> binder.bindTo(registry));
-    server = create(node.clientTls());
-    server.bind(node.config().listenAddress(node.config().monitorPort()), 0);
+    server = create(node.needsTls() ? credentials.tls() : null);
+    server.bind(node.listenAddress(node.monitorPort()), 0);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/", this::answer);
   }
 
-  void start(Map<Integer, RaftGroup<?>> replicas) {
-    replicas.forEach((shard, replica) -> {
-      gauge("leader", shard, () -> replica.status().role() == RaftStatus.Role.LEADER ? 1 : 0);
-      gauge("term", shard, () -> replica.status().term());
-      gauge("unapplied", shard, () -> unapplied(replica.status()));
-    });
-    server.start();
+  /** Starts to answer, unless it does already, and reports on these replicas from now on. */
+  void start(Supplier<Map<Integer, RaftGroup<?>>> present) {
+    replicas = present;
+    if (!started) {
+      started = true;
+      server.start();
+    }
   }
 
-  private void gauge(String name, int shard, Supplier<Number> value) {
-    Gauge.builder("anabranch.replica." + name, value)
-        .tag("shard", Integer.toString(shard))
-        .register(registry);
+  private synchronized String scrape() {
+    gauge("leader", status -> status.role() == RaftStatus.Role.LEADER ? 1 : 0);
+    gauge("term", RaftStatus::term);
+    gauge("unapplied", Monitor::unapplied);
+    return registry.scrape();
+  }
+
+  private void gauge(String name, ToLongFunction<RaftStatus> value) {
+    gauges
+        .computeIfAbsent(
+            name, _ -> MultiGauge.builder("anabranch.replica." + name).register(registry))
+        .register(
+            replicas.get().entrySet().stream()
+                .<MultiGauge.Row<?>>map(replica ->
+                    MultiGauge.Row.of(
+                        Tags.of("shard", replica.getKey().toString()),
+                        value.applyAsLong(replica.getValue().status())))
+                .toList(),
+            true);
   }
 
   private static long unapplied(RaftStatus status) {
@@ -120,7 +148,7 @@ final class Monitor implements java.io.Closeable {
           TEXT,
           "send the monitor token as a bearer token\n");
     } else if (path.equals("/metrics")) {
-      send(exchange, HttpURLConnection.HTTP_OK, TEXT, registry.scrape());
+      send(exchange, HttpURLConnection.HTTP_OK, TEXT, scrape());
     } else if (path.equals("/status")) {
       send(exchange, HttpURLConnection.HTTP_OK, "application/json", Json.write(status.get()));
     } else {

@@ -15,6 +15,7 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
+import io.anabranch.net.layout.KnownLayout;
 import io.anabranch.net.tcp.TcpTransport;
 import io.anabranch.net.tls.Credentials;
 import io.anabranch.protocol.ShardRequests;
@@ -29,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +42,7 @@ import org.slf4j.LoggerFactory;
 /** One running process of a cluster, put together from its entry in the cluster file. */
 public final class Node implements java.io.Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+  private static final String STARTING = "starting";
 
   private final NodeConfig config;
   private final Instant startedAt = Instant.now();
@@ -47,6 +50,7 @@ public final class Node implements java.io.Closeable {
   private volatile @Nullable Service service;
   private volatile BooleanSupplier replaced = () -> false;
   private volatile boolean stopping;
+  private volatile String startingAs = STARTING;
 
   private Node(NodeConfig config) {
     this.config = config;
@@ -96,6 +100,10 @@ public final class Node implements java.io.Closeable {
     var scheduler = new SystemScheduler();
     Topology topology = Placement.of(cluster);
     DataFolder folder = parts.register(DataFolder.open(config, topology));
+    var layoutFile = new LayoutFile(folder, credentials.authority());
+    if (folder.label().predatesMoves()) {
+      layoutFile.write(Placement.founding(cluster));
+    }
     VersionGate gate =
         folder
             .label()
@@ -122,16 +130,25 @@ public final class Node implements java.io.Closeable {
         VersionRequests.Raise.class,
         Set.of(NodeKind.CATALOG),
         (_, request) -> scheduler.offload(() -> request.applyTo(gate)));
+    var exchange = new LayoutExchange(cluster, layoutFile, transport, scheduler);
     transport.listen(config.listenAddress(config.port()));
-    var runtime =
-        new NodeRuntime(cluster, config, topology, folder, credentials, transport, scheduler);
+
     if (config.generation() > 1) {
       // The others' cluster files may still give the old machine's address.
       cluster.nodes().forEach(node -> transport.keepConnected(new NodeId(node.id()), Lane.CONTROL));
     }
-    Monitor monitor = parts.register(new Monitor(runtime, this::status));
+    Monitor monitor = parts.register(new Monitor(cluster, config, credentials, this::status));
+    KnownLayout layout =
+        exchange.await(() -> {
+          startingAs =
+              "has an empty folder, and waits for the catalog or a shard node to say where the replicas are";
+          monitor.start(Map::of);
+        });
+    startingAs = STARTING;
+    var runtime =
+        new NodeRuntime(cluster, config, layout, folder, credentials, transport, scheduler);
     service = parts.register(startService(runtime));
-    monitor.start(service.replicas());
+    monitor.start(service::replicas);
     LOG.info("Listening on {}:{}", config.bind(), config.port());
     return transport;
   }
@@ -166,7 +183,7 @@ public final class Node implements java.io.Closeable {
       return new Health(
           pid,
           config.dataDir().toString(),
-          stopping ? "stopping" : "starting",
+          stopping ? "stopping" : startingAs,
           null,
           false,
           List.of());

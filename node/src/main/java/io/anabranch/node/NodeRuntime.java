@@ -1,5 +1,6 @@
 package io.anabranch.node;
 
+import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.ClusterStatus.NodeRole;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.NodeConfig;
@@ -7,11 +8,14 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.Secrets;
 import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
+import io.anabranch.net.layout.ClusterLayout;
+import io.anabranch.net.layout.KnownLayout;
 import io.anabranch.net.tcp.TcpTransport;
 import io.anabranch.net.tls.Credentials;
 import java.io.IOException;
-import java.util.List;
+import java.time.Duration;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +23,17 @@ import org.jspecify.annotations.Nullable;
 record NodeRuntime(
     ClusterConfig cluster,
     NodeConfig config,
-    Topology topology,
+    KnownLayout layout,
     DataFolder folder,
     Credentials credentials,
     TcpTransport transport,
     Scheduler scheduler) {
+  private static final Duration LOOK_FOR_NEW_NODES = Duration.ofMillis(500);
+
+  Topology topology() {
+    return layout.topology();
+  }
+
   /** Returns the context with which to serve clients, or null on loopback. */
   @Nullable SSLContext clientTls() {
     return config.needsTls() ? credentials.tls() : null;
@@ -31,10 +41,19 @@ record NodeRuntime(
 
   /** Keeps a connection to every shard node of this node's cluster. */
   void keepConnectedToShards(Lane lane) {
-    Placement.clusterOf(config, topology).stream()
-        .flatMap(List::stream)
-        .distinct()
-        .forEach(shardNode -> transport.keepConnected(shardNode, lane));
+    keepConnectedToShards(lane, -1);
+  }
+
+  private void keepConnectedToShards(Lane lane, long connectedAtEpoch) {
+    ClusterLayout now = layout.get();
+    if (now.epoch() > connectedAtEpoch) {
+      now.machinesOf(
+              config.cluster() == ClusterStatus.Cluster.BRANCH
+                  ? NodeKind.BRANCH_SHARD
+                  : NodeKind.PRODUCTION_SHARD)
+          .forEach(machine -> transport.keepConnected(machine.id(), lane));
+    }
+    scheduler.after(LOOK_FOR_NEW_NODES).thenRun(() -> keepConnectedToShards(lane, now.epoch()));
   }
 
   /**

@@ -9,6 +9,9 @@ import io.anabranch.api.config.NodeConfig;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
+import io.anabranch.net.layout.ClusterLayout;
+import io.anabranch.net.layout.Machine;
+import io.anabranch.net.tcp.AddressBook;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,8 +23,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads each shard's replicas over zones, and replicas and leaders evenly over nodes. Every node
- * works this out for itself, so the rule is part of the cluster file's version and must not change.
+ * Spreads each shard's replicas over zones, and replicas and leaders evenly over nodes. This is
+ * where a new cluster's replicas start. Folders of earlier releases rely on the rule, so it must
+ * not change.
  */
 public final class Placement {
   private Placement() {}
@@ -43,6 +47,21 @@ public final class Placement {
     NodeId first = shards.get(shard).getFirst();
     long held = shards.stream().filter(replicas -> replicas.contains(self)).count();
     return held == 1 && shards.size() > 1 && !self.equals(first) ? null : first;
+  }
+
+  static ClusterLayout founding(ClusterConfig config) {
+    return ClusterLayout.founding(
+        of(config),
+        config.nodes().stream()
+            .filter(node -> node.role() == NodeRole.SHARD)
+            .map(node ->
+                new Machine(
+                    new NodeId(node.id()),
+                    kindOf(node),
+                    node.zone(),
+                    new AddressBook.Entry(node.host(), node.port(), node.generation()),
+                    false))
+            .toList());
   }
 
   public static NodeKind kindOf(NodeConfig node) {

@@ -27,12 +27,17 @@ interface Service extends java.io.Closeable {
     return Optional.empty();
   }
 
+  /** Returns false for a replica that is arriving or has left, on which nothing depends. */
+  default boolean counts(RaftGroup<?> replica) {
+    return true;
+  }
+
   /** Returns why the node is not ready for work, if it is not. */
   default Optional<String> problem() {
     return replicas().entrySet().stream()
         .flatMap(replica -> {
           RaftStatus status = replica.getValue().status();
-          return status.caughtUp() || status.changingLeader()
+          return !counts(replica.getValue()) || status.caughtUp() || status.changingLeader()
               ? Stream.empty()
               : Stream.of(
                   "shard "

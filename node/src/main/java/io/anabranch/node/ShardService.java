@@ -1,5 +1,8 @@
 package io.anabranch.node;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Lists;
 import io.anabranch.api.ClusterStatus.Cluster;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.NodeConfig;
@@ -8,18 +11,20 @@ import io.anabranch.base.budget.Budget;
 import io.anabranch.branching.BranchRole;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.branching.production.ProductionRole;
-import io.anabranch.net.Done;
 import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
+import io.anabranch.net.layout.ShardLayout;
 import io.anabranch.node.warm.WarmUp;
 import io.anabranch.raft.RaftGroup;
+import io.anabranch.raft.RaftTuning;
 import io.anabranch.shard.ShardConfig;
 import io.anabranch.shard.ShardServer;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
+import io.anabranch.shard.term.StagingLimits;
 import io.anabranch.store.Storage;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
@@ -31,9 +36,11 @@ import java.util.TreeMap;
 import org.rocksdb.NativeLibraryLoader;
 
 /** The shard replicas of one node, which share its storage. */
-record ShardService(List<ShardServer> servers, WarmUp warmUp, Storage storage, Scheduler scheduler)
+record ShardService(
+    NodeId self, HeldReplicas held, WarmUp warmUp, Storage storage, Scheduler scheduler)
     implements Service {
   private static final Duration LONGEST_LOG_AGE = Duration.ofDays(1);
+  private static final Duration PREFERENCE_LIFE = Duration.ofSeconds(1);
 
   static Service start(NodeRuntime node) throws IOException {
 
@@ -42,42 +49,51 @@ record ShardService(List<ShardServer> servers, WarmUp warmUp, Storage storage, S
     Preloader.load("model", "protocol", "raft", "store", "shard", "branching");
     SharedMachine.connect(node);
     List<Integer> shards = Placement.shardsOn(node.config(), node.topology());
-    scheduler.budget().turns().shareAmong(shards.size());
+    scheduler.budget().turns().shareAmong(Math.max(1, shards.size()));
     Metrics.gauge("anabranch.background.processors", scheduler.budget(), Budget::processorsGranted);
     var starting =
         Opening.of(shards, scheduler.budget().processors(), shard -> start(node, shard, storage));
     var warmUp = new WarmUp(node.folder().scratch().resolve("rehearsal"), scheduler);
-    boolean followers = Placement.clusterOf(node.config(), node.topology()).getFirst().size() > 1;
+    boolean followers = node.cluster().replicas() > 1;
     if (followers) {
       warmUp.link();
     }
-    List<ShardServer> servers = starting.stream().map(scheduler::await).toList();
+    var held =
+        new HeldReplicas(
+            node,
+            starting.stream().map(scheduler::await).toList(),
+            shard -> start(node, shard, storage));
     if (followers && node.config().cluster() == Cluster.PRODUCTION) {
-      warmUp.compileOnceBusy(servers.stream().<RaftGroup<?>>map(ShardServer::raft).toList());
+      warmUp.compileOnceBusy(Collections2.transform(held.servers(), ShardServer::raft));
       // A new leader would otherwise shake hands with every other leader at once, for seconds.
       node.keepConnectedToShards(Lane.FOREGROUND);
     }
     node.keepConnectedToGateways();
-    return new ShardService(servers, warmUp, storage, scheduler);
+    return new ShardService(node.transport().self(), held, warmUp, storage, scheduler);
   }
 
   @Override
   public Map<Integer, RaftGroup<?>> replicas() {
     var replicas = new TreeMap<Integer, RaftGroup<?>>();
-    servers.forEach(server -> replicas.put(server.shard(), server.raft()));
+    held.servers().forEach(server -> replicas.put(server.shard(), server.raft()));
     return replicas;
   }
 
   @Override
   public boolean settled(int shard) {
-    return servers.stream()
+    return held.servers().stream()
         .filter(server -> server.shard() == shard)
         .allMatch(ShardServer::settled);
   }
 
   @Override
   public Optional<String> refusal() {
-    return servers.stream().flatMap(server -> server.refusal().stream()).findFirst();
+    return held.servers().stream().flatMap(server -> server.refusal().stream()).findFirst();
+  }
+
+  @Override
+  public boolean counts(RaftGroup<?> replica) {
+    return replica.membership().voters().contains(self);
   }
 
   @Override
@@ -87,31 +103,32 @@ record ShardService(List<ShardServer> servers, WarmUp warmUp, Storage storage, S
 
   @Override
   public void close() {
-    servers.stream()
-        .map(server ->
-            scheduler.spawn(
-                "stop-shard",
-                () -> {
-                  server.close();
-                  return Done.DONE;
-                }))
-        .toList()
-        .forEach(scheduler::await);
+    held.close();
     warmUp.close();
     storage.close();
   }
 
   private static ShardServer start(NodeRuntime node, int shard, Storage storage) {
-    List<List<NodeId>> replicas = Placement.clusterOf(node.config(), node.topology());
+    NodeKind kind = Placement.kindOf(node.config());
     var config =
         new ShardConfig(
             node.folder().resolve(folderName(shard)),
             shard,
-            Placement.kindOf(node.config()),
-            replicas,
-            Placement.preferredLeader(replicas, shard, new NodeId(node.config().id())));
+            kind,
+            Placement.clusterOf(node.config(), node.topology()),
+            node.layout().get().shardsOf(kind).get(shard).settled(),
+            Suppliers.memoizeWithExpiration(() -> preferredLeader(node, shard), PREFERENCE_LIFE),
+            RaftTuning.DEFAULT,
+            StagingLimits.DEFAULT);
     return ShardServer.start(
         config, node.transport(), node.scheduler(), storage, host -> role(node, host));
+  }
+
+  private static Optional<NodeId> preferredLeader(NodeRuntime node, int shard) {
+    List<ShardLayout> shards = node.layout().get().shardsOf(node.transport().kind());
+    return Optional.ofNullable(
+        Placement.preferredLeader(
+            Lists.transform(shards, ShardLayout::planned), shard, node.transport().self()));
   }
 
   private static ShardRole role(NodeRuntime node, ShardHost host) {

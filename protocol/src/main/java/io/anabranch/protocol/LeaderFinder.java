@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out for a {@link Route} which replica leads, and by which way that one can be reached. */
@@ -37,13 +38,13 @@ final class LeaderFinder {
 
   private final Transport transport;
   private final int shard;
-  private final List<NodeId> replicas;
+  private final Supplier<List<NodeId>> replicas;
   private final Listener listener;
   private final Relay.Knock knock;
   private final Set<NodeId> asked = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean knocking = new AtomicBoolean();
 
-  LeaderFinder(Transport transport, int shard, List<NodeId> replicas, Listener listener) {
+  LeaderFinder(Transport transport, int shard, Supplier<List<NodeId>> replicas, Listener listener) {
     this.transport = transport;
     this.shard = shard;
     this.replicas = replicas;
@@ -63,7 +64,7 @@ final class LeaderFinder {
 
   /** Has a question waiting at each replica but one, which it answers the moment that it leads. */
   void survey(@Nullable NodeId except) {
-    for (NodeId replica : replicas) {
+    for (NodeId replica : replicas.get()) {
       if (!replica.equals(except) && asked.add(replica)) {
         transport
             .call(replica, shard, new Locate(), LOCATE_TIMEOUT)
@@ -98,7 +99,7 @@ final class LeaderFinder {
   }
 
   private void tryOthers(Way silent) {
-    for (NodeId replica : replicas) {
+    for (NodeId replica : replicas.get()) {
       var other = new Way(silent.leader(), replica.equals(silent.leader()) ? null : replica);
       if (!other.equals(silent)) {
         send(other, knock, DETOUR_TIMEOUT, null).thenRun(() -> listener.detour(silent, other));

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,7 @@ final class Route implements LeaderFinder.Listener {
 
   private final Scheduler scheduler;
   private final int shard;
-  private final List<NodeId> replicas;
+  private final Supplier<List<NodeId>> replicas;
   private final boolean detours;
   private final @Nullable Witness witness;
   private final CompletableFuture<String> historyLost;
@@ -52,25 +53,25 @@ final class Route implements LeaderFinder.Listener {
       Transport transport,
       Scheduler scheduler,
       int shard,
-      List<NodeId> replicas,
+      Supplier<List<NodeId>> replicas,
       boolean detours,
       @Nullable Witness witness,
       CompletableFuture<String> historyLost) {
     this.witness = witness;
     this.historyLost = historyLost;
-    this.detours = detours && replicas.size() > 1;
+    this.detours = detours && replicas.get().size() > 1;
     this.scheduler = scheduler;
     this.shard = shard;
-    this.replicas = List.copyOf(replicas);
+    this.replicas = replicas;
     this.finder = new LeaderFinder(transport, shard, this.replicas, this);
-    this.way = new Way(replicas.getFirst(), null);
+    this.way = new Way(replicas.get().getFirst(), null);
     this.nextSurveyNanos = scheduler.nanos();
     this.nextCheckNanos = nextSurveyNanos;
     this.lapsedNanos = nextSurveyNanos;
   }
 
   List<NodeId> replicas() {
-    return replicas;
+    return replicas.get();
   }
 
   synchronized NodeId leader() {
@@ -117,6 +118,10 @@ final class Route implements LeaderFinder.Listener {
   }
 
   private synchronized Way way() {
+    if (way.via() != null && !replicas().containsAll(List.of(way.leader(), way.via()))) {
+      // Only members pass requests on to each other.
+      way = new Way(way.leader(), null);
+    }
     return way;
   }
 
@@ -239,7 +244,7 @@ final class Route implements LeaderFinder.Listener {
         return giveUp();
       }
       boolean repeated = mayHaveArrived;
-      Way to = way;
+      Way to = way();
       int number = ++tries;
       target = to;
       sentNanos = scheduler.nanos();
@@ -289,7 +294,7 @@ final class Route implements LeaderFinder.Listener {
       }
       if (way.equals(tried) && refusal instanceof CallException.NotLeader notLeader) {
         NodeId hint = notLeader.hint();
-        way = hint != null && replicas.contains(hint) ? new Way(hint, null) : way;
+        way = hint != null && replicas().contains(hint) ? new Way(hint, null) : way;
         lapsedNanos = sentNanos;
       }
       if (tries > REDIRECTS_WITHOUT_PAUSE) {

@@ -38,7 +38,7 @@ public final class Router {
   private final List<Route> routes = new ArrayList<>();
   private final CompletableFuture<String> historyLost = new CompletableFuture<>();
 
-  /** Takes the replicas of each shard, by shard number. */
+  /** Takes the replicas of each shard, by shard number, and follows them if that is a view. */
   public Router(Transport transport, Scheduler scheduler, List<List<NodeId>> replicas) {
     this(transport, scheduler, replicas, /* detours= */ true, /* witnesses= */ false);
   }
@@ -52,12 +52,13 @@ public final class Router {
     this.transport = transport;
     this.scheduler = scheduler;
     for (int shard = 0; shard < replicas.size(); shard++) {
+      int number = shard;
       routes.add(
           new Route(
               transport,
               scheduler,
               shard,
-              replicas.get(shard),
+              () -> replicas.get(number),
               detours,
               witnesses ? new Witness() : null,
               historyLost));

@@ -52,7 +52,7 @@ class RouterTest {
   void startReplicas() {
     for (NodeId replica : REPLICAS) {
       Transport transport = network.join(replica, NodeKind.PRODUCTION_SHARD);
-      transport.relay(0, Set.copyOf(REPLICAS), NodeKind.ANY);
+      transport.relay(0, REPLICAS::contains, NodeKind.ANY);
       transport.serve(
           0,
           Locate.class,

@@ -6,6 +6,8 @@ import io.anabranch.raft.RaftMessage.Probe;
 import io.anabranch.raft.RaftMessage.Report;
 import io.anabranch.raft.RaftMessage.TokenHeld;
 import io.anabranch.raft.log.Position;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,12 @@ final class Admission {
   private final Replica replica;
   private final RestartGate gate;
   private final StopTokens tokens = new StopTokens();
+
+  /**
+   * Those that have asked since the last probe. They may know of members that replaced its peers.
+   */
+  private final Set<NodeId> askers = new LinkedHashSet<>();
+
   private final long life;
   private boolean admitted;
   private boolean left;
@@ -25,7 +33,7 @@ final class Admission {
 
   Admission(Replica replica) {
     this.replica = replica;
-    gate = new RestartGate(replica.config, replica.scheduler.random());
+    gate = new RestartGate(replica.roster, replica.scheduler.random());
     life = replica.scheduler.random().nextLong();
     admitted = gate.informed();
   }
@@ -46,7 +54,9 @@ final class Admission {
   /** An empty replica stands only in a new group, where every member is known to be as empty. */
   boolean mayStand() {
     boolean empty = replica.log.last().index() == 0 && replica.knownCommitted() == 0;
-    return isOpen() && (!empty || (gate.heardAll() && !replica.log.ballot().diverged()));
+    return replica.roster.isVoter()
+        && isOpen()
+        && (!empty || (gate.heardAll() && !replica.log.ballot().diverged()));
   }
 
   String reason() {
@@ -73,9 +83,21 @@ final class Admission {
         new Probe(
             gate.nonce(), admitted ? null : replica.log.ballot().stopTokenFor(replica.log.last()));
     gate.unheard().forEach(peer -> replica.send(peer, probe));
+    askers.forEach(stranger -> replica.send(stranger, probe));
+    askers.clear();
+  }
+
+  void membershipChanged() {
+    tokens.forgetAll();
+    gate.askAgain();
+    // It may have become the only voter, and have nobody left to ask.
+    admit(true);
   }
 
   void answer(NodeId peer, Probe probe) {
+    if (!replica.roster.peers().contains(peer)) {
+      askers.add(peer);
+    }
     replica.send(
         peer,
         new Report(
@@ -87,7 +109,8 @@ final class Admission {
             replica.leads(),
             tokens.redeem(peer, probe.stopToken()),
             replica.identity.id(),
-            replica.lineage.landmarks()));
+            replica.lineage.landmarks(),
+            replica.roster.members()));
   }
 
   void hear(NodeId peer, Report report) {
@@ -98,11 +121,12 @@ final class Admission {
     if (report.nonce() != nonce || !replica.lineage.hear(peer, report, !admitted)) {
       return;
     }
+    replica.hearOf(report.membership());
     gate.hear(peer, report);
     if (gate.nonce() != nonce) {
       probe();
     }
-    admit(!report.vouches());
+    admit(!gate.vouches(report));
   }
 
   /** The peers get a second to answer first, since an override that is not needed can only lose. */
@@ -135,12 +159,15 @@ final class Admission {
    */
   CompletableFuture<Void> leave(@Nullable NodeId holder) {
     left = true;
-    if (replica.config.peers().isEmpty()) {
+    if (replica.roster.peers().isEmpty()) {
       // Nobody holds a token, but where the log ended tells the next start what damage has cost.
       held(new TokenHeld(life));
       return inTime(tokenSaved);
     }
-    if (holder == null || !isOpen() || replica.config.members().size() != StopTokens.GROUP_SIZE) {
+    if (holder == null
+        || !isOpen()
+        || !replica.roster.isVoter()
+        || replica.roster.voters().size() != StopTokens.GROUP_SIZE) {
       return CompletableFuture.completedFuture(null);
     }
     replica.log.whenDurable(() -> replica.send(holder, new HoldToken(life)));

@@ -10,13 +10,19 @@ final class Compaction {
   private static final Logger LOG = LoggerFactory.getLogger(Compaction.class);
 
   /**
-   * A live follower or a snapshot in transit may pin this many times the usual log, and no more.
+   * A live follower or a snapshot in transit may pin this many times the usual log, or as much as
+   * is kept for a peer that is away.
    */
   private static final int PIN_FACTOR = 64;
 
   private final Replica replica;
   private final StateMachine<?> machine;
   private CompletableFuture<?> flushing = CompletableFuture.completedFuture(null);
+
+  private CompletableFuture<?> measuring = CompletableFuture.completedFuture(null);
+
+  /** Nothing is trimmed for want of it, until it has been measured. */
+  private volatile long bytesForAbsentPeer = Long.MAX_VALUE;
 
   Compaction(Replica replica, StateMachine<?> machine) {
     this.replica = replica;
@@ -29,10 +35,21 @@ final class Compaction {
     long retain = replica.config.tuning().retainBytes();
     long applied = Math.min(replica.applier.appliedIndex(), replica.commitIndex());
     long durable = Math.min(machine.durableIndex(), applied);
+    if (log.diskBytes() > (replica.peerAway() ? retain : PIN_FACTOR * retain)
+        && measuring.isDone()) {
+      measuring =
+          replica
+              .scheduler
+              .offload(machine::logBytesForAbsentPeer)
+              .exceptionally(_ -> 0L)
+              .thenAccept(bytes -> bytesForAbsentPeer = bytes);
+    }
     log.trimThrough(
         Math.max(
-            log.trimPoint(Math.min(durable, pinned), retain),
-            log.trimPoint(durable, PIN_FACTOR * retain)));
+            log.trimPoint(
+                Math.min(durable, pinned),
+                replica.peerAway() ? Math.max(retain, bytesForAbsentPeer) : retain),
+            log.trimPoint(durable, Math.max(PIN_FACTOR * retain, bytesForAbsentPeer))));
     // Only if what the state machine has not made durable alone fills twice the allowance.
     if (flushing.isDone()
         && log.trimPoint(applied, 2 * retain) > Math.max(durable, log.terms().baseIndex())) {
@@ -54,6 +71,6 @@ final class Compaction {
   }
 
   CompletableFuture<?> quiet() {
-    return flushing;
+    return CompletableFuture.allOf(flushing, measuring);
   }
 }

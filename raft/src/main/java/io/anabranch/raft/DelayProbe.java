@@ -26,7 +26,6 @@ final class DelayProbe {
 
   private final Replica replica;
   private final Delays delays;
-  private final List<NodeId> peers;
 
   /** For each peer with a message to answer, its clock at sending less this one's at receipt. */
   private final Map<NodeId, Long> offsets = new HashMap<>();
@@ -41,7 +40,7 @@ final class DelayProbe {
   DelayProbe(Replica replica, Delays delays) {
     this.replica = replica;
     this.delays = delays;
-    peers = replica.config.peers();
+
     lastIndex = replica.log.last().index();
   }
 
@@ -57,7 +56,7 @@ final class DelayProbe {
     }
     if (sampling) {
       delays.tick();
-    } else if (quietSeconds == 0 && !peers.isEmpty()) {
+    } else if (quietSeconds == 0 && !replica.roster.peers().isEmpty()) {
       sampling = true;
       sampleLater();
     }
@@ -92,7 +91,8 @@ final class DelayProbe {
   }
 
   private void sample(long lateNanos) {
-    if (quietSeconds == IDLE_SECONDS) {
+    List<NodeId> peers = replica.roster.peers();
+    if (quietSeconds == IDLE_SECONDS || peers.isEmpty()) {
       sampling = false;
       offsets.clear();
       delays.clear();

@@ -28,7 +28,7 @@ final class Election {
     this.replica = replica;
     this.invited = invited;
     term = replica.nextTerm();
-    asked = replica.config.peers();
+    asked = replica.roster.peers();
   }
 
   void start() {
@@ -57,7 +57,8 @@ final class Election {
                     replica.log.last(),
                     invited,
                     replica.identity.id(),
-                    replica.lineage.landmarks())));
+                    replica.lineage.landmarks(),
+                    replica.roster.members())));
         count(replica.config.self(), new Vote(term, next));
       }
     });
@@ -69,7 +70,7 @@ final class Election {
         && vote.term() == term
         && vote.round() == round
         && granted.add(voter)
-        && granted.size() == replica.config.majority()) {
+        && granted.size() == replica.roster.majority()) {
       advance();
     }
   }
@@ -78,7 +79,7 @@ final class Election {
     if (round == Round.PRE_VOTE) {
       replica.voteForSelf(term);
       ask(Round.VOTE);
-    } else if (round == Round.VOTE && replica.config.members().size() > 3) {
+    } else if (round == Round.VOTE && replica.roster.voters().size() > 3) {
       asked = asked.stream().filter(granted::contains).toList();
       ask(Round.CONFIRM);
     } else {

@@ -180,6 +180,8 @@ final class Following {
             held,
             reported,
             replica.applier.appliedIndex(),
-            replica.condition()));
+            replica.condition(),
+            replica.roster.durable(),
+            replica.admission.isOpen()));
   }
 }

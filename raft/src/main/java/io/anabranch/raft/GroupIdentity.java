@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupIdentity {
   private final RaftLog log;
-  private final List<NodeId> peers;
+  private final Roster roster;
   private final Map<NodeId, Long> settledAtPeers = new HashMap<>();
   private boolean metUnsettledPeer;
 
-  GroupIdentity(RaftLog log, List<NodeId> peers) {
+  GroupIdentity(RaftLog log, Roster roster) {
     this.log = log;
-    this.peers = peers;
+    this.roster = roster;
   }
 
   @Nullable GroupId id() {
@@ -35,12 +35,18 @@ final class GroupIdentity {
    * tell which of two peers is right, and so listens to neither.
    */
   boolean hear(NodeId peer, @Nullable GroupId theirs) {
+    if (!roster.peers().contains(peer)) {
+      // It may be a member that this replica has yet to hear of. It has no say in the id.
+      GroupId own = id();
+      return own == null || !own.settled() || (theirs != null && theirs.value() == own.value());
+    }
     if (theirs != null && theirs.settled()) {
       settledAtPeers.put(peer, theirs.value());
     } else {
       settledAtPeers.remove(peer);
       metUnsettledPeer = true;
     }
+
     return !disputed().contains(peer);
   }
 
@@ -112,7 +118,7 @@ final class GroupIdentity {
 
   private List<NodeId> disputed() {
     GroupId own = id();
-    var named = peers.stream().filter(settledAtPeers::containsKey);
+    var named = roster.peers().stream().filter(settledAtPeers::containsKey);
     if (own != null && own.settled()) {
       return named
           .filter(peer -> !Long.valueOf(own.value()).equals(settledAtPeers.get(peer)))

@@ -68,6 +68,7 @@ final class Handover {
   }
 
   void tick() {
+    policy.prefer(replica.config.preferredLeader());
     View view = view();
     followersAtWork = PlacementPolicy.followersAtWork(view);
     Reason reason = policy.tick(view).orElse(null);

@@ -1,13 +1,18 @@
 package io.anabranch.raft;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import io.anabranch.raft.RaftMessage.Fitness;
 import io.anabranch.raft.log.Entry;
 import io.anabranch.raft.log.RaftLog;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
@@ -22,17 +27,23 @@ final class Leadership {
   private final Replica replica;
   private final RaftLog log;
   private final Applier<?> applier;
-  private final List<NodeId> peers;
-  private final List<Pipeline> pipelines;
+  private final Map<NodeId, Pipeline> pipelines = new LinkedHashMap<>();
+
+  /** The pipelines that count, which are all but those to learners. */
+  private final List<Pipeline> voters = new ArrayList<>();
+
+  private final Reconfiguration reconfiguration;
   private final Handover handover;
   private final FollowerPace pace;
   private final long firstIndex;
   private final List<List<Entry>> heldBack = new ArrayList<>();
   private List<CompletableFuture<Void>> unconfirmed = new ArrayList<>();
   private @Nullable ReadRound round;
+  private Membership members;
   private long nextIndex;
   private long serial;
   private boolean ended;
+  private boolean peerAway = true;
 
   Leadership(Replica replica, PlacementPolicy policy) {
     this.replica = replica;
@@ -41,9 +52,41 @@ final class Leadership {
     firstIndex = log.last().index() + 1;
     nextIndex = firstIndex + 1;
     pace = new FollowerPace(replica.config.tuning().timesInStep());
-    peers = replica.config.peers();
-    pipelines = peers.stream().map(peer -> new Pipeline(replica, this, peer)).toList();
-    handover = new Handover(replica, this, pipelines, policy);
+    members = replica.roster.members();
+    connect();
+    handover = new Handover(replica, this, Collections.unmodifiableList(voters), policy);
+    reconfiguration = new Reconfiguration(replica, this, firstIndex);
+  }
+
+  /** Returns the membership by which it counts. A new one comes into force once it is saved. */
+  Membership members() {
+    return members;
+  }
+
+  void replicateTo(Membership next) {
+    members = next;
+    connect();
+    pipelines.values().forEach(Pipeline::heartbeat);
+    advance();
+  }
+
+  private void connect() {
+    pipelines.keySet().retainAll(members.all());
+    for (NodeId member : members.all()) {
+      if (!member.equals(replica.config.self())) {
+        pipelines.computeIfAbsent(member, _ -> new Pipeline(replica, this, member, serial));
+      }
+    }
+    voters.clear();
+    members.votersBut(replica.config.self()).forEach(voter -> voters.add(pipeline(voter)));
+  }
+
+  Reconfiguration reconfiguration() {
+    return reconfiguration;
+  }
+
+  boolean replicatesTo(NodeId peer) {
+    return pipelines.containsKey(peer);
   }
 
   void start() {
@@ -91,7 +134,7 @@ final class Leadership {
     } else {
       log.append(entries);
     }
-    pipelines.forEach(Pipeline::pump);
+    pipelines.values().forEach(Pipeline::pump);
   }
 
   void readBarrier(CompletableFuture<Void> barrier) {
@@ -105,7 +148,7 @@ final class Leadership {
       if (round == null) {
         round = new ReadRound(serial, replica.commitIndex(), unconfirmed);
         unconfirmed = new ArrayList<>();
-        pipelines.stream()
+        voters.stream()
             .filter(pipeline -> pipeline.heardWithin(Ticks.ALIVE))
             .forEach(Pipeline::heartbeat);
       }
@@ -132,7 +175,7 @@ final class Leadership {
   }
 
   Pipeline pipeline(NodeId peer) {
-    return pipelines.get(peers.indexOf(peer));
+    return Objects.requireNonNull(pipelines.get(peer));
   }
 
   void advance() {
@@ -152,10 +195,10 @@ final class Leadership {
   }
 
   private long reachedByMajority(long own, ToLongFunction<Pipeline> measure) {
-    var values = new long[pipelines.size() + 1];
-    Arrays.setAll(values, i -> i == 0 ? own : measure.applyAsLong(pipelines.get(i - 1)));
+    var values = new long[voters.size() + 1];
+    Arrays.setAll(values, i -> i == 0 ? own : measure.applyAsLong(voters.get(i - 1)));
     Arrays.sort(values);
-    return values[values.length - replica.config.majority()];
+    return values[values.length - members.majority()];
   }
 
   /**
@@ -166,37 +209,43 @@ final class Leadership {
   boolean deaf() {
     int heard = 1;
     int shutOut = 0;
-    for (Pipeline pipeline : pipelines) {
+    for (Pipeline pipeline : voters) {
       heard += pipeline.heardWithin(Ticks.ALIVE) ? 1 : 0;
       shutOut += pipeline.shutOut() ? 1 : 0;
     }
-    return heard < replica.config.majority() || shutOut >= replica.config.majority();
+    return heard < members.majority() || shutOut >= members.majority();
   }
 
   /** Returns whether a majority that can write has been heard from lately. */
   boolean tick() {
     boolean beat = Ticks.isBeat(replica.config.self(), replica.scheduler.nanos());
-    pipelines.forEach(pipeline -> pipeline.tick(beat));
+    pipelines.values().forEach(pipeline -> pipeline.tick(beat));
+    peerAway = !voters.stream().allMatch(Pipeline::flowing);
     handover.tick();
+    reconfiguration.tick();
     long able =
-        pipelines.stream()
+        voters.stream()
             .filter(pipeline ->
                 pipeline.heardWithin(Ticks.QUORUM_LOST)
                     && pipeline.fitness() != Fitness.CANNOT_WRITE)
             .count();
-    return able + (log.failure() == null ? 1 : 0) >= replica.config.majority();
+    return able + (log.failure() == null ? 1 : 0) >= members.majority();
   }
 
   @Nullable NodeId closestFollower() {
-    return pipelines.stream()
+    return voters.stream()
         .filter(Pipeline::flowing)
         .findFirst()
         .map(pipeline -> pipeline.peer)
         .orElse(null);
   }
 
+  boolean peerAway() {
+    return peerAway;
+  }
+
   long followersNeedAfter() {
-    return pipelines.stream().mapToLong(Pipeline::needsAfter).min().orElse(Long.MAX_VALUE);
+    return pipelines.values().stream().mapToLong(Pipeline::needsAfter).min().orElse(Long.MAX_VALUE);
   }
 
   void end() {

@@ -114,11 +114,11 @@ final class Lineage {
 
   private List<NodeId> disputed() {
     List<NodeId> differing =
-        replica.config.peers().stream()
+        replica.roster.peers().stream()
             .filter(
                 peer -> relations.getOrDefault(peer, Relation.COMPATIBLE) != Relation.COMPATIBLE)
             .toList();
-    return differing.size() >= replica.config.majority()
+    return differing.size() >= replica.roster.majority()
         ? differing
         : differing.stream().filter(peer -> relations.get(peer) == Relation.FORKED).toList();
   }

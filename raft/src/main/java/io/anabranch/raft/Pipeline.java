@@ -1,5 +1,6 @@
 package io.anabranch.raft;
 
+import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import io.anabranch.raft.RaftMessage.Accepted;
 import io.anabranch.raft.RaftMessage.Append;
@@ -31,6 +32,8 @@ final class Pipeline {
   private long rewoundAtSerial;
   private long applied;
   private Condition condition = new Condition(Fitness.NEEDS_SNAPSHOT, false, 0, 0);
+  private Membership.Stamp membership = Membership.Stamp.FOUNDING;
+  private boolean recovered;
   private boolean outranked;
   private boolean probing;
   private boolean reading;
@@ -39,7 +42,9 @@ final class Pipeline {
   private int idleTicks;
   private boolean idle;
 
-  Pipeline(Replica replica, Leadership leadership, NodeId peer) {
+  Pipeline(Replica replica, Leadership leadership, NodeId peer, long serial) {
+    // A peer that was a member before may still be answering what it was sent then.
+    rewoundAtSerial = serial;
     this.replica = replica;
     this.leadership = leadership;
     this.peer = peer;
@@ -57,6 +62,26 @@ final class Pipeline {
 
   Fitness fitness() {
     return condition.fitness();
+  }
+
+  boolean hasMembership() {
+    return membership.equals(leadership.members().stamp());
+  }
+
+  /** Returns whether the follower is up, may vote, and has a state that others could copy. */
+  boolean sound() {
+    return flowing()
+        && recovered
+        && (fitness() == Fitness.READY || fitness() == Fitness.SHORT_OF_DISK);
+  }
+
+  /** Returns whether it lacks nothing that the leader had at a recent index. */
+  boolean caughtUpWith(long index) {
+    return sound()
+        && fitness() == Fitness.READY
+        && match >= index
+        && applied >= replica.applier.appliedIndex() - Applier.SMALL_BACKLOG
+        && condition.unfinishedWork() <= replica.condition().unfinishedWork();
   }
 
   PlacementPolicy.Follower describe() {
@@ -163,7 +188,9 @@ final class Pipeline {
             replica.commitIndex(),
             sent == log.oldestIndex(),
             outranked,
-            Objects.requireNonNull(replica.identity.id()));
+            leadership.peerAway(),
+            Objects.requireNonNull(replica.identity.id()),
+            hasMembership() && flowing() ? null : leadership.members());
     idleTicks = 0;
     idle = false;
     if (!entries.isEmpty()) {
@@ -180,6 +207,8 @@ final class Pipeline {
     }
     applied = answer.applied();
     condition = answer.condition();
+    membership = answer.membership();
+    recovered = answer.recovered();
     match = Math.max(match, answer.synced());
     sent = Math.max(sent, answer.held());
     probing = false;

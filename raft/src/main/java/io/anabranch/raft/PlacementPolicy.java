@@ -84,7 +84,7 @@ final class PlacementPolicy {
   /** A leader with such a delay holds writes for longer than a cold successor would. */
   private static final int WORSE_THAN_COLD_MICROS = 400_000;
 
-  private final @Nullable NodeId preferred;
+  private @Nullable NodeId preferred;
   private final boolean needsWorkToServe;
   private final Map<Reason, Integer> heldTicks = new EnumMap<>(Reason.class);
   private int troubledTicks;
@@ -110,6 +110,10 @@ final class PlacementPolicy {
     this.preferred = preferred;
     this.needsWorkToServe = needsWorkToServe;
     this.inheritedDelayMicros = inheritedDelayMicros;
+  }
+
+  void prefer(@Nullable NodeId replica) {
+    preferred = replica;
   }
 
   /** Returns the reason for which to start a handover now, if there is one. */

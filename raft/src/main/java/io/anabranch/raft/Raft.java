@@ -6,6 +6,8 @@ import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.CallException;
 import io.anabranch.net.History;
+import io.anabranch.net.Membership;
+import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Peer;
 import io.anabranch.net.Transport;
@@ -21,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -104,13 +107,12 @@ public final class Raft<R> implements RaftGroup<R> {
   }
 
   private void receive(Peer sender, RaftMessage message) {
-    if (config.members().contains(sender.id())) {
-      strand.execute(() -> replica.receive(sender.id(), message));
-    }
+    // The sender may be a member that this replica has yet to hear of.
+    strand.execute(() -> replica.receive(sender.id(), message));
   }
 
   private CompletableFuture<SnapshotLender.Offer> lend(Peer caller, SnapshotLender.Borrow request) {
-    if (!config.members().contains(caller.id())) {
+    if (!replica.roster.members().all().contains(caller.id())) {
       throw new CallException.Refused(caller.id() + " is not a member of the group");
     }
     return CompletableFuture.supplyAsync(() -> replica.snapshots.lend(caller.id(), request), strand)
@@ -231,6 +233,21 @@ public final class Raft<R> implements RaftGroup<R> {
     var done = new CompletableFuture<Void>();
     strand.execute(() -> replica.handOver(done), () -> done.complete(null));
     return done;
+  }
+
+  @Override
+  public CompletableFuture<Optional<Membership>> reconfigure(long order, List<NodeId> voters) {
+    List<NodeId> wanted = Membership.founding(voters).voters();
+    var reached = new CompletableFuture<Optional<Membership>>();
+    return asLeader(
+        status().term(),
+        reached,
+        leadership -> reached.complete(leadership.reconfiguration().request(order, wanted)));
+  }
+
+  @Override
+  public Membership membership() {
+    return replica.roster.members();
   }
 
   @Override

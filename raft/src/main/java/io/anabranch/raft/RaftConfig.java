@@ -1,9 +1,12 @@
 package io.anabranch.raft;
 
+import com.google.common.base.Preconditions;
+import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,34 +14,46 @@ import org.jspecify.annotations.Nullable;
  *
  * @param folder for the log and snapshots, on the state machine's file system
  * @param group unique among the groups that share a transport
- * @param members all replicas, this one included, in the same order on each
- * @param preferredLeader takes over whenever it has been healthy for a while
+ * @param membership the founders, or any that {@link RaftGroup#reconfigure} has returned. A later
+ *     one on the disk or from a peer replaces it. A replica that is to join is not yet in it.
+ * @param preference names, on any thread, who takes over whenever it has been healthy for a while
  */
 public record RaftConfig(
     Path folder,
     int group,
     NodeId self,
-    List<NodeId> members,
-    @Nullable NodeId preferredLeader,
+    Membership membership,
+    Supplier<Optional<NodeId>> preference,
     RaftTuning tuning) {
-  public RaftConfig {
-    members = List.copyOf(members);
-    if (!members.contains(self) || Set.copyOf(members).size() != members.size()) {
-      throw new IllegalArgumentException(
-          "the members " + members + " must be distinct and include " + self);
-    }
+  /** Describes one of the founders, which are in the same order on each. */
+  public RaftConfig(
+      Path folder,
+      int group,
+      NodeId self,
+      List<NodeId> founders,
+      @Nullable NodeId preferredLeader,
+      RaftTuning tuning) {
+    this(
+        folder,
+        group,
+        self,
+        Membership.founding(founders),
+        () -> Optional.ofNullable(preferredLeader),
+        tuning);
+    Preconditions.checkArgument(
+        founders.contains(self), "the members %s must include %s", founders, self);
   }
 
   public RaftConfig(
-      Path folder, int group, NodeId self, List<NodeId> members, @Nullable NodeId preferredLeader) {
-    this(folder, group, self, members, preferredLeader, RaftTuning.DEFAULT);
+      Path folder,
+      int group,
+      NodeId self,
+      List<NodeId> founders,
+      @Nullable NodeId preferredLeader) {
+    this(folder, group, self, founders, preferredLeader, RaftTuning.DEFAULT);
   }
 
-  List<NodeId> peers() {
-    return members.stream().filter(member -> !member.equals(self)).toList();
-  }
-
-  int majority() {
-    return members.size() / 2 + 1;
+  public @Nullable NodeId preferredLeader() {
+    return preference.get().orElse(null);
   }
 }

@@ -3,6 +3,10 @@ package io.anabranch.raft;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.net.History;
+import io.anabranch.net.Membership;
+import io.anabranch.net.NodeId;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -82,6 +86,18 @@ public interface RaftGroup<R> extends AutoCloseable {
    * waits for. Writes that only those peers hold are lost.
    */
   void overrideGate();
+
+  /**
+   * Has this leader work towards these voters, for as long as it leads. Each must be running. Ask
+   * again, and ask each new leader, until the answer is the membership that has settled. Replicas
+   * that it leaves out may then be deleted.
+   *
+   * @param order higher for each new list of voters
+   */
+  CompletableFuture<Optional<Membership>> reconfigure(long order, List<NodeId> voters);
+
+  /** Returns the latest membership that this replica knows of. */
+  Membership membership();
 
   RaftStatus status();
 

@@ -2,6 +2,7 @@ package io.anabranch.raft;
 
 import io.anabranch.base.WireTag;
 import io.anabranch.net.Lane;
+import io.anabranch.net.Membership;
 import io.anabranch.net.Message;
 import io.anabranch.raft.log.Entry;
 import io.anabranch.raft.log.GroupId;
@@ -75,6 +76,8 @@ sealed interface RaftMessage extends Message {
    * @param serial rises with each message, so that an answer shows how recent it is
    * @param oldest the leader has no entries before these, so a mismatch calls for a snapshot
    * @param outranked another follower would make a better leader, and should stand first
+   * @param peerAway a voter is not answering, so the log should be kept for it
+   * @param membership the leader's, unless the follower is known to have it
    */
   record Append(
       long term,
@@ -84,14 +87,27 @@ sealed interface RaftMessage extends Message {
       long commit,
       boolean oldest,
       boolean outranked,
-      GroupId groupId)
+      boolean peerAway,
+      GroupId groupId,
+      @Nullable Membership membership)
       implements InTerm {}
 
   /**
    * The follower's log matches the leader's through {@code held}, and durably through {@code
    * synced}.
+   *
+   * @param membership the latest that it has saved
+   * @param recovered its restart gate is open
    */
-  record Accepted(long term, long serial, long held, long synced, long applied, Condition condition)
+  record Accepted(
+      long term,
+      long serial,
+      long held,
+      long synced,
+      long applied,
+      Condition condition,
+      Membership.Stamp membership,
+      boolean recovered)
       implements InTerm {}
 
   /** The follower lacks the previous entry. Its log may match through {@code hint}. */
@@ -106,10 +122,14 @@ sealed interface RaftMessage extends Message {
       Position last,
       boolean invited,
       @Nullable GroupId groupId,
-      Landmarks landmarks)
+      Landmarks landmarks,
+      Membership membership)
       implements RaftMessage {}
 
   record Vote(long term, Round round) implements RaftMessage {}
+
+  /** Tells a candidate why it gets no vote. */
+  record NewerMembership(Membership membership) implements RaftMessage {}
 
   /** Tells a replica that is behind which term it is. */
   record NewerTerm(long term) implements InTerm {}
@@ -156,7 +176,8 @@ sealed interface RaftMessage extends Message {
       boolean leads,
       boolean vouches,
       @Nullable GroupId groupId,
-      Landmarks landmarks)
+      Landmarks landmarks,
+      Membership membership)
       implements RaftMessage {}
 
   record HoldToken(long token) implements RaftMessage {}

@@ -2,6 +2,7 @@ package io.anabranch.raft;
 
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Transport;
 import io.anabranch.net.files.FileTransfer;
@@ -56,6 +57,7 @@ final class Replica {
   final SnapshotLender snapshots;
   final Inspection inspection;
   final Rewind rewind;
+  final Roster roster;
   final GroupIdentity identity;
   final Lineage lineage;
   final LeadersHistory history;
@@ -76,6 +78,7 @@ final class Replica {
   private int inviterDelayMicros;
   private CompletableFuture<?> warmth = CompletableFuture.completedFuture(null);
   private boolean coldStart = true;
+  private boolean peerAway = true;
   private boolean diskHung;
   private boolean retiring;
   private boolean withdrawn;
@@ -115,7 +118,8 @@ final class Replica {
             "starting",
             null,
             /* majorityAtWork= */ false);
-    identity = new GroupIdentity(log, config.peers());
+    roster = new Roster(config, log);
+    identity = new GroupIdentity(log, roster);
     lineage = new Lineage(this);
     admission = new Admission(this);
     snapshots = new SnapshotLender(this, machine);
@@ -123,7 +127,7 @@ final class Replica {
     rewind = new Rewind(this, machine);
     fetcher = new SnapshotFetcher(this, machine, files);
     compaction = new Compaction(this, machine);
-    delays = new Delays(config.majority() - 1);
+    delays = new Delays(roster.majority() - 1);
     delayProbe = new DelayProbe(this, delays);
   }
 
@@ -137,7 +141,7 @@ final class Replica {
     if (log.ballot().diverged()) {
       applier.discard();
     }
-    if (config.peers().isEmpty()) {
+    if (roster.peers().isEmpty()) {
       stand(false);
     }
     tick();
@@ -149,11 +153,17 @@ final class Replica {
 
   /** Returns the term in which this replica would stand. */
   long nextTerm() {
-    return coldStart ? TermJumps.afterColdStart(term(), scheduler) : term() + 1;
+    long latest = Math.max(term(), roster.members().stamp().term());
+    return coldStart ? TermJumps.afterColdStart(latest, scheduler) : latest + 1;
   }
 
   long commitIndex() {
     return commitIndex;
+  }
+
+  /** Returns whether a voter was away, when this replica last knew. */
+  boolean peerAway() {
+    return leadership == null ? peerAway : leadership.peerAway();
   }
 
   boolean leads() {
@@ -196,6 +206,7 @@ final class Replica {
       case VoteRequest request when !lineage.hear(peer, request.landmarks()) -> {}
       case Append append when !identity.mayFollow(peer, append.groupId()) -> {}
       case VoteRequest request -> considerVote(peer, request);
+      case RaftMessage.NewerMembership newer -> hearOf(newer.membership());
       case Vote vote -> {
         if (election != null) {
           election.count(peer, vote);
@@ -206,6 +217,9 @@ final class Replica {
   }
 
   private void receiveInTerm(NodeId peer, InTerm message) {
+    if (message instanceof Append append && append.membership() != null) {
+      hearOf(append.membership());
+    }
     if (!admission.participates()) {
       return;
     }
@@ -220,6 +234,7 @@ final class Replica {
     }
     switch (message) {
       case Append append -> follow(peer, append);
+      case InTerm _ when leadership != null && !leadership.replicatesTo(peer) -> {}
       case Accepted answer when leadership != null ->
           leadership.answered(peer, pipeline -> pipeline.accepted(answer));
       case Rejected answer when leadership != null ->
@@ -238,6 +253,7 @@ final class Replica {
     resetTimer();
     abandonElection();
     identity.adopt(append.groupId());
+    peerAway = append.peerAway();
     if (following != null) {
       following.append(append);
       return;
@@ -251,7 +267,27 @@ final class Replica {
     successorSettled();
   }
 
+  /** A leader's own membership outranks those of all earlier leaders. */
+  void hearOf(Membership theirs) {
+    if (theirs.isAfter(roster.members())
+        && (leadership == null || theirs.stamp().term() > term())) {
+      resign();
+      takeMembership(theirs);
+    }
+  }
+
+  void takeMembership(Membership next) {
+    abandonElection();
+    roster.save(next);
+    admission.membershipChanged();
+  }
+
   private void considerVote(NodeId candidate, VoteRequest request) {
+    hearOf(request.membership());
+    if (roster.members().isAfter(request.membership())) {
+      send(candidate, new RaftMessage.NewerMembership(roster.members()));
+      return;
+    }
     boolean defendsLeader = !request.invited() && (leadership != null || liveLeader() != null);
     if (!admission.participates() || defendsLeader) {
       return;
@@ -292,7 +328,7 @@ final class Replica {
     return election != null
         && electionTicks < Ticks.HEARTBEAT
         && rivalLast.equals(log.last())
-        && config.members().indexOf(config.self()) < config.members().indexOf(rival);
+        && roster.voters().indexOf(config.self()) < roster.voters().indexOf(rival);
   }
 
   private void giveWay() {
@@ -646,7 +682,7 @@ final class Replica {
             waiting,
             inspection.damage(),
             leadership != null
-                && leadership.handover().followersAtWork() > config.members().size() / 2);
+                && leadership.handover().followersAtWork() > roster.voters().size() / 2);
   }
 
   private @Nullable String waiting() {

@@ -20,10 +20,12 @@ import org.jspecify.annotations.Nullable;
  * and the best log among them, the floor, covers any forgotten entry. The replica may then take
  * entries. It votes once its own log reaches the floor; if it heard from every peer, it may before
  * that vote for a candidate whose log does.
+ *
+ * <p>The disk may have forgotten members too. The replica takes any later membership that a peer
+ * reports, and then asks the voters of that one.
  */
 final class RestartGate {
-  private final List<NodeId> peers;
-  private final int majority;
+  private final Roster roster;
   private final RandomGenerator random;
   private final Map<NodeId, Long> lives = new HashMap<>();
   private final Map<NodeId, Report> reports = new HashMap<>();
@@ -33,15 +35,10 @@ final class RestartGate {
   private boolean heardAll;
   private boolean open;
 
-  RestartGate(RaftConfig config, RandomGenerator random) {
-    peers = config.peers();
-    majority = config.majority();
+  RestartGate(Roster roster, RandomGenerator random) {
+    this.roster = roster;
     this.random = random;
-    nonce = random.nextLong();
-    if (peers.isEmpty()) {
-      floor = Position.START;
-      heardAll = true;
-    }
+    askAgain();
   }
 
   long nonce() {
@@ -49,7 +46,7 @@ final class RestartGate {
   }
 
   List<NodeId> unheard() {
-    return peers.stream().filter(peer -> !reports.containsKey(peer)).toList();
+    return roster.peers().stream().filter(peer -> !reports.containsKey(peer)).toList();
   }
 
   /**
@@ -58,14 +55,18 @@ final class RestartGate {
   void askAgain() {
     nonce = random.nextLong();
     reports.clear();
+    if (roster.peers().isEmpty()) {
+      floor = Position.START;
+      heardAll = true;
+    }
   }
 
   void hear(NodeId peer, Report report) {
-    if (open || report.nonce() != nonce) {
+    if (open || report.nonce() != nonce || !roster.peers().contains(peer)) {
       return;
     }
     highestTerm = Math.max(highestTerm, report.term());
-    if (report.vouches()) {
+    if (vouches(report)) {
       floor = Position.START;
       return;
     }
@@ -75,14 +76,19 @@ final class RestartGate {
       return;
     }
     reports.put(peer, report);
-    if (reports.size() == peers.size() || leaderConfirmed()) {
+    if (reports.size() == roster.peers().size() || leaderConfirmed()) {
       floor = Collections.max(reports.values().stream().map(Report::last).toList());
-      heardAll = reports.size() == peers.size();
+      heardAll = reports.size() == roster.peers().size();
     }
   }
 
+  /** A holder that has missed a change of members may have missed a start as well. */
+  boolean vouches(Report report) {
+    return report.vouches() && report.membership().equals(roster.members());
+  }
+
   private boolean leaderConfirmed() {
-    return reports.values().stream().filter(Report::trusted).count() >= majority
+    return reports.values().stream().filter(Report::trusted).count() >= roster.majority()
         && reports.values().stream()
             .anyMatch(report -> report.leads() && report.term() == highestTerm);
   }

@@ -163,6 +163,14 @@ public interface StateMachine<R> {
    */
   CompletableFuture<Void> install(Path folder);
 
+  /**
+   * Returns how much log is worth keeping for a peer that is away, to spare it a snapshot. Runs off
+   * the loop and may block.
+   */
+  default long logBytesForAbsentPeer() {
+    return 0;
+  }
+
   /** Says how so many more bytes of a snapshot would fit. Runs off the loop and may block. */
   default Room roomFor(long bytes) {
     return Room.BESIDE_THE_STATE;

@@ -26,4 +26,8 @@ final class StopTokens {
     Long expected = held.remove(peer);
     return expected != null && expected.equals(token);
   }
+
+  void forgetAll() {
+    held.clear();
+  }
 }

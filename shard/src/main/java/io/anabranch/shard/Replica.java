@@ -9,6 +9,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.CallException;
+import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
@@ -62,7 +63,7 @@ final class Replica implements ShardHost, LocalShard {
   private final Scheduler scheduler;
   private final Loop loop;
   private final Router router;
-  private final List<NodeId> peers;
+
   private final ShardState state = new ShardState();
   private final TreeDigests digests;
   private final UnfinishedWork unfinished = new UnfinishedWork(this);
@@ -95,10 +96,7 @@ final class Replica implements ShardHost, LocalShard {
     this.scheduler = scheduler;
     this.loop = loop;
     this.router = new Router(transport, scheduler, config.replicas());
-    this.peers =
-        config.replicas().get(config.shard()).stream()
-            .filter(member -> !member.equals(transport.self()))
-            .toList();
+
     this.digests =
         new TreeDigests(
             task ->
@@ -108,7 +106,7 @@ final class Replica implements ShardHost, LocalShard {
                 }),
             config.folder().resolve("digests"));
     this.leaderQueries = new LeaderQueries(scheduler);
-    this.disks = new DiskWatch(peers.size() + 1);
+    this.disks = new DiskWatch(config.membership().voters().size());
     this.folders = folders;
     this.store = folders.open();
     this.buildMarks = new BuildMarks(store);
@@ -141,8 +139,8 @@ final class Replica implements ShardHost, LocalShard {
             config.folder().resolve("raft"),
             config.shard(),
             transport.self(),
-            config.replicas().get(config.shard()),
-            config.preferredLeader(),
+            config.membership(),
+            config.preference(),
             config.tuning());
     raft = opener.open(raftConfig, transport, scheduler, loop, machine);
   }
@@ -202,7 +200,7 @@ final class Replica implements ShardHost, LocalShard {
   private void watchDisk() {
     disks.look(store.freeDiskBytes());
     if (disks.isShort()) {
-      peers.forEach(peer -> transport.send(peer, shard(), new PeerRequests.ShortOfDisk()));
+      peers().forEach(peer -> transport.send(peer, shard(), new PeerRequests.ShortOfDisk()));
     }
     if (raft != null) {
       watchStore();
@@ -312,6 +310,10 @@ final class Replica implements ShardHost, LocalShard {
     return machine.waitsForBuild();
   }
 
+  long storeBytes() {
+    return folders.bytes();
+  }
+
   CatchUp catchUp() {
     return catchUp;
   }
@@ -407,7 +409,17 @@ final class Replica implements ShardHost, LocalShard {
 
   @Override
   public List<NodeId> peers() {
-    return peers;
+    return membership().votersBut(transport.self());
+  }
+
+  @Override
+  public List<NodeId> voters() {
+    return membership().voters();
+  }
+
+  Membership membership() {
+    RaftGroup<Long> opened = raft;
+    return opened == null ? config.membership() : opened.membership();
   }
 
   @Override

@@ -1,11 +1,14 @@
 package io.anabranch.shard;
 
+import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.raft.RaftTuning;
 import io.anabranch.shard.term.StagingLimits;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,15 +16,37 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kind which cluster it belongs to
  * @param replicas the replicas of every shard of that cluster, by shard number
+ * @param membership as in {@link io.anabranch.raft.RaftConfig}, and so is the preference
  */
 public record ShardConfig(
     Path folder,
     int shard,
     NodeKind kind,
     List<List<NodeId>> replicas,
-    @Nullable NodeId preferredLeader,
+    Membership membership,
+    Supplier<Optional<NodeId>> preference,
     RaftTuning tuning,
     StagingLimits stagingLimits) {
+  /** Describes a founder of its group. */
+  public ShardConfig(
+      Path folder,
+      int shard,
+      NodeKind kind,
+      List<List<NodeId>> replicas,
+      @Nullable NodeId preferredLeader,
+      RaftTuning tuning,
+      StagingLimits stagingLimits) {
+    this(
+        folder,
+        shard,
+        kind,
+        replicas,
+        Membership.founding(replicas.get(shard)),
+        () -> Optional.ofNullable(preferredLeader),
+        tuning,
+        stagingLimits);
+  }
+
   public ShardConfig(
       Path folder,
       int shard,

@@ -311,6 +311,13 @@ final class ShardMachine implements StateMachine<Long> {
         : fault;
   }
 
+  /** A longer log takes longer to send than the store, and must not be what fills the disk. */
+  @Override
+  public long logBytesForAbsentPeer() {
+    return Math.min(
+        folders.bytes(), (replica.store().freeDiskBytes() - DiskWatch.RESERVE_BYTES) / 4);
+  }
+
   @Override
   public Room roomFor(long bytes) {
     return DiskWatch.roomFor(bytes, replica.store().freeDiskBytes(), folders.bytes());

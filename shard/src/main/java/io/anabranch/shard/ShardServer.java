@@ -7,6 +7,7 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
+import io.anabranch.protocol.control.LayoutRequests;
 import io.anabranch.raft.Raft;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftOpener;
@@ -63,10 +64,13 @@ public final class ShardServer implements AutoCloseable {
     scheduler.await(CompletableFuture.runAsync(() -> replica.start(roles, opener), loop));
     var server = new ShardServer(replica);
     server.serveAsReplica(transport, Set.of(config.kind()));
+    server.serveMoves(transport, config.kind());
     server.registrations.add(
         transport.relay(
             config.shard(),
-            Set.copyOf(config.replicas().get(config.shard())),
+            node ->
+                replica.membership().all().contains(node)
+                    || config.replicas().get(config.shard()).contains(node),
             Set.of(config.kind(), LeaderEndpoints.gatewayOf(config.kind()), NodeKind.CATALOG)));
     server.registrations.addAll(
         LeaderEndpoints.register(replica, replica.cursors(), config.kind(), replica::leader));
@@ -90,6 +94,11 @@ public final class ShardServer implements AutoCloseable {
   public Optional<String> refusal() {
     return Optional.ofNullable(replica.leader())
         .map(leader -> leader.term().agreement().refusals().get(DatabaseId.PRODUCTION));
+  }
+
+  /** Returns the size of the replica's store. Blocks. */
+  public long diskBytes() {
+    return replica.storeBytes();
   }
 
   public RaftGroup<?> raft() {
@@ -125,6 +134,30 @@ public final class ShardServer implements AutoCloseable {
         && scheduler.nanos() - deadline < 0) {
       scheduler.sleep(Term.TICK);
     }
+  }
+
+  private void serveMoves(Transport transport, NodeKind kind) {
+    registrations.add(
+        transport.serve(
+            shard(),
+            LayoutRequests.Reconfigure.class,
+            Set.of(NodeKind.CATALOG),
+            (_, request) ->
+                ifLeading(raft().reconfigure(request.order(), request.voters()))
+                    .thenApply(settled -> new LayoutRequests.Reconfigured(settled.orElse(null)))));
+    registrations.add(
+        transport.serve(
+            shard(),
+            LayoutRequests.ReadMembership.class,
+            Set.of(kind),
+            (_, _) ->
+                ifLeading(raft().readBarrier(status().term()))
+                    .thenApply(_ -> raft().membership())));
+  }
+
+  private <T> CompletableFuture<T> ifLeading(CompletableFuture<T> answer) {
+    return answer.exceptionallyCompose(
+        _ -> CompletableFuture.failedFuture(new CallException.NotLeader(status().leader())));
   }
 
   private void serveAsReplica(Transport transport, Set<NodeKind> peers) {

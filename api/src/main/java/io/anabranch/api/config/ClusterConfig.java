@@ -3,6 +3,7 @@ package io.anabranch.api.config;
 import io.anabranch.api.ClusterStatus.Cluster;
 import io.anabranch.api.ClusterStatus.NodeRole;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -10,6 +11,7 @@ import java.util.stream.Collectors;
  * A checked cluster file, with its defaults filled in.
  *
  * @param logRetention how much change log each production shard keeps
+ * @param rebuildAfter how long a shard node may be silent before its replicas are rebuilt on others
  */
 public record ClusterConfig(
     Path file,
@@ -17,6 +19,7 @@ public record ClusterConfig(
     int replicas,
     Size logRetention,
     DefaultPlacement placement,
+    Duration rebuildAfter,
     List<NodeConfig> nodes) {
   public static final String FILE_NAME = "cluster.toml";
 

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -32,11 +33,13 @@ public record ClusterFile(
     @Nullable Integer replicas,
     @Nullable Size logRetention,
     @Nullable DefaultPlacement placement,
+    @Nullable Integer rebuildAfterSeconds,
     @Nullable String dataDir,
     @Nullable List<Node> node) {
   public static final int VERSION = 1;
   private static final CharMatcher BYTE_ORDER_MARK = CharMatcher.is('\uFEFF');
   public static final Size DEFAULT_LOG_RETENTION = Size.megabytes(4096);
+  private static final int DEFAULT_REBUILD_AFTER_SECONDS = 600;
   private static final int DEFAULT_PORT = 7410;
   private static final int DEFAULT_SQL_PORT = 5432;
   private static final int DEFAULT_API_PORT = 7402;
@@ -124,15 +127,25 @@ public record ClusterFile(
   }
 
   public static ClusterFile read(Path file) {
+    return parse(text(file), file);
+  }
+
+  public static String text(Path file) {
     try {
-      return MAPPER.readValue(
-          BYTE_ORDER_MARK.trimLeadingFrom(Files.readString(file)), ClusterFile.class);
+      return Files.readString(file);
     } catch (NoSuchFileException e) {
       throw new ConfigException(file + " does not exist");
-    } catch (JsonProcessingException e) {
-      throw new ConfigException(file + ": " + explain(e));
     } catch (IOException e) {
       throw new ConfigException("cannot read " + file + ": " + e);
+    }
+  }
+
+  /** The path only names the file in an error. */
+  public static ClusterFile parse(String text, Path file) {
+    try {
+      return MAPPER.readValue(BYTE_ORDER_MARK.trimLeadingFrom(text), ClusterFile.class);
+    } catch (JsonProcessingException e) {
+      throw new ConfigException(file + ": " + explain(e));
     }
   }
 
@@ -161,6 +174,8 @@ public record ClusterFile(
             requireNonNullElse(replicas, 3),
             requireNonNullElse(logRetention, DEFAULT_LOG_RETENTION),
             requireNonNullElse(placement, DefaultPlacement.SHARDED),
+            Duration.ofSeconds(
+                requireNonNullElse(rebuildAfterSeconds, DEFAULT_REBUILD_AFTER_SECONDS)),
             List.copyOf(complete));
     ConfigRules.check(config, omissions);
     return config;
@@ -174,6 +189,7 @@ public record ClusterFile(
         replicas,
         logRetention,
         placement,
+        rebuildAfterSeconds,
         dataDir,
         nodes().stream()
             .map(entry -> id.equals(entry.id) ? entry.replaced(host, port) : entry)
@@ -181,7 +197,8 @@ public record ClusterFile(
   }
 
   public ClusterFile withSettings(Size retention, DefaultPlacement newTables) {
-    return new ClusterFile(version, shards, replicas, retention, newTables, dataDir, node);
+    return new ClusterFile(
+        version, shards, replicas, retention, newTables, rebuildAfterSeconds, dataDir, node);
   }
 
   /** Writes one table for each node, where the library would put them all on one line. */
@@ -190,7 +207,14 @@ public record ClusterFile(
         new StringBuilder(
             MAPPER.writeValueAsString(
                 new ClusterFile(
-                    version, shards, replicas, logRetention, placement, dataDir, null)));
+                    version,
+                    shards,
+                    replicas,
+                    logRetention,
+                    placement,
+                    rebuildAfterSeconds,
+                    dataDir,
+                    null)));
     for (Node entry : nodes()) {
       text.append("\n[[node]]\n").append(MAPPER.writeValueAsString(entry));
     }

@@ -49,6 +49,7 @@ final class ConfigRules {
         config.replicas() == 1 || config.replicas() == 3 || config.replicas() == 5,
         "replicas must be 1, 3 or 5");
     require(config.logRetention().bytes() > 0, "log_retention must be more than 0");
+    require(config.rebuildAfter().isPositive(), "rebuild_after_seconds must be more than 0");
   }
 
   private void checkCounts() {

@@ -37,14 +37,14 @@ public final class ProductionLink {
   private final Transport transport;
   private final Scheduler scheduler;
   private final int shard;
-  private final List<NodeId> replicas;
+  private final Topology topology;
   private final Router router;
 
   public ProductionLink(Transport transport, Scheduler scheduler, Topology topology, int shard) {
     this.transport = transport;
     this.scheduler = scheduler;
     this.shard = shard;
-    replicas = topology.production().get(shard);
+    this.topology = topology;
     router = Router.withoutDetours(transport, scheduler, topology.production());
   }
 
@@ -118,7 +118,7 @@ public final class ProductionLink {
   FeedRequests.Checkpoint leaseCheckpoint(@Nullable NodeId failed) {
     long position = readLog(Long.MAX_VALUE, Duration.ZERO).lastPosition();
     NodeId leader = router.leader(shard);
-    List<NodeId> order = new ArrayList<>(replicas);
+    List<NodeId> order = new ArrayList<>(topology.production().get(shard));
     Collections.shuffle(order, scheduler.random());
     order.sort(
         Comparator.<NodeId, Boolean>comparing(replica -> replica.equals(failed))
@@ -145,7 +145,7 @@ public final class ProductionLink {
     try {
       long position = readLog(Long.MAX_VALUE, Duration.ZERO).lastPosition();
       NodeId leader = router.leader(shard);
-      return replicas.stream()
+      return topology.production().get(shard).stream()
           .filter(replica -> !replica.equals(lender) && !replica.equals(leader))
           .findFirst()
           .map(replica -> lease(replica, position));

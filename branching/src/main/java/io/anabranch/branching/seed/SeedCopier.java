@@ -53,13 +53,12 @@ public final class SeedCopier implements AutoCloseable {
   private volatile long offeredUntilNanos;
   private volatile long awaitedUntilNanos;
 
-  public SeedCopier(
-      ShardHost host, Transport transport, List<NodeId> replicas, Supplier<MirrorData> data) {
+  public SeedCopier(ShardHost host, Transport transport, Supplier<MirrorData> data) {
     this.host = host;
     this.transport = transport;
     this.data = data;
     files = new SeedFiles(host, transport);
-    peers = new SeedPeers(transport, host.shard(), replicas);
+    peers = new SeedPeers(transport, host.shard(), host::voters);
     offeredUntilNanos = host.scheduler().nanos();
     awaitedUntilNanos = offeredUntilNanos;
     handlers = new Handlers(host, transport);

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** The other replicas of a branch shard. Any thread. */
 final class SeedPeers {
@@ -20,28 +21,30 @@ final class SeedPeers {
 
   private final Transport transport;
   private final int shard;
-  private final List<NodeId> others;
-  private final List<NodeId> before;
+  private final Supplier<List<NodeId>> voters;
 
-  SeedPeers(Transport transport, int shard, List<NodeId> replicas) {
+  SeedPeers(Transport transport, int shard, Supplier<List<NodeId>> voters) {
     this.transport = transport;
     this.shard = shard;
-    others = replicas.stream().filter(replica -> !replica.equals(transport.self())).toList();
-    before = replicas.subList(0, replicas.indexOf(transport.self()));
+    this.voters = voters;
   }
 
   List<NodeId> all() {
-    return others;
+    return voters.get().stream().filter(this::isOther).toList();
   }
 
-  /** Returns those whose turn to copy comes before this replica's. */
+  /** Returns those whose turn to copy comes before this replica's. A learner's comes last. */
   List<NodeId> before() {
-    return before;
+    return voters.get().stream().takeWhile(this::isOther).toList();
   }
 
   /** Returns whether this replica and so many others are a majority. */
   boolean isMajorityWith(long count) {
-    return 2 * (count + 1) > others.size() + 1;
+    return 2 * (count + 1) > all().size() + 1;
+  }
+
+  private boolean isOther(NodeId replica) {
+    return !replica.equals(transport.self());
   }
 
   /** Counts those of some peers whose logs prove that a seed was not secured. */
@@ -57,7 +60,7 @@ final class SeedPeers {
   /** Returns the answers that come in time. */
   CompletableFuture<Map<NodeId, SeedRequests.Answer>> ask(Request<SeedRequests.Answer> request) {
     return Futures.successes(
-            others.stream()
+            all().stream()
                 .map(peer ->
                     transport
                         .call(peer, shard, request, TIMEOUT)

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -56,7 +57,11 @@ public final class Shards {
   }
 
   public <R> R ask(int shard, Request<R> request) {
-    return scheduler.await(router.call(shard, request, patience));
+    return scheduler.await(call(shard, request));
+  }
+
+  public <R> CompletableFuture<R> call(int shard, Request<R> request) {
+    return router.call(shard, request, patience);
   }
 
   public <R> List<R> askAll(Request<R> request) {

@@ -16,6 +16,8 @@ import io.anabranch.catalog.backup.BackupDuty;
 import io.anabranch.catalog.backup.RestoreDriver;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.Stopped;
+import io.anabranch.catalog.moves.Healer;
+import io.anabranch.catalog.moves.Layouts;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Failure;
@@ -53,7 +55,7 @@ public final class ApiService {
     private final Upgrades upgrades;
     private final BackupCommands backups;
 
-    private Leading(Leader leader) {
+    private Leading(Leader leader, Layouts layouts, Healer healer) {
       term = leader.term();
       routes.add(
           Endpoint.URL,
@@ -70,6 +72,10 @@ public final class ApiService {
       routes.add(Endpoint.RECORDINGS, REVIEWERS, (_, name, _) -> recordings.show(name));
       routes.add(Endpoint.RECORDED, DEVELOPERS, recordings::recorded);
       addAccounts(routes, new Accounts(leader));
+      var config = new ConfigCommands(term, layouts, healer);
+      routes.add(Endpoint.MOVES, ANYONE, (_, _, _) -> config.moves());
+      routes.add(
+          Endpoint.CONFIG_APPLY, ADMINISTRATORS, (caller, _, file) -> config.apply(caller, file));
       upgrades = new Upgrades(term, nodes);
       routes.add(Endpoint.UPGRADE, ANYONE, (_, _, _) -> upgrades.status());
       routes.add(
@@ -120,8 +126,8 @@ public final class ApiService {
     leaderless.add(Endpoint.LATENCY, ANYONE, (_, _, _) -> nodes.latency());
   }
 
-  public Leading lead(Leader leader) {
-    return new Leading(leader);
+  public Leading lead(Leader leader, Layouts layouts, Healer healer) {
+    return new Leading(leader, layouts, healer);
   }
 
   /** Answers the questions about health, which matter most when there is no leader. */

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.service;
 
+import com.google.common.collect.Maps;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.Messages;
@@ -10,6 +11,9 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
+import io.anabranch.net.layout.ClusterLayout;
+import io.anabranch.net.layout.KnownLayout;
+import io.anabranch.net.layout.Machine;
 import io.anabranch.protocol.control.HealthRequests;
 import io.anabranch.protocol.control.HealthRequests.Health;
 import io.anabranch.protocol.control.HealthRequests.Latency;
@@ -29,20 +33,21 @@ import java.util.stream.IntStream;
 /** Asks the nodes themselves how they are, which needs no catalog leader. */
 public final class Nodes {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
-  private final List<Member> members;
+  private final List<Member> listed;
   private final Map<NodeId, SqlAddress> announced = new ConcurrentHashMap<>();
-  private final Topology topology;
+  private final KnownLayout layout;
   private final Transport transport;
   private final Scheduler scheduler;
 
-  public Nodes(List<Member> members, Topology topology, Transport transport, Scheduler scheduler) {
-    this.members = members;
-    this.topology = topology;
+  public Nodes(List<Member> listed, KnownLayout layout, Transport transport, Scheduler scheduler) {
+    this.listed = listed;
+    this.layout = layout;
     this.transport = transport;
     this.scheduler = scheduler;
   }
 
   ClusterStatus status() {
+    List<Member> members = members();
     List<Optional<Health>> answers = ask(members, new HealthRequests.CheckHealth());
     return new ClusterStatus(
         IntStream.range(0, members.size())
@@ -104,7 +109,7 @@ public final class Nodes {
 
   /** Asks every node, and gives the answers that came in time. */
   <R> SequencedMap<NodeId, Optional<R>> askAll(Request<R> request) {
-    List<Member> asked = members;
+    List<Member> asked = members();
     List<Optional<R>> answers = ask(asked, request);
     var byNode = new LinkedHashMap<NodeId, Optional<R>>();
     for (int i = 0; i < asked.size(); i++) {
@@ -113,8 +118,32 @@ public final class Nodes {
     return byNode;
   }
 
+  /** The layout says which shard nodes there are, and this node's cluster file says the rest. */
+  private List<Member> members() {
+    ClusterLayout now = layout.get();
+    if (now.epoch() == 0) {
+      return listed;
+    }
+    var unlisted = new LinkedHashMap<>(Maps.uniqueIndex(now.machines(), Machine::id));
+    var members = new ArrayList<Member>();
+    for (Member member : listed) {
+      boolean shardNode =
+          member.kind() == NodeKind.PRODUCTION_SHARD || member.kind() == NodeKind.BRANCH_SHARD;
+      if (unlisted.remove(member.id()) != null || !shardNode) {
+        members.add(member);
+      }
+    }
+    unlisted
+        .values()
+        .forEach(machine ->
+            members.add(
+                new Member(
+                    machine.id(), machine.kind(), machine.address().host(), "", null, false)));
+    return members;
+  }
+
   private List<Member> ofKind(NodeKind kind) {
-    return members.stream().filter(member -> member.kind() == kind).toList();
+    return members().stream().filter(member -> member.kind() == kind).toList();
   }
 
   private <R> List<Optional<R>> ask(List<Member> nodes, Request<R> request) {
@@ -131,6 +160,7 @@ public final class Nodes {
   }
 
   private Health silent(Member member) {
+    Topology topology = layout.topology();
     List<List<NodeId>> groups =
         switch (member.kind()) {
           case PRODUCTION_SHARD -> topology.production();

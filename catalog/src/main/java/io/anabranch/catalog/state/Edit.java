@@ -5,6 +5,7 @@ import io.anabranch.base.WireTag;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.net.layout.ClusterLayout;
 import io.anabranch.protocol.DatabaseId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +98,10 @@ public sealed interface Edit {
   /** Takes a backup's schema and records, and its users beside those that have other names. */
   @WireTag(0xbac031)
   record TakeRecords(Schema schema, SavedRecords records) implements Edit {}
+
+  /** Replaces the layout. */
+  @WireTag(0x5c41e1)
+  record PutLayout(ClusterLayout layout) implements Edit {}
 
   /** Adds to the audit log. */
   @WireTag(0x29a7f4)

@@ -131,6 +131,7 @@ final class Replay {
         users = without(users, name);
         usersVersion++;
       }
+      case Edit.PutLayout put -> machines = state().machines().with(put.layout());
       case Edit.RaiseVersion raise -> machines = state().machines().with(raise.level());
       case Edit.RenumberUsers(long version) -> usersVersion = version;
       case Edit.Audit(AuditLog.Entry entry) ->

@@ -10,6 +10,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,6 +48,7 @@ final class Cluster implements AutoCloseable {
   private final Monitors monitors;
   private final List<Machine> replaced = new ArrayList<>();
   private final StringBuilder file = new StringBuilder();
+  private int spares;
   private int nextPort = FIRST_LOOPBACK_PORT;
 
   /** With a network, each node also gets a file system of its own. */
@@ -163,7 +166,7 @@ final class Cluster implements AutoCloseable {
   Machine replace(Machine dead) throws IOException {
     String id = dead.toString();
     Path settings = folder.resolve("replaced-" + replaced.size());
-    Path config = folder.resolve("cluster.toml");
+    Path config = configFile();
     Files.createDirectories(settings.resolve("logs"));
     Programs.run("cp", "-a", folder.resolve("credentials"), settings);
     Path oldData = folder.resolve("disks").resolve("replaced");
@@ -182,6 +185,35 @@ final class Cluster implements AutoCloseable {
     Programs.run(launcher, "config", "replace", config, id, "--host", host);
     machines.put(id, dead.movedTo(host, command(id, dead.side(), namespace, folder)));
     return old;
+  }
+
+  /** Puts another shard node into the cluster file, and starts it. */
+  Machine addSpare(Side side) throws IOException {
+    String id = side + "-spare-" + ++spares;
+    int before = file.length();
+    add(id, side, "shard");
+    Files.writeString(configFile(), file.substring(before), StandardOpenOption.APPEND);
+    Programs.run(launcher, "config", "credentials", configFile());
+    recover();
+    return machine(id);
+  }
+
+  void removeSpare(Machine spare) throws IOException {
+    spare.retire();
+    machines.remove(spare.toString());
+    Files.move(fileWithout(spare), configFile(), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Writes a second cluster file, which lacks one node. */
+  Path fileWithout(Machine node) throws IOException {
+    return Files.writeString(
+        folder.resolve("without-" + node + ".toml"),
+        Files.readString(configFile())
+            .replaceFirst("\\[\\[node]]\nid = '" + node + "'\n(.+\n)*", ""));
+  }
+
+  private Path configFile() {
+    return folder.resolve("cluster.toml");
   }
 
   /** Asks a machine whether it has caught up. */

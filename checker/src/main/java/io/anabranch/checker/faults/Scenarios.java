@@ -40,6 +40,7 @@ public final class Scenarios {
     }
     add("crash at " + DISARMING, stage -> abandonSwap(stage, Machine::kill));
     add("freeze at " + DISARMING, stage -> abandonSwap(stage, machine -> freeze(stage, machine)));
+    all.addAll(MoveFaults.all());
   }
 
   /** Returns the scenarios whose whole name matches the regular expression. */

@@ -81,6 +81,7 @@ public record Shape(
         requireNonNullElse(logRetention, ClusterFile.DEFAULT_LOG_RETENTION),
         placement,
         null,
+        null,
         all);
   }
 

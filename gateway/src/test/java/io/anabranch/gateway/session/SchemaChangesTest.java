@@ -31,7 +31,7 @@ class SchemaChangesTest {
   void aRequestGoesRoundACutLinkToTheCatalogsLeader() {
     for (NodeId id : List.of(LEADER, FOLLOWER)) {
       Transport replica = network.join(id, NodeKind.CATALOG);
-      replica.relay(Topology.CATALOG_GROUP, Set.of(LEADER, FOLLOWER), NodeKind.ANY);
+      replica.relay(Topology.CATALOG_GROUP, Set.of(LEADER, FOLLOWER)::contains, NodeKind.ANY);
       replica.serve(
           Topology.CATALOG_GROUP,
           DdlRequests.CancelDdl.class,

@@ -48,7 +48,7 @@ public final class AddressBook {
       Map<NodeId, Entry> entries,
       Map<NodeId, Integer> retired,
       Consumer<Map<NodeId, Entry>> changes) {
-    this.retired = Map.copyOf(retired);
+    this.retired = new ConcurrentHashMap<>(retired);
     this.entries = new ConcurrentHashMap<>(entries);
     this.changes = changes;
   }
@@ -80,6 +80,11 @@ public final class AddressBook {
 
   boolean isRetired(Identity identity) {
     return identity.generation() <= retired.getOrDefault(identity.peer().id(), -1);
+  }
+
+  void admit(NodeId id, Entry address) {
+    retired.remove(id);
+    learn(id, address);
   }
 
   synchronized void learn(NodeId id, Entry announced) {

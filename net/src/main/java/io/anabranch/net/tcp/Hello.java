@@ -8,7 +8,7 @@ import java.util.Map;
 /**
  * What the connecting node says first, inside TLS.
  *
- * @param layout a digest of the topology, on which both nodes must agree
+ * @param layout a digest of the topology's shape, on which both nodes must agree
  * @param port where the connecting node itself listens
  * @param replacements the later generations that it knows of, since a disk may forget them
  */

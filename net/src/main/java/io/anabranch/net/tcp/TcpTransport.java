@@ -1,5 +1,6 @@
 package io.anabranch.net.tcp;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
@@ -11,6 +12,7 @@ import io.anabranch.net.Envelope;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Message;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.Peer;
 import io.anabranch.net.Request;
 import io.anabranch.net.ServingTransport;
 import io.anabranch.net.Topology;
@@ -72,7 +74,7 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
     int cores = Runtime.getRuntime().availableProcessors();
     long layout =
         Hashing.farmHashFingerprint64()
-            .hashBytes(Wire.encode(Topology.class, topology).array())
+            .hashBytes(Wire.encode(Topology.Shape.class, topology.shape()).array())
             .asLong();
     endpoint =
         new Endpoint(
@@ -90,7 +92,7 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
                   return Done.DONE;
                 }),
             new Callers(),
-            fellowsOf(self(), topology),
+            Sets.newConcurrentHashSet(fellowsOf(self(), topology)),
             new AtomicBoolean(),
             this::checkConnections);
   }
@@ -102,6 +104,14 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
         .flatMap(List::stream)
         .filter(node -> !node.equals(self))
         .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Lets in a shard node that this one's cluster file may lack. */
+  public void admit(Peer node, AddressBook.Entry address) {
+    endpoint.addresses().admit(node.id(), address);
+    if (node.kind() == kind() && !node.id().equals(self())) {
+      endpoint.fellows().add(node.id());
+    }
   }
 
   /** Returns whether this node has been refused, because another machine has its place. */

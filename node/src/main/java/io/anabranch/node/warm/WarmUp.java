@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -74,7 +74,7 @@ public final class WarmUp implements AutoCloseable {
    * Waits until the replicas are busy, and then has the code of writes compiled, with time that the
    * node can spare. They count as cold meanwhile. A node that leads is warmed by its own work.
    */
-  public synchronized void compileOnceBusy(List<RaftGroup<?>> replicas) {
+  public synchronized void compileOnceBusy(Collection<RaftGroup<?>> replicas) {
     undecided = true;
     lookLater(replicas);
   }
@@ -94,13 +94,14 @@ public final class WarmUp implements AutoCloseable {
     scheduler.await(last);
   }
 
-  private void lookLater(List<RaftGroup<?>> replicas) {
+  private void lookLater(Collection<RaftGroup<?>> replicas) {
     long before = entries(replicas);
     boolean caughtUp = replicas.stream().allMatch(replica -> replica.status().caughtUp());
     scheduler.after(LOOK).thenRun(() -> look(replicas, entries(replicas) - before, caughtUp));
   }
 
-  private synchronized void look(List<RaftGroup<?>> replicas, long newEntries, boolean caughtUp) {
+  private synchronized void look(
+      Collection<RaftGroup<?>> replicas, long newEntries, boolean caughtUp) {
     if (closed) {
       return;
     }
@@ -123,7 +124,7 @@ public final class WarmUp implements AutoCloseable {
     }
   }
 
-  private void repeat(LeaderRehearsal rehearsal, List<RaftGroup<?>> replicas, long start) {
+  private void repeat(LeaderRehearsal rehearsal, Collection<RaftGroup<?>> replicas, long start) {
     int rounds = 0;
     boolean warm = false;
     while (!warm && scheduler.nanos() - start < LONGEST.toNanos()) {
@@ -158,11 +159,11 @@ public final class WarmUp implements AutoCloseable {
         Thread.ofPlatform().daemon().name("rehearsal").priority(priority)::start);
   }
 
-  private static long entries(List<RaftGroup<?>> replicas) {
+  private static long entries(Collection<RaftGroup<?>> replicas) {
     return replicas.stream().mapToLong(replica -> replica.status().lastIndex()).sum();
   }
 
-  private static boolean leadsAny(List<RaftGroup<?>> replicas) {
+  private static boolean leadsAny(Collection<RaftGroup<?>> replicas) {
     return replicas.stream().anyMatch(replica -> replica.status().role() == RaftStatus.Role.LEADER);
   }
 

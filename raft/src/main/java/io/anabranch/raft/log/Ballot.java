@@ -1,5 +1,6 @@
 package io.anabranch.raft.log;
 
+import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     gate
  * @param snapshot where the last snapshot was taken, saved before it is installed
  * @param stoppedAt where the log ended when the stop token was written
+ * @param membership the latest that it has learned, or null if the group has never changed
  */
 public record Ballot(
     long term,
@@ -20,19 +22,22 @@ public record Ballot(
     @Nullable Position snapshot,
     @Nullable Position stoppedAt,
     @Nullable GroupId groupId,
-    @Nullable Landmarks landmarks) {
-  static final Ballot BLANK = new Ballot(0, null, null, false, null, null, null, null);
+    @Nullable Landmarks landmarks,
+    @Nullable Membership membership) {
+  static final Ballot BLANK = new Ballot(0, null, null, false, null, null, null, null, null);
 
   public Landmarks savedLandmarks() {
     return landmarks == null ? Landmarks.NONE : landmarks;
   }
 
   public Ballot withVote(long newTerm, @Nullable NodeId vote) {
-    return new Ballot(newTerm, vote, null, diverged, snapshot, null, groupId, landmarks);
+    return new Ballot(
+        newTerm, vote, null, diverged, snapshot, null, groupId, landmarks, membership);
   }
 
   public Ballot withStopToken(long token, Position last) {
-    return new Ballot(term, votedFor, token, diverged, snapshot, last, groupId, landmarks);
+    return new Ballot(
+        term, votedFor, token, diverged, snapshot, last, groupId, landmarks, membership);
   }
 
   /** Returns the stop token, unless the log that ends here has lost entries since the stop. */
@@ -53,18 +58,32 @@ public record Ballot(
         value ? null : snapshot,
         stoppedAt,
         groupId,
-        value ? null : landmarks);
+        value ? null : landmarks,
+        membership);
   }
 
   public Ballot withSnapshot(Position position) {
-    return new Ballot(term, votedFor, stopToken, diverged, position, stoppedAt, groupId, landmarks);
+    return new Ballot(
+        term, votedFor, stopToken, diverged, position, stoppedAt, groupId, landmarks, membership);
   }
 
   public Ballot withGroupId(GroupId id) {
-    return new Ballot(term, votedFor, stopToken, diverged, snapshot, stoppedAt, id, landmarks);
+    return new Ballot(
+        term, votedFor, stopToken, diverged, snapshot, stoppedAt, id, landmarks, membership);
   }
 
   public Ballot withLandmarks(Landmarks known) {
-    return new Ballot(term, votedFor, stopToken, diverged, snapshot, stoppedAt, groupId, known);
+    return new Ballot(
+        term, votedFor, stopToken, diverged, snapshot, stoppedAt, groupId, known, membership);
+  }
+
+  /** A stop token holds only among the members that it was left with. */
+  public Ballot withMembership(Membership next) {
+    return new Ballot(term, votedFor, null, diverged, snapshot, null, groupId, landmarks, next);
+  }
+
+  /** Returns the saved membership, unless the given one is later. */
+  public Membership membershipOr(Membership given) {
+    return membership == null || given.isAfter(membership) ? given : membership;
   }
 }

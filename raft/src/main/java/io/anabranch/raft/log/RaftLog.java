@@ -86,9 +86,10 @@ public final class RaftLog {
     this.owner = owner;
     this.scheduler = scheduler;
     tuning = config.tuning();
-    boolean hasPeers = config.members().size() > 1;
+
     ballotFile = new BallotFile(disk);
     ballot = ballotFile.ballot();
+    boolean hasPeers = !ballot.membershipOr(config.membership()).votersBut(config.self()).isEmpty();
     Position stoppedAt = ballot.stoppedAt();
     boolean stateHasAll = stoppedAt != null && stoppedAt.index() <= applied;
     segments =

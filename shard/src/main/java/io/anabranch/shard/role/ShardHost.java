@@ -4,10 +4,12 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.net.NodeId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -76,4 +78,7 @@ public interface ShardHost {
    * history than the shard's.
    */
   boolean inGroup();
+
+  /** Returns the replicas that vote now, in the same order on each. Any thread. */
+  List<NodeId> voters();
 }

@@ -10,6 +10,7 @@ import io.anabranch.shard.term.PeerRequests.Digests;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class DigestComparison {
   private final long index;
   private final Digest own;
   private final long deadlineNanos;
+  private final List<NodeId> peers;
   private final int majority;
   private final Map<NodeId, Digest> noted = new LinkedHashMap<>();
   private final CompletableFuture<Agreement> result = new CompletableFuture<>();
@@ -53,7 +55,8 @@ public final class DigestComparison {
     this.index = index;
     this.own = own;
     deadlineNanos = shard.scheduler().nanos() + patience.toNanos();
-    majority = BuildQuorum.MAJORITY.of(shard.peers().size() + 1);
+    peers = shard.peers();
+    majority = BuildQuorum.MAJORITY.of(peers.size() + 1);
   }
 
   /** Gives peers some time to reach the entry, and completes as soon as a majority agrees. */
@@ -89,7 +92,7 @@ public final class DigestComparison {
   }
 
   private CompletableFuture<Agreement> start() {
-    shard.peers().forEach(peer -> ask(peer, LOOK_AGAIN));
+    peers.forEach(peer -> ask(peer, LOOK_AGAIN));
     return result;
   }
 
@@ -121,7 +124,7 @@ public final class DigestComparison {
     if (agreed) {
       result.complete(Agreement.AGREED);
     }
-    if (++ended == shard.peers().size()) {
+    if (++ended == peers.size()) {
       result.complete(judge(agreed));
     }
   }

@@ -11,7 +11,7 @@ import java.util.Map;
  */
 public final class DiskWatch {
   /** The room that is kept for the log, for compaction, and for deleting. */
-  static final long RESERVE_BYTES = 256 << 20;
+  public static final long RESERVE_BYTES = 256 << 20;
 
   /** Below this a leader refuses even deletes, whatever its peers have. */
   static final long FLOOR_BYTES = 64 << 20;

@@ -5,6 +5,8 @@ import io.anabranch.base.Wire;
 import io.anabranch.net.CallException;
 import io.anabranch.net.History;
 import io.anabranch.net.Mark;
+import io.anabranch.net.Membership;
+import io.anabranch.net.NodeId;
 import io.anabranch.raft.RaftException;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftStatus;
@@ -154,5 +156,15 @@ final class FakeLog implements RaftGroup<Long> {
   @Override
   public void close() {
     throw new AssertionError("no part of a commit");
+  }
+
+  @Override
+  public CompletableFuture<Optional<Membership>> reconfigure(long order, List<NodeId> voters) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Membership membership() {
+    throw new UnsupportedOperationException();
   }
 }

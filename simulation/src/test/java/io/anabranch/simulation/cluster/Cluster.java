@@ -18,6 +18,8 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
+import io.anabranch.net.layout.ClusterLayout;
+import io.anabranch.net.layout.KnownLayout;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.client.ClusterClient;
 import io.anabranch.query.run.MemoryBudget;
@@ -29,6 +31,7 @@ import io.anabranch.simulation.SimulatedNetwork;
 import io.anabranch.simulation.SimulatedProcess;
 import io.anabranch.simulation.World;
 import io.anabranch.store.Storage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -136,7 +139,14 @@ final class Cluster implements AutoCloseable {
             .toList();
     Catalog catalog =
         Catalog.start(
-            new CatalogSettings(machine.folder(), topology, members, ADMIN, 64 << 20, 64 << 20),
+            new CatalogSettings(
+                machine.folder(),
+                new KnownLayout(ClusterLayout.founding(topology, List.of()), _ -> {}),
+                Duration.ofMinutes(10),
+                members,
+                ADMIN,
+                64 << 20,
+                64 << 20),
             transport,
             process,
             machine::openRaft);

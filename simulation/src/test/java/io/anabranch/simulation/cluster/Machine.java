@@ -109,7 +109,7 @@ final class Machine {
             config.folder(),
             config.group(),
             config.self(),
-            config.members(),
+            config.membership().voters(),
             config.preferredLeader(),
             SMALL_LOG);
     try {

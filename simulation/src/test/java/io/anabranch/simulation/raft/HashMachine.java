@@ -178,6 +178,11 @@ final class HashMachine implements StateMachine<Long> {
   }
 
   @Override
+  public long logBytesForAbsentPeer() {
+    return member.logBytesForAbsentPeer;
+  }
+
+  @Override
   public long durableIndex() {
     return member.durable.applied();
   }

@@ -1,5 +1,6 @@
 package io.anabranch.simulation.raft;
 
+import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
@@ -18,12 +19,13 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** One machine of a group: what outlives its processes. */
 final class Member {
-  private record Image(SimulatedDisk disk, State state) {}
+  private record Image(SimulatedDisk disk, State state, Membership told) {}
 
   /** What is wrong with the state's files, in a part that applying commands does not read. */
   enum Damage {
@@ -47,6 +49,7 @@ final class Member {
   Duration longestDowntime = Duration.ofSeconds(3);
   Damage damage = Damage.NONE;
   int checkpoints;
+  long logBytesForAbsentPeer;
   boolean shortOfDisk;
   StateMachine.Room room = StateMachine.Room.BESIDE_THE_STATE;
   int unfinishedWork;
@@ -54,6 +57,13 @@ final class Member {
   boolean writing = true;
   boolean needsInstall;
   boolean stoppedCleanly;
+  Consumer<String> atFailpoint = _ -> {};
+
+  /** The membership that its node has on disk, beside the replica. */
+  Membership told;
+
+  /** Whether it stays down after a crash. */
+  boolean retired;
 
   /** What happens to the disk between this life and the next. */
   Runnable whileDown = () -> {};
@@ -64,13 +74,20 @@ final class Member {
     this.history = history;
     this.config = config;
     id = config.self();
+    told = config.membership();
     disk = new SimulatedDisk(world);
-    images.add(new Image(disk.image(), durable));
+    images.add(new Image(disk.image(), durable, told));
   }
 
   /** Makes the members of a group, with limits drawn at random. */
   static List<Member> group(World world, SimulatedNetwork network, History history, int size) {
-    var ids = IntStream.range(0, size).mapToObj(i -> new NodeId("n" + i)).toList();
+    return group(world, network, history, size, 0);
+  }
+
+  /** Makes more machines too, which are not among the founders. */
+  static List<Member> group(
+      World world, SimulatedNetwork network, History history, int size, int spares) {
+    var ids = IntStream.range(0, size + spares).mapToObj(i -> new NodeId("n" + i)).toList();
     var tuning =
         new RaftTuning(
             world.pick(List.of(64, 256)),
@@ -85,7 +102,13 @@ final class Member {
                 world,
                 network,
                 history,
-                new RaftConfig(world.folder().resolve(id.name()), 0, id, ids, preferred, tuning)))
+                new RaftConfig(
+                    world.folder().resolve(id.name()),
+                    0,
+                    id,
+                    Membership.founding(ids.subList(0, size)),
+                    () -> Optional.ofNullable(preferred),
+                    tuning)))
         .toList();
   }
 
@@ -106,18 +129,27 @@ final class Member {
     process.stallWithChance(writing ? world.pick(List.of(0.0, 0.001, 0.01)) : 0);
     process.onCrash(
         () -> world.after(world.between(Duration.ofMillis(1), longestDowntime), this::restart));
+    process.onFailpoint(atFailpoint);
     machine = new HashMachine(world, history, this, process);
     stoppedCleanly = false;
     Transport transport = network.join(process, id, NodeKind.PRODUCTION_SHARD);
-    transport.relay(config.group(), Set.copyOf(config.members()), NodeKind.ANY);
+    transport.relay(config.group(), config.membership().voters()::contains, NodeKind.ANY);
     try {
-      machine.open(config, transport, disk.mount(process));
+      machine.open(
+          new RaftConfig(
+              config.folder(), config.group(), id, told, config.preference(), config.tuning()),
+          transport,
+          disk.mount(process));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   private void restart() {
+    if (retired) {
+      world.after(Duration.ofMillis(200), this::restart);
+      return;
+    }
 
     if (world.chance(0.7)) {
       disk.losePower();
@@ -126,6 +158,20 @@ final class Member {
       takeImage();
     }
     start();
+  }
+
+  /** Deletes the replica, as its node does when it learns that it has been removed. */
+  void deleteReplica(Membership without) {
+    takeImage();
+    whileDown =
+        () -> {
+          restore(images.getFirst());
+          told = without;
+          markLoss();
+        };
+    wholeAtLength = Long.MAX_VALUE;
+    retired = true;
+    process.crash();
   }
 
   void stopCleanly() {
@@ -142,7 +188,7 @@ final class Member {
   }
 
   void takeImage() {
-    images.add(new Image(disk.image(), durable));
+    images.add(new Image(disk.image(), durable, told));
   }
 
   /** Goes down, and comes back with an earlier disk, of which the first is empty. */
@@ -167,13 +213,14 @@ final class Member {
 
   /** Copies the disk, and returns what puts that copy in its place. */
   Runnable copyDisk() {
-    var image = new Image(disk.image(), durable);
+    var image = new Image(disk.image(), durable, told);
     return () -> restore(image);
   }
 
   private void restore(Image image) {
     disk = image.disk().image();
     durable = image.state();
+    told = image.told();
   }
 
   void forgetSinceLastImage() {

@@ -18,7 +18,7 @@ class RaftSimulationTest {
   void keepsEveryAcknowledgedCommandAndRecovers() {
     Seeds.run(
         10_000,
-        world -> world.run(Duration.ofMinutes(5), new Scenario(world)::play),
+        world -> world.run(Duration.ofMinutes(5), new Scenario(world, 0)::play),
         "snapshot",
         "rewind",
         "old disk",
@@ -31,20 +31,49 @@ class RaftSimulationTest {
         "read");
   }
 
+  /** Removed replicas run on, or return with old disks, beside the same faults. */
+  @Test
+  void doesSoWhileItsReplicasMove() {
+    Seeds.run(
+        3_000,
+        world ->
+            world.run(
+                Duration.ofMinutes(5), new Scenario(world, world.pick(List.of(1, 2, 3)))::play),
+        "move",
+        "move given up",
+        "move undone",
+        "fault at move.adding",
+        "fault at move.promoting",
+        "fault at move.removing",
+        "snapshot",
+        "old disk",
+        "empty disk",
+        "old disk of a removed replica");
+  }
+
   private static final class Scenario {
     private final World world;
     private final SimulatedNetwork network;
     private final History history;
     private final List<Member> members;
+    private final int size;
+    private final Mover mover;
+    private boolean healing;
 
-    Scenario(World world) {
+    Scenario(World world, int spares) {
       this.world = world;
       network = new SimulatedNetwork(world);
       history = new History(world);
-      members = Member.group(world, network, history, world.pick(List.of(1, 3, 3, 3, 3, 3, 5, 5)));
+      size = world.pick(List.of(1, 3, 3, 3, 3, 3, 5, 5));
+      members = Member.group(world, network, history, size, spares);
+      mover = new Mover(world, members);
     }
 
     void play(Scheduler director) {
+      if (members.size() > size) {
+        members.forEach(member -> member.atFailpoint = point -> strikeAtStep(member, point));
+        world.after(Duration.ofMillis(1), mover::run);
+      }
       members.forEach(Member::start);
       network.loseWithChance(world.pick(List.of(0.0, 0.0, 0.01, 0.1)));
       // Each run has its own mix, because one kind of fault can hide what another would show.
@@ -59,6 +88,29 @@ class RaftSimulationTest {
         }
       }
       recover(director);
+    }
+
+    /** The fault comes as the step is saved, is on its way, or has reached only some. */
+    private void strikeAtStep(Member leader, String point) {
+      if (point.startsWith("move.") && !healing && world.chance(0.2)) {
+        world.count("fault at " + point);
+        Member victim = world.chance(0.5) ? leader : world.pick(mover.involved());
+        List<Runnable> faults =
+            List.of(
+                () -> victim.process.crash(),
+                victim::stopCleanly,
+                () -> isolate(victim, length()),
+                () -> victim.process.pause(length()),
+                this::split,
+                () -> ifOthersAreWhole(victim, victim::rollBack));
+        world.after(
+            world.between(Duration.ofNanos(1000), Duration.ofMillis(10)),
+            () -> {
+              if (victim.process.alive()) {
+                world.pick(faults).run();
+              }
+            });
+      }
     }
 
     private Member victim() {
@@ -158,8 +210,14 @@ class RaftSimulationTest {
 
     /** No protocol survives the loss of a majority's data. */
     private void ifOthersAreWhole(Member member, Runnable loss) {
-      if (members.stream().filter(other -> other == member || !other.whole()).count()
-          <= members.size() / 2) {
+      List<Member> involved = mover.involved();
+      if (members.stream()
+              .filter(other -> other == member || (involved.contains(other) && !other.whole()))
+              .count()
+          <= size / 2) {
+        if (!involved.contains(member)) {
+          world.count("old disk of a removed replica");
+        }
         loss.run();
       }
     }
@@ -169,16 +227,18 @@ class RaftSimulationTest {
     }
 
     private void recover(Scheduler director) {
+      healing = true;
       network.loseWithChance(0);
       director.sleep(Duration.ofSeconds(5));
       long before = history.acknowledged();
       within(director, "a healed group takes writes", () -> history.acknowledged() > before);
+      within(director, "the last move ends", mover::finish);
       members.forEach(member -> member.writing = false);
       within(
           director,
           "every replica catches up",
           () ->
-              members.stream()
+              mover.involved().stream()
                   .allMatch(member ->
                       member.machine.group().status().caughtUp()
                           && member.machine.state().count() == history.length()));

@@ -1,0 +1,114 @@
+package io.anabranch.catalog.moves;
+
+import com.google.common.collect.Maps;
+import io.anabranch.base.Scheduler;
+import io.anabranch.catalog.state.Bystander;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.layout.ClusterLayout;
+import io.anabranch.net.layout.Machine;
+import io.anabranch.net.layout.ShardLayout;
+import io.anabranch.protocol.control.LayoutRequests;
+import io.anabranch.protocol.control.LayoutRequests.Room;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/** Watches the shard nodes, and plans new places for the replicas of one that stays silent. */
+public final class Healer {
+  private static final Duration INTERVAL = Duration.ofSeconds(5);
+
+  /**
+   * If more than one node in so many is silent, the network or a zone has failed, and will return.
+   */
+  private static final int NODES_PER_LOSS = 20;
+
+  private static final long RESERVE_BYTES = 1L << 30;
+
+  private final Layouts layouts;
+  private final Scheduler scheduler;
+  private final Duration rebuildAfter;
+  private final Map<NodeId, Long> silentSinceNanos = new ConcurrentHashMap<>();
+
+  public Healer(Layouts layouts, Scheduler scheduler, Duration rebuildAfter) {
+    this.layouts = layouts;
+    this.scheduler = scheduler;
+    this.rebuildAfter = rebuildAfter;
+  }
+
+  /** Returns the shard nodes that did not answer last time. */
+  public Set<NodeId> silent() {
+    return Set.copyOf(silentSinceNanos.keySet());
+  }
+
+  /** Waits a few seconds, and takes one look. */
+  public void look() {
+    scheduler.sleep(INTERVAL);
+    List<Machine> machines = layouts.latest().machines();
+    Map<Machine, Room> rooms = layouts.ask(machines, new LayoutRequests.ReadRoom());
+    long now = scheduler.nanos();
+    Set<NodeId> silent =
+        machines.stream()
+            .filter(machine -> !rooms.containsKey(machine))
+            .map(Machine::id)
+            .collect(Collectors.toSet());
+    silentSinceNanos.keySet().retainAll(silent);
+    silent.forEach(node -> silentSinceNanos.putIfAbsent(node, now));
+    Set<NodeId> lost =
+        Maps.filterValues(silentSinceNanos, since -> now - since >= rebuildAfter.toNanos())
+            .keySet();
+    if (!lost.isEmpty()) {
+      layouts.update(
+          layout ->
+              Layouts.CLUSTERS.stream()
+                  .flatMap(kind -> heal(layout, kind, rooms, lost).stream())
+                  .toList(),
+          draft ->
+              draft.audit(Bystander.SYSTEM_USER, "config.rebuild", "cluster", "silent: " + lost));
+    }
+  }
+
+  static List<ShardLayout> heal(
+      ClusterLayout layout, NodeKind kind, Map<Machine, Room> answers, Set<NodeId> lost) {
+    List<Machine> machines = layout.machinesOf(kind);
+    List<ShardLayout> shards = layout.shardsOf(kind);
+    Map<Machine, Room> rooms = Maps.filterKeys(answers, machine -> machine.kind() == kind);
+    Set<NodeId> needed =
+        shards.stream().flatMap(shard -> shard.planned().stream()).collect(Collectors.toSet());
+    List<NodeId> missed =
+        machines.stream()
+            .filter(machine -> !rooms.containsKey(machine))
+            .map(Machine::id)
+            .filter(needed::contains)
+            .toList();
+    if (missed.size() > Math.max(1, machines.size() / NODES_PER_LOSS)) {
+      return shards;
+    }
+    var sizes = new HashMap<Integer, Long>();
+    var room = new HashMap<NodeId, Long>();
+    rooms.forEach((machine, its) -> {
+      its.replicaBytes().forEach((shard, bytes) -> sizes.merge(shard, bytes, Math::max));
+      // A merge that rewrites its tables needs as much again.
+      room.put(machine.id(), (its.freeBytes() - RESERVE_BYTES) / 2);
+    });
+    for (int shard = 0; shard < shards.size(); shard++) {
+      long bytes = sizes.getOrDefault(shard, 0L);
+      shards
+          .get(shard)
+          .arriving()
+          .forEach(node -> room.computeIfPresent(node, (_, free) -> free - bytes));
+    }
+    for (NodeId node : missed) {
+      if (lost.contains(node)) {
+        shards =
+            new Planner(machines, shards)
+                .rebuild(node, room, shard -> sizes.getOrDefault(shard, 0L));
+      }
+    }
+    return shards;
+  }
+}

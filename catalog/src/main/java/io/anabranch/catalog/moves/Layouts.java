@@ -1,0 +1,145 @@
+package io.anabranch.catalog.moves;
+
+import com.google.common.collect.ImmutableMap;
+import io.anabranch.base.Futures;
+import io.anabranch.base.Scheduler;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Edit;
+import io.anabranch.catalog.state.Term;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Request;
+import io.anabranch.net.Topology;
+import io.anabranch.net.Transport;
+import io.anabranch.net.layout.ClusterLayout;
+import io.anabranch.net.layout.KnownLayout;
+import io.anabranch.net.layout.Machine;
+import io.anabranch.net.layout.ShardLayout;
+import io.anabranch.protocol.control.LayoutRequests;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The layout as the catalog's leader reads and changes it. Its methods block. */
+public final class Layouts {
+  static final List<NodeKind> CLUSTERS = List.of(NodeKind.PRODUCTION_SHARD, NodeKind.BRANCH_SHARD);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final Term term;
+  private final KnownLayout known;
+  private final Transport transport;
+  private final Scheduler scheduler;
+
+  public Layouts(Term term, KnownLayout known, Transport transport, Scheduler scheduler) {
+    this.term = term;
+    this.known = known;
+    this.transport = transport;
+    this.scheduler = scheduler;
+  }
+
+  public ClusterLayout latest() {
+    return in(term.state());
+  }
+
+  /** Takes any later layout from the nodes, which a catalog that was put back has forgotten. */
+  public void catchUp() {
+    ClusterLayout layout = latest();
+    ask(layout.machines(), new LayoutRequests.ReadLayout(layout.epoch()))
+        .forEach((node, answer) -> {
+          if (answer.layout() != null && transport.kind().believes(node.kind())) {
+            known.offer(answer.layout());
+          }
+        });
+  }
+
+  /** Returns those of the machines that are new to the cluster and do not answer. */
+  public List<NodeId> absentNewcomers(List<Machine> wanted) {
+    Set<NodeId> present = ids(latest().machines());
+    List<Machine> added =
+        wanted.stream().filter(machine -> !present.contains(machine.id())).toList();
+    Set<Machine> answered = ask(added, new LayoutRequests.ReadRoom()).keySet();
+    return added.stream().filter(machine -> !answered.contains(machine)).map(Machine::id).toList();
+  }
+
+  /** Plans for just these shard nodes, from where the replicas are now. */
+  public void plan(Draft draft, List<Machine> wanted) {
+    ClusterLayout layout = in(draft.state());
+    Set<NodeId> kept = ids(wanted);
+    List<Machine> machines =
+        Stream.concat(
+                wanted.stream(),
+                layout.machines().stream()
+                    .filter(machine -> !kept.contains(machine.id()))
+                    .map(Machine::drained))
+            .toList();
+    var shards = new ArrayList<ShardLayout>();
+    for (NodeKind kind : CLUSTERS) {
+      List<Machine> own = machines.stream().filter(machine -> machine.kind() == kind).toList();
+      List<ShardLayout> present =
+          layout.shardsOf(kind).stream()
+              .map(shard ->
+                  shard.arriving().isEmpty()
+                      ? shard
+                      : shard.withPlan(
+                          shard.move() != null && kept.containsAll(shard.move().voters())
+                              ? shard.move().voters()
+                              : shard.settled().voters()))
+              .toList();
+      shards.addAll(new Planner(own, present).rebalance());
+    }
+    draft.add(new Edit.PutLayout(layout.next(machines, shards)));
+  }
+
+  /** Logs what a function makes of the shards if that differs, and then a note with it. */
+  void update(Function<ClusterLayout, List<ShardLayout>> change, Consumer<Draft> note) {
+    term.update(draft -> {
+      ClusterLayout layout = in(draft.state());
+      List<ShardLayout> shards = change.apply(layout);
+      if (!shards.equals(layout.shards())) {
+        draft.add(new Edit.PutLayout(layout.next(layout.machines(), shards)));
+        note.accept(draft);
+      }
+    });
+  }
+
+  /** Sends a layout to every node. One that misses it learns it from another. */
+  void post(ClusterLayout layout) {
+    known.offer(layout);
+    transport.knownNodes().stream()
+        .sorted(Comparator.comparing(NodeId::name))
+        .forEach(node ->
+            transport.call(
+                node, Topology.NODE_GROUP, new LayoutRequests.PostLayout(layout), TIMEOUT));
+  }
+
+  /** Returns the answers that come in time. */
+  <R> Map<Machine, R> ask(List<Machine> machines, Request<R> request) {
+    return ImmutableMap.copyOf(
+        scheduler.await(
+            Futures.successes(
+                machines.stream()
+                    .map(machine ->
+                        transport
+                            .call(machine.id(), Topology.NODE_GROUP, request, TIMEOUT)
+                            .thenApply(answer -> Map.entry(machine, answer)))
+                    .toList())));
+  }
+
+  private ClusterLayout in(CatalogState state) {
+    ClusterLayout logged = state.machines().layout();
+    ClusterLayout heard = known.get();
+    return logged != null && logged.epoch() >= heard.epoch() ? logged : heard;
+  }
+
+  private static Set<NodeId> ids(List<Machine> machines) {
+    return machines.stream().map(Machine::id).collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,113 @@
+package io.anabranch.catalog.moves;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Topology;
+import io.anabranch.net.layout.ClusterLayout;
+import io.anabranch.net.layout.Machine;
+import io.anabranch.net.layout.ShardLayout;
+import io.anabranch.net.tcp.AddressBook;
+import io.anabranch.protocol.control.LayoutRequests.Room;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PlannerTest {
+  private static final NodeKind KIND = NodeKind.PRODUCTION_SHARD;
+  private static final long GIGABYTE = 1L << 30;
+
+  @ParameterizedTest
+  @CsvSource({
+    "12, 3, 6, 18",
+    "12, 3, 4, 6",
+    "12, 6, 3, 18",
+    "12, 6, 6, 0",
+    "48, 9, 12, 36",
+    "480, 720, 1440, 720"
+  })
+  void movesTheFewestReplicasAndKeepsZonesApart(int shards, int before, int after, int moves) {
+    List<Machine> machines =
+        IntStream.range(0, Math.max(before, after))
+            .mapToObj(i -> i < after ? machine(i) : machine(i).drained())
+            .toList();
+    Map<NodeId, Machine> byId = Maps.uniqueIndex(machines, Machine::id);
+    List<ShardLayout> planned =
+        new Planner(machines, layout(shards, before).shardsOf(KIND)).rebalance();
+    assertThat(planned).flatMap(ShardLayout::arriving).hasSize(moves);
+    for (ShardLayout shard : planned) {
+      assertThat(shard.planned())
+          .map(byId::get)
+          .noneMatch(Machine::draining)
+          .map(Machine::zone)
+          .doesNotHaveDuplicates();
+    }
+    assertThat(new Planner(machines, planned).rebalance()).as("planned again").isEqualTo(planned);
+  }
+
+  @Test
+  void aNodeTakesPartInTwoMovesAtATime() {
+    ClusterLayout three = layout(12, 3);
+    List<Machine> six = layout(12, 6).machines();
+    ClusterLayout planned = three.next(six, new Planner(six, three.shardsOf(KIND)).rebalance());
+    assertThat(MoveDriver.startMoves(planned, Set.of()))
+        .filteredOn(shard -> shard.move() != null)
+        .hasSize(2);
+  }
+
+  @Test
+  void aLostNodeIsRebuiltInItsZone() {
+    assertThat(arrivals(6, 100 * GIGABYTE, 0)).hasSize(6).containsOnly(id(3));
+    assertThat(arrivals(4, 100 * GIGABYTE, 1)).as("with no other node in its zone").isEmpty();
+  }
+
+  @Test
+  void onlyAsManyReplicasAreRebuiltAsFit() {
+    assertThat(arrivals(6, 5 * GIGABYTE, 0)).hasSize(2);
+  }
+
+  @Test
+  void nothingMovesWhenSeveralNodesVanish() {
+    assertThat(arrivals(6, 100 * GIGABYTE, 0, 4)).isEmpty();
+  }
+
+  private static List<NodeId> arrivals(int nodes, long freeBytes, int... silent) {
+    ClusterLayout layout = layout(12, nodes);
+    Set<NodeId> lost = IntStream.of(silent).mapToObj(PlannerTest::id).collect(Collectors.toSet());
+    var room = new Room(freeBytes, Maps.toMap(IntStream.range(0, 12).iterator(), _ -> GIGABYTE));
+    Map<Machine, Room> rooms =
+        Maps.toMap(
+            layout.machines().stream().filter(machine -> !lost.contains(machine.id())).iterator(),
+            _ -> room);
+    return Healer.heal(layout, KIND, rooms, lost).stream()
+        .flatMap(shard -> shard.arriving().stream())
+        .toList();
+  }
+
+  private static ClusterLayout layout(int shards, int nodes) {
+    List<List<NodeId>> groups =
+        IntStream.range(0, shards)
+            .map(shard -> shard % (nodes / 3) * 3)
+            .mapToObj(first -> List.of(id(first), id(first + 1), id(first + 2)))
+            .toList();
+    return ClusterLayout.founding(
+        new Topology(groups, groups, List.of()),
+        IntStream.range(0, nodes).mapToObj(PlannerTest::machine).toList());
+  }
+
+  private static Machine machine(int number) {
+    return new Machine(
+        id(number), KIND, "zone" + number % 3, new AddressBook.Entry("host", 1, 1), false);
+  }
+
+  private static NodeId id(int number) {
+    return new NodeId("n" + number);
+  }
+}

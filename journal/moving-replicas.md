@@ -1,0 +1,40 @@
+# Moving replicas
+
+**The problem.** Members were fixed in four places: Raft's configuration, a rule that every node applied to the cluster file, the folder's label, and the greeting. A cluster could not grow, shrink or heal.
+
+## Where the members are kept
+
+| option | for | against |
+| --- | --- | --- |
+| Entries in the log, as in the Raft thesis | Well known | They must be undone with a truncated log, and carried by snapshots. Worse, our restart gate trusts no disk, and runs before any log arrives. It would ask the wrong peers |
+| In the ballot, stamped with term and number, as in MongoDB's logless reconfiguration | Any message may carry them, so the gate learns them from its own probes | The leader must check for itself that the last step is with a majority, and that what was committed before it is too |
+
+The second was built. MongoDB's leader restamps the members at each election. Ours does so only when it is asked for a change, so a failover costs no further sync.
+
+Joint consensus would keep two of three enough during the swap. Single steps need three of four for about 100 ms. So the learner is promoted only while all that stay are sound, and a leader that is to leave hands over first.
+
+**Stop tokens** relied on a restart always meeting the holder. With changing members it need not: the holder could be removed while cut off, and later vouch for a restored image. So a removal waits for all three that stay, and a token holds only under the members that it was left with.
+
+## Where the layout is kept
+
+The first idea was to let a new node work out its replicas from its file, as before. Three nodes that are added together would then find each other empty, and found a second copy of a shard. So an empty folder asks. Only the first catalog node works a layout out,
+and only if the other catalog nodes and most of production have none.
+
+Redirects from the shards would not reach a gateway all of whose known replicas have gone. So the catalog posts each layout, and every node asks one random node a second. A layout can be stale, or come from a copy of the cluster, so it only closes a replica. Deleting takes the leader's word.
+
+**What grows with the cluster**, by estimate. At rest a node sends one question a second and answers about one, and the catalog asks each shard node every 5 s: 576 small calls a second for twice 1,440 nodes.
+But a layout travels whole. For 480 shards on that many nodes it is about 300 KB, so each wave of moves makes the catalog send about 900 MB. That needs differences in place of layouts before such a cluster exists.
+
+## What the tests found
+
+- Seed 2924 of the simulation stopped for good. Its last state suggests that a leader of two made itself the only voter, told its peer in an answer to a probe, and crashed before saving it. Restarted, it learned this from the peer, and then waited to hear from nobody. The gate now opens when no peer is left.
+- The outside checker played 17 of the 24 faults at a step of a move, beside 19 merges and 54,007 acknowledged writes, and every rule of correctness held. The machine was several times oversubscribed, so stalls were not judged, and the slowest write of a move is still to be measured.
+- A test that killed a staying replica and then waited for the move to end was wrong: the move rightly waited.
+- The first test of the longer log proved little. In some seeds its follower was away for under 20 s, and a silent follower had always pinned the log for 30 s. Its control showed that.
+
+## A peer that is lost during a clean restart
+
+Three of four shards waited when one node died while another restarted cleanly, since the dead one held their tokens. Giving the token to both peers is unsound, and no exchange of messages mends that. Let B restart on A's word while C is cut off, commit with A, and then be put back to its image while A is cut off.
+C sees just what it sees when A has died and B starts for the first time. It must refuse in one case and vouch in the other.
+
+So it takes evidence that no image of the disk holds. A token in the machine's own memory, such as a tmpfs, would serve a restart of the process. It would have to replace the peer's, and so lose the reboot and the container. That was not built, and the case stands as a known issue.

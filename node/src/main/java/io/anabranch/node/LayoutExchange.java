@@ -1,0 +1,189 @@
+package io.anabranch.node;
+
+import io.anabranch.api.config.ClusterConfig;
+import io.anabranch.base.Futures;
+import io.anabranch.base.Scheduler;
+import io.anabranch.net.Done;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Peer;
+import io.anabranch.net.Topology;
+import io.anabranch.net.layout.ClusterLayout;
+import io.anabranch.net.layout.KnownLayout;
+import io.anabranch.net.layout.Machine;
+import io.anabranch.net.tcp.TcpTransport;
+import io.anabranch.protocol.control.LayoutRequests.Later;
+import io.anabranch.protocol.control.LayoutRequests.PostLayout;
+import io.anabranch.protocol.control.LayoutRequests.ReadLayout;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a node's layout up to date. The catalog posts each new one, and a node that missed it gets
+ * it from the others, of which it asks one every second.
+ */
+final class LayoutExchange {
+  private static final Logger LOG = LoggerFactory.getLogger(LayoutExchange.class);
+  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RETRY = Duration.ofMillis(100);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final int STRANGERS_ASKED = 2;
+
+  private final ClusterConfig cluster;
+  private final LayoutFile file;
+  private final TcpTransport transport;
+  private final Scheduler scheduler;
+  private volatile @Nullable KnownLayout known;
+
+  LayoutExchange(
+      ClusterConfig cluster, LayoutFile file, TcpTransport transport, Scheduler scheduler) {
+    this.cluster = cluster;
+    this.file = file;
+    this.transport = transport;
+    this.scheduler = scheduler;
+    file.read().ifPresent(this::begin);
+    transport.serve(
+        Topology.NODE_GROUP,
+        ReadLayout.class,
+        NodeKind.ANY,
+        (_, request) ->
+            CompletableFuture.completedFuture(
+                new Later(
+                    Optional.ofNullable(known)
+                        .map(KnownLayout::get)
+                        .filter(layout -> layout.epoch() > request.after())
+                        .orElse(null))));
+  }
+
+  /**
+   * Returns the layout, and keeps it up to date from now on. An empty folder must not work it out
+   * from the cluster file: nodes that were added together would found a second copy of a shard.
+   *
+   * @param waiting runs whenever no node has given one
+   */
+  KnownLayout await(Runnable waiting) {
+    while (known == null) {
+      seek()
+          .ifPresentOrElse(
+              found -> {
+                file.write(found);
+                begin(found);
+              },
+              () -> {
+                waiting.run();
+                scheduler.sleep(RETRY);
+              });
+    }
+    KnownLayout layout = known;
+    transport.serve(
+        Topology.NODE_GROUP,
+        PostLayout.class,
+        Set.of(NodeKind.CATALOG),
+        (_, request) -> take(layout, request.layout()));
+    askAround(layout);
+    return layout;
+  }
+
+  private void begin(ClusterLayout first) {
+    admit(first);
+    known = new KnownLayout(first, this::keep);
+  }
+
+  private void keep(ClusterLayout later) {
+    admit(later);
+    try {
+      file.write(later);
+    } catch (UncheckedIOException e) {
+      // It must still find the leaders. After a restart it is a node with an old disk.
+      LOG.warn("Could not save the layout; the other nodes will give it again", e);
+    }
+  }
+
+  private void admit(ClusterLayout layout) {
+    layout
+        .machines()
+        .forEach(
+            machine -> transport.admit(new Peer(machine.id(), machine.kind()), machine.address()));
+  }
+
+  private Optional<ClusterLayout> seek() {
+    ClusterLayout founding = Placement.founding(cluster);
+    boolean founder = transport.self().equals(founding.catalog().getFirst());
+    List<NodeId> others = informants(founding);
+    var asked =
+        new LinkedHashSet<>(
+            founder ? others : others.subList(0, Math.min(STRANGERS_ASKED, others.size())));
+    asked.addAll(founding.catalog());
+    asked.remove(transport.self());
+    Set<NodeId> empty = ConcurrentHashMap.newKeySet();
+    empty.add(transport.self());
+    var first = new CompletableFuture<Optional<ClusterLayout>>();
+    Futures.successes(
+            asked.stream()
+                .map(node ->
+                    ask(node, -1)
+                        .thenApply(answer ->
+                            answer.layout() == null
+                                ? empty.add(node)
+                                : first.complete(Optional.of(answer.layout()))))
+                .toList())
+        .thenRun(() -> first.complete(Optional.empty()));
+    return scheduler
+        .await(first)
+        .or(() -> Optional.of(founding).filter(_ -> founder && isNew(founding, empty)));
+  }
+
+  /** An emptied catalog alone is no new cluster. */
+  private static boolean isNew(ClusterLayout founding, Set<NodeId> empty) {
+    List<Machine> production = founding.machinesOf(NodeKind.PRODUCTION_SHARD);
+    return empty.containsAll(founding.catalog())
+        && 2 * production.stream().map(Machine::id).filter(empty::contains).count()
+            > production.size();
+  }
+
+  private void askAround(KnownLayout layout) {
+    ask(informants(layout.get()).getFirst(), layout.get().epoch())
+        .thenAccept(answer -> {
+          if (answer.layout() != null) {
+            take(layout, answer.layout());
+          }
+        });
+    scheduler.after(INTERVAL).thenRun(() -> askAround(layout));
+  }
+
+  /** Returns, shuffled, the catalog and the shard nodes of this node's own side. */
+  private List<NodeId> informants(ClusterLayout layout) {
+    var nodes = new ArrayList<>(layout.catalog());
+    layout
+        .machinesOf(
+            transport.kind().believes(NodeKind.BRANCH_SHARD)
+                ? NodeKind.BRANCH_SHARD
+                : NodeKind.PRODUCTION_SHARD)
+        .forEach(machine -> nodes.add(machine.id()));
+    nodes.remove(transport.self());
+    Collections.shuffle(nodes, scheduler.random());
+    return nodes;
+  }
+
+  private CompletableFuture<Later> ask(NodeId node, long afterEpoch) {
+    return transport.call(node, Topology.NODE_GROUP, new ReadLayout(afterEpoch), TIMEOUT);
+  }
+
+  private CompletableFuture<Done> take(KnownLayout layout, ClusterLayout heard) {
+    return scheduler.offload(() -> {
+      layout.offer(heard);
+      return Done.DONE;
+    });
+  }
+}
