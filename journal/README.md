@@ -66,6 +66,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [cost-of-a-write](cost-of-a-write.md) | What a write costs the leader |
 | [fewer-steps-in-a-write](fewer-steps-in-a-write.md) | Fewer packets and syncs for a write, and a gateway that rehearses |
 | [bulk-loads](bulk-loads.md) | `COPY`, in and out, and how its work left the shard's loop |
+| [shared-row-locks](shared-row-locks.md) | A lock's mode is its kind, and a row has one queue |
 
 ## Branches
 

@@ -74,7 +74,10 @@ public final class Effects {
     for (Rule old : Rule.allOf(before)) {
       old.in(after)
           .ifPresentOrElse(
-              rule -> addUnlessEqual("rename", old.id(), old.name(), rule.name()),
+              rule -> {
+                addUnlessEqual("rename", old.id(), old.name(), rule.name());
+                addUnlessEqual("validate", old.id(), old.isValid(), rule.isValid());
+              },
               () -> add("drop", old.id()));
     }
     Rule.allOf(after).stream()

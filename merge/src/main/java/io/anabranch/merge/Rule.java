@@ -24,13 +24,25 @@ sealed interface Rule {
 
   Rule map(UnaryOperator<Expr> change);
 
-  /** Returns the rule without its id and name, or the limit that its release set, for comparing. */
+  /**
+   * Returns the rule without its id, name and validity, or the limit that its release set, for
+   * comparing.
+   */
   Rule definition();
 
   /** Returns whether it is part of its table's definition, and not a statement of its own. */
   boolean isConstraint();
 
   String sql(Table table);
+
+  /** Returns false for a check that is NOT VALID. */
+  default boolean isValid() {
+    return !(this instanceof OfCheck(Check check)) || check.isValid();
+  }
+
+  default Rule withValidity(boolean valid) {
+    return this instanceof OfCheck(Check check) ? new OfCheck(check.withValidity(valid)) : this;
+  }
 
   static List<Rule> allOf(Table table) {
     return Stream.<Rule>concat(

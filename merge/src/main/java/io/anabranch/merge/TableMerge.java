@@ -184,7 +184,9 @@ final class TableMerge {
         ours.definition().equals(old.definition())
             ? carry(theirs, branch, false)
             : carry(ours, production, false);
-    return retyped.withName(Clash.pick("name", old.name(), ours.name(), theirs.name()));
+    return retyped
+        .withName(Clash.pick("name", old.name(), ours.name(), theirs.name()))
+        .withValidity(Clash.pick("validity", old.isValid(), ours.isValid(), theirs.isValid()));
   }
 
   private Rule addedByBoth(Rule ours, Rule theirs) {
@@ -192,7 +194,7 @@ final class TableMerge {
     if (!asWritten(rule).equals(asWritten(carry(theirs, branch, true)))) {
       throw Clash.addedTwice();
     }
-    return rule;
+    return rule.withValidity(ours.isValid() || theirs.isValid());
   }
 
   private static Rule asWritten(Rule rule) {

@@ -38,6 +38,11 @@ final class TableScript {
   }
 
   void addRules() {
+    for (Rule rule : Rule.allOf(after)) {
+      if (rule.isValid() && rule.in(before).filter(old -> !old.isValid()).isPresent()) {
+        add(rule.object(after), alter("VALIDATE CONSTRAINT " + Names.quote(rule.name())));
+      }
+    }
     onlyIn(after, before)
         .forEach(rule ->
             add(

@@ -137,8 +137,8 @@ final class InPlaceRepointing {
                     || !way.anchor().takesShortcuts()
                     || mapping.values().stream().flatMap(Exprs::walk).anyMatch(step::equals));
     Stream<Expr> checks =
-        change.before().checks().stream()
-            .filter(check -> table.checks().stream().anyMatch(own -> own.id() == check.id()))
+        change.before().validChecks().stream()
+            .filter(check -> table.validChecks().stream().anyMatch(own -> own.id() == check.id()))
             .map(Check::condition)
             .filter(check -> Fallibility.canFail(check) && !undone(check).equals(check))
             .map(this::undone);

@@ -166,8 +166,9 @@ final class PendingView {
             after.columns().stream()
                 .filter(column -> before.findColumn(column.id()).filter(Column::notNull).isEmpty())
                 .map(column -> Placer.reasonOf(after, column)),
-            after.checks().stream()
-                .filter(check -> before.checks().stream().noneMatch(old -> old.id() == check.id()))
+            after.validChecks().stream()
+                .filter(
+                    check -> before.validChecks().stream().noneMatch(old -> old.id() == check.id()))
                 .map(check -> Placer.reasonOf(after, check)))
         .anyMatch(misfit.reason()::equals);
   }

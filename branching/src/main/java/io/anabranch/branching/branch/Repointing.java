@@ -116,8 +116,9 @@ final class Repointing {
   /** A constraint that production stops enforcing needs a guard that the branch does not have. */
   private static boolean relaxesConstraints(TableChange.Altered stored) {
     TableChange.Altered change = StoredChanges.visibleColumns(stored);
-    Set<Long> checks = change.after().checks().stream().map(Check::id).collect(Collectors.toSet());
-    return change.before().checks().stream().anyMatch(check -> !checks.contains(check.id()))
+    Set<Long> checks =
+        change.after().validChecks().stream().map(Check::id).collect(Collectors.toSet());
+    return change.before().validChecks().stream().anyMatch(check -> !checks.contains(check.id()))
         || change.after().columns().stream()
             .anyMatch(column ->
                 !column.notNull()

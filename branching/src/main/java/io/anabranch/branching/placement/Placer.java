@@ -136,7 +136,7 @@ public final class Placer {
       indexes.put(index.id(), derive.apply(entries(rows, index, overRows)));
     }
     return new Placement(
-        rows, indexes, guards(source, target, mapping, target.checks(), rows, overRows));
+        rows, indexes, guards(source, target, mapping, target.validChecks(), rows, overRows));
   }
 
   /**
@@ -165,7 +165,8 @@ public final class Placer {
     }
     for (Check check : checks) {
       Expr overSource = Exprs.substitute(check.condition(), values);
-      if (source.checks().stream().noneMatch(enforced -> enforced.condition().equals(overSource))) {
+      if (source.validChecks().stream()
+          .noneMatch(enforced -> enforced.condition().equals(overSource))) {
         guards.add(
             new Placement.Guard(
                 derive.apply(new TreeDef.Rule(rows, null, overRows.apply(check.condition()))),

@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.gateway.session.Work;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.row.KeyCodec;
+import io.anabranch.model.row.LockMode;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -139,7 +140,8 @@ public final class LockedRows implements RowSource {
                       new Operation.Source(now.id(), null, false, null),
                       now.keyColumns().stream().<Expr>map(Column::reference).toList(),
                       List.of(),
-                      Operation.Locking.WAIT));
+                      Operation.Locking.WAIT,
+                      LockMode.KEY_SHARE));
       var arguments = step.arguments(execution).withKeys(keys).begun(new Begun.LockedBy(lockedAt));
       try (Result result = work.execute(step.plan(), Map.of(shard, arguments), null)) {
         KeyCodec codec = KeyCodec.forKey(now.layout());

@@ -129,7 +129,8 @@ final class Catalog {
       String name,
       String kind,
       List<Integer> columnNumbers,
-      String definition) {
+      String definition,
+      boolean valid) {
     boolean isCheck() {
       return kind.equals("CHECK");
     }
@@ -292,7 +293,8 @@ final class Catalog {
               IntStream.range(0, key.index().parts().size())
                       .mapToObj(key::part)
                       .collect(Collectors.joining(", ", kind + " (", ")"))
-                  + SqlPrinter.included(key.table(), key.index()));
+                  + SqlPrinter.included(key.table(), key.index()),
+              true);
         });
   }
 
@@ -310,7 +312,11 @@ final class Catalog {
                             .map(table::number)
                             .sorted()
                             .toList(),
-                        "CHECK (" + SqlPrinter.expression(check.condition(), table) + ")")));
+                        "CHECK ("
+                            + SqlPrinter.expression(check.condition(), table)
+                            + ")"
+                            + (check.isValid() ? "" : " NOT VALID"),
+                        check.isValid())));
   }
 
   private static <T> Map<Long, T> byOid(

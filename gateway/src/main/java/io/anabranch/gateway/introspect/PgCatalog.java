@@ -233,7 +233,8 @@ final class PgCatalog {
             CatalogType.Array.SMALLINTS,
             constraint -> ArrayText.format(constraint.columnNumbers()))
         .fixed("condeferrable condeferred", false)
-        .fixed("convalidated conislocal", true)
+        .flag("convalidated", Catalog.Constraint::valid)
+        .fixed("conislocal", true)
         .fixed("contypid conparentid confrelid", 0)
         .fixed("confupdtype confdeltype confmatchtype", " ")
         .text("confkey", CatalogType.Array.SMALLINTS, _ -> null);

@@ -1,5 +1,6 @@
 package io.anabranch.gateway.plan;
 
+import io.anabranch.model.row.LockMode;
 import io.anabranch.gateway.exec.Access;
 import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.LockedRows;
@@ -42,18 +43,18 @@ final class TableSelect {
   private final Shards.Select select;
   private final Table table;
   private final @Nullable Expr filter;
-  private final Access access;
+  private final Access access; private final LockMode strength;
 
   TableSelect(Schema schema, Shards.Select select) {
     this.schema = schema;
     this.select = select;
     this.table = select.path().table();
     this.filter = select.path().filter();
-    this.access = new Access(select.path());
+    this.access = new Access(select.path()); this.strength = select.locking().map(locking -> locking.mode().strength()).orElse(LockMode.UPDATE);
   }
 
   static Operation.Locking onShard(Node.Locking locking) {
-    return Operation.Locking.valueOf(locking.mode().name());
+    return Operation.Locking.valueOf(locking.mode().patience().name());
   }
 
   Access access() {
@@ -166,8 +167,7 @@ final class TableSelect {
                     new Operation.Source(
                         table.id(), null, false, filter == null ? null : renumber.apply(filter)),
                     values.stream().map(renumber).toList(),
-                    List.of(),
-                    locking));
+                    List.of(), locking, strength));
     KeyCodec codec = KeyCodec.forKey(table.layout());
     return (execution, _) ->
         candidates
@@ -201,7 +201,6 @@ final class TableSelect {
                     .map(part ->
                         new Index.Part(
                             renumber.apply(part.value()), part.descending(), part.nullsFirst()))
-                    .toList(),
-                locking));
+                    .toList(), locking, strength));
   }
 }

@@ -76,9 +76,9 @@ public record InPlace(Table before, Table after, RowMapping rows) {
 
   /** Returns the new table's checks that the old one does not already enforce. */
   public List<Check> newChecks() {
-    return after.checks().stream()
+    return after.validChecks().stream()
         .filter(check ->
-            before.checks().stream()
+            before.validChecks().stream()
                 .noneMatch(old -> isSame(old.condition(), overOldRows(check.condition()))))
         .toList();
   }

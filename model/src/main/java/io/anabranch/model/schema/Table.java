@@ -146,6 +146,11 @@ public record Table(
     return columns.indexOf(column(columnId));
   }
 
+  /** Returns the checks that every row meets. */
+  public List<Check> validChecks() {
+    return checks.stream().filter(Check::isValid).toList();
+  }
+
   public List<Column> keyColumns() {
     return primaryKey.columns().stream().map(this::column).toList();
   }

@@ -3,6 +3,7 @@ package io.anabranch.protocol.sql;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.expr.Aggregate;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.row.LockMode;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
@@ -64,8 +65,14 @@ public sealed interface Operation {
 
   /** Reads rows, sorted by {@code order} or else as they are scanned. */
   @WireTag(0xe56789)
-  record Select(Source source, List<Expr> output, List<Index.Part> order, Locking locking)
+  record Select(
+      Source source, List<Expr> output, List<Index.Part> order, Locking locking, LockMode mode)
       implements Operation {
+    /** Makes a plain read, or one FOR UPDATE. */
+    public Select(Source source, List<Expr> output, List<Index.Part> order, Locking locking) {
+      this(source, output, order, locking, LockMode.UPDATE);
+    }
+
     @Override
     public List<Type> resultTypes() {
       return typesOf(output);

@@ -120,10 +120,10 @@ public final class Committer {
               transaction.locks().stream()
                   .map(SavedTransaction.HeldLock::key)
                   .filter(key ->
-                      key.kind() == LockKey.Kind.ADVISORY
-                          || (key.kind() == LockKey.Kind.ROW
-                              && transaction.writes().find(new TableId(key.object()), key.value())
-                                  == null))
+                      key.kind() == LockKey.Kind.ROW
+                          ? transaction.writes().find(new TableId(key.object()), key.value())
+                              == null
+                          : key.kind() != LockKey.Kind.UNIQUE_VALUE)
                   .toList();
           transactions.prepared().add(transaction, rider);
           long stamp = term.stamps().ofNextEntry();
@@ -172,7 +172,7 @@ public final class Committer {
 
   private static boolean isBrief(ShardTransaction transaction) {
     return transaction.staging().writes() == null
-        && transaction.locks().size() <= SMALL_COMMIT_ROWS;
+        && transaction.locks().weight() <= SMALL_COMMIT_ROWS;
   }
 
   /** Any wait starts the checks over, since the log must take what was checked in the same task. */
@@ -273,7 +273,9 @@ public final class Committer {
         .locks()
         .release(
             transaction,
-            held -> rows.contains(held.key()) && !transaction.moves().deleted(held.key()));
+            held ->
+                rows.contains(held.key().subject())
+                    && !transaction.moves().deleted(held.key().subject()));
     transaction.rowsFinal().complete(null);
     return rows;
   }

@@ -6,6 +6,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.expr.Steps;
+import io.anabranch.model.row.LockMode;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Begun;
@@ -48,6 +49,7 @@ final class RowWork {
   private final Steps steps;
   private final Frame frame;
   private final boolean returns;
+  private final LockMode mode;
   private final boolean mayGoAhead;
   private final List<Tuple> results = new ArrayList<>(0);
   private final List<Bytes> moved = new ArrayList<>(0);
@@ -70,6 +72,12 @@ final class RowWork {
     this.steps = Steps.boundedForEachRow(() -> {}, transaction.memory()::add);
     this.frame = plan.frame(arguments, steps);
     this.returns = plan.returnsRows();
+    this.mode =
+        plan.operation() instanceof Operation.Select select
+            ? select.mode()
+            : plan.operation() instanceof Operation.Delete
+                ? LockMode.UPDATE
+                : LockMode.NO_KEY_UPDATE;
     this.mayGoAhead =
         plan.operation() instanceof Operation.Update
             && !returns
@@ -167,12 +175,12 @@ final class RowWork {
     }
     if (plan.hasVolatileCondition()) {
       // A changed row gets one more test, so that must wait until it can change no more.
-      table.lockRow(key);
+      table.lockRow(key, mode);
     }
     if (!candidate.isUnchanged(row) && !matches(row)) {
       return false;
     }
-    table.lockRow(key);
+    table.lockRow(key, mode);
     if (plan.operation() instanceof Operation.Update) {
       replace(key, row, plan.assign(frame.row(row), row));
     } else {
@@ -257,7 +265,7 @@ final class RowWork {
   /** Returns the key of a row that is in the way, locked, or null once none can get there. */
   private @Nullable Bytes conflict(Bytes key, Bytes row, List<IndexId> arbiters) {
     if (arbiters.isEmpty() || arbiters.contains(rules.table().primaryKey().id())) {
-      table.lockRow(key);
+      table.lockRow(key, mode);
       if (table.current(key) != null) {
         return key;
       }
@@ -267,7 +275,7 @@ final class RowWork {
         // A row is locked before its values, here as everywhere, or the two orders could deadlock.
         Bytes holder = table.holderOf(value);
         if (holder != null) {
-          table.lockRow(holder);
+          table.lockRow(holder, mode);
           return holder;
         }
         table.lockValue(value);

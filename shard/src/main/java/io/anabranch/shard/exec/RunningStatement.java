@@ -335,8 +335,14 @@ final class RunningStatement implements ShardTransaction.Running {
         transactions.locks().releaseLatest(transaction, locksBeforeItem);
       }
     } catch (LockTable.Busy busy) {
+      if (busy.key().kind() == LockKey.Kind.ROW_KEYS) {
+        // Those who share the keys must be able to update the row while this waits for them.
+        transactions.locks().releaseLatest(transaction, locksBeforeItem);
+      }
       CompletableFuture<Void> concluded =
-          rows.waitsForLocks() ? null : transactions.prepared().awaitHolder(busy.key());
+          rows.waitsForLocks()
+              ? null
+              : transactions.prepared().awaitHolder(transaction, busy.key());
       if (concluded != null) {
         after(concluded, _ -> workOnItems());
         return false;
@@ -375,7 +381,7 @@ final class RunningStatement implements ShardTransaction.Running {
       return;
     }
     CompletableFuture<Void> concluded =
-        obstacle == null ? null : transactions.prepared().awaitHolder(obstacle.key());
+        obstacle == null ? null : transactions.prepared().awaitHolder(transaction, obstacle.key());
     if (concluded == null) {
       finish(new Reply.Page(List.of(), keys.taken(), List.of(), null, false));
     } else {
@@ -393,7 +399,7 @@ final class RunningStatement implements ShardTransaction.Running {
         };
     CompletableFuture<Void> turn =
         transactions.locks().holds(transaction, key)
-            ? transactions.earlyReleases().turnAt(transaction, key)
+            ? transactions.earlyReleases().turnAt(transaction, key.subject())
             : null;
     if (turn == null) {
       transactions.locks().await(transaction, key, granted);

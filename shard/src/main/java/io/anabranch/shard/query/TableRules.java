@@ -41,7 +41,7 @@ public final class TableRules {
   /** No value's form in a key is more than so many times as long as its stored form. */
   private static final int KEY_BYTES_PER_BYTE = 16;
 
-  private record Condition(String name, Evaluator holds) {}
+  private record Condition(String name, boolean valid, Evaluator holds) {}
 
   private record Encoder(Index index, EntryEncoder entries) {}
 
@@ -83,7 +83,9 @@ public final class TableRules {
     table.checks().stream()
         .sorted(Comparator.comparing(Check::name))
         .forEach(check ->
-            checks.add(new Condition(check.name(), Evaluator.compile(check.condition(), layout))));
+            checks.add(
+                new Condition(
+                    check.name(), check.isValid(), Evaluator.compile(check.condition(), layout))));
     table
         .indexes()
         .forEach(index ->
@@ -122,7 +124,7 @@ public final class TableRules {
       Bytes row = hidden == null ? given : hidden.addTo(given);
       Bytes completed = generated == null ? row : generated.applyTo(frame.row(row));
       requireSize(completed, replaced);
-      validate(completed);
+      check(completed, true);
       return completed;
     } finally {
       letGo();
@@ -179,16 +181,19 @@ public final class TableRules {
     return codec.key(row);
   }
 
-  /** Throws if the row breaks a rule other than uniqueness. */
+  /**
+   * Throws if a row from before the schema breaks a rule other than uniqueness or a check that is
+   * NOT VALID.
+   */
   public void validate(Bytes row) {
     try {
-      check(row);
+      check(row, false);
     } finally {
       letGo();
     }
   }
 
-  private void check(Bytes row) {
+  private void check(Bytes row, boolean isNew) {
     List<Column> columns = table.columns();
     view.wrap(row);
     for (int field = 0; field < columns.size(); field++) {
@@ -197,7 +202,8 @@ public final class TableRules {
       }
     }
     for (Condition check : checks) {
-      if (Boolean.FALSE.equals(check.holds().evaluate(frame.row(row)))) {
+      if ((isNew || check.valid())
+          && Boolean.FALSE.equals(check.holds().evaluate(frame.row(row)))) {
         throw Violations.check(this, check.name(), row);
       }
     }
@@ -221,6 +227,15 @@ public final class TableRules {
       }
     }
     return values;
+  }
+
+  /** Returns whether two rows' unique values differ in an index of whole columns and all rows. */
+  public boolean differInKeys(List<UniqueValue> one, List<UniqueValue> other) {
+    return !one.equals(other) && !plain(one).equals(plain(other));
+  }
+
+  private List<UniqueValue> plain(List<UniqueValue> values) {
+    return values.stream().filter(value -> !hasExpressions(index(value.index()))).toList();
   }
 
   /** Returns the row's entry in an index, or null if the index leaves it out. */

@@ -31,7 +31,16 @@ public record Section(Kind kind, long object) {
     ENTRIES('i'),
     /** Versions that a rollback to a savepoint may bring back. */
     @WireTag(5)
-    EARLIER_ROWS('e');
+    EARLIER_ROWS('e'),
+    /** Rows that are locked for a delete or a change of their keys. */
+    @WireTag(6)
+    ROW_KEYS('k'),
+    /** Rows that are locked FOR SHARE. */
+    @WireTag(7)
+    SHARED_ROWS('s'),
+    /** Rows that are locked FOR KEY SHARE. */
+    @WireTag(8)
+    SHARED_KEYS('h');
 
     private final byte code;
 

@@ -14,14 +14,42 @@ import org.jspecify.annotations.Nullable;
  * @param object the id of the table or index
  */
 public record LockKey(DatabaseId database, Kind kind, long object, Bytes value) {
-  /** The kinds of lock, which never conflict with each other. */
+  /** The kinds of lock. Only those of a row can conflict with another kind. */
   public enum Kind {
+    /** The right to write a row. */
     @WireTag(0xbfd8a0)
     ROW,
     @WireTag(0xac7c15)
     UNIQUE_VALUE,
     @WireTag(0xe92ed7)
-    ADVISORY
+    ADVISORY,
+    /** The right to delete a row or change its keys. It is granted together with {@link #ROW}. */
+    @WireTag(0x47a1be)
+    ROW_KEYS,
+    /** Keeps {@link #ROW} from others. Many may hold it. */
+    @WireTag(0x6d03f8)
+    SHARED_ROW,
+    /** Keeps {@link #ROW_KEYS} from others. Many may hold it. */
+    @WireTag(0xd8592c)
+    SHARED_KEYS;
+
+    public boolean isShared() {
+      return this == SHARED_ROW || this == SHARED_KEYS;
+    }
+
+    public boolean isOfRow() {
+      return this != UNIQUE_VALUE && this != ADVISORY;
+    }
+  }
+
+  /** Returns another lock of the same row. */
+  public LockKey as(Kind other) {
+    return other == kind ? this : new LockKey(database, other, object, value);
+  }
+
+  /** Returns what is locked, which is the same for all the locks of a row. */
+  public LockKey subject() {
+    return kind.isOfRow() ? as(Kind.ROW) : this;
   }
 
   /**

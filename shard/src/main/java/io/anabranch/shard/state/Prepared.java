@@ -104,7 +104,7 @@ public record Prepared(
   }
 
   private static boolean survives(LockKey lock, Translation translation) {
-    return lock.kind() != LockKey.Kind.ROW || translation.keepsKeys(new TableId(lock.object()));
+    return !lock.kind().isOfRow() || translation.keepsKeys(new TableId(lock.object()));
   }
 
   /** Under a new primary key, one row may leave the key that another takes. */

@@ -20,7 +20,6 @@ import io.anabranch.shard.state.Translation;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.ShardTransaction.Stage;
 import java.util.List;
-import java.util.Objects;
 
 /** Carries transactions over a swap into the new schema, and fails those that cannot follow. */
 public final class Carryover {
@@ -69,7 +68,7 @@ public final class Carryover {
         locks.release(
             transaction,
             held ->
-                held.key().kind() == LockKey.Kind.ROW
+                held.key().kind().isOfRow()
                     && !translation.keepsKeys(new TableId(held.key().object()))));
     for (ShardTransaction transaction : translated) {
       Prepared record = term.state().prepared().get(transaction.id());
@@ -115,7 +114,7 @@ public final class Carryover {
     }
     for (LockKey key : record.locks()) {
       seize(transaction, key);
-      if (key.kind() == LockKey.Kind.ROW) {
+      if (key.kind().isOfRow()) {
         transaction.use(new TableId(key.object()));
       }
     }
@@ -138,7 +137,7 @@ public final class Carryover {
   /** A prepared transaction is never failed, so one that is still open gives way to it. */
   private void seize(ShardTransaction transaction, LockKey key) {
     while (!locks.tryAcquire(transaction, key, 0)) {
-      ShardTransaction holder = Objects.requireNonNull(locks.holder(key));
+      ShardTransaction holder = locks.blockers(transaction, key).iterator().next();
       if (holder.stage().compareTo(Stage.LOGGED) >= 0) {
         return;
       }

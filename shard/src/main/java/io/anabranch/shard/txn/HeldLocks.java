@@ -5,9 +5,7 @@ import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.state.SavedTransaction.HeldLock;
 import io.anabranch.shard.term.StagingLimits;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +20,10 @@ public final class HeldLocks {
   private final MemoryAccount memory;
   private final List<HeldLock> held = new ArrayList<>();
 
-  /** Its staged locks that others wait for, which the table lists only for so long. */
-  private final Set<LockKey> contended = new LinkedHashSet<>(0);
+  /** Whether others may wait for locks that it has staged. */
+  private boolean contended;
 
+  private int companions;
   private long keyBytes;
   private int highestStep;
   private LockTable.@Nullable Wait wait;
@@ -37,6 +36,11 @@ public final class HeldLocks {
     return held.size();
   }
 
+  /** Counts them, with a row and its keys as one. */
+  public int weight() {
+    return held.size() - companions;
+  }
+
   public boolean isEmpty() {
     return held.isEmpty();
   }
@@ -47,7 +51,7 @@ public final class HeldLocks {
 
   /** Returns their cost in the units of {@link StagingLimits}. */
   long cost() {
-    return held.size() + keyBytes / StagingLimits.BYTES_PER_UNIT;
+    return weight() + keyBytes / StagingLimits.BYTES_PER_UNIT;
   }
 
   void add(int step, LockKey key) {
@@ -56,10 +60,14 @@ public final class HeldLocks {
     count(key, 1);
   }
 
-  HeldLock removeLast() {
-    HeldLock last = held.removeLast();
-    count(last.key(), -1);
-    return last;
+  /** Removes all but the first ones, and returns them from the latest. */
+  List<HeldLock> removeAllBut(int kept) {
+    var removed = new ArrayList<HeldLock>();
+    while (held.size() > kept) {
+      removed.add(held.removeLast());
+      count(removed.getLast().key(), -1);
+    }
+    return removed;
   }
 
   List<HeldLock> remove(Predicate<HeldLock> which) {
@@ -78,18 +86,15 @@ public final class HeldLocks {
     return remove(lock -> lock.step() > step);
   }
 
-  void addContended(LockKey key) {
-    contended.add(key);
+  void noteContended() {
+    contended = true;
   }
 
-  boolean removeContended(LockKey key) {
-    return !contended.isEmpty() && contended.remove(key);
-  }
-
-  List<LockKey> removeAllContended() {
-    List<LockKey> all = List.copyOf(contended);
-    contended.clear();
-    return all;
+  /** Returns whether that was noted since the last call. */
+  boolean takeContended() {
+    boolean was = contended;
+    contended = false;
+    return was;
   }
 
   LockTable.@Nullable Wait waitingFor() {
@@ -101,7 +106,11 @@ public final class HeldLocks {
   }
 
   private void count(LockKey key, int times) {
-    keyBytes += (long) times * key.value().length();
+    if (key.kind() == LockKey.Kind.ROW_KEYS) {
+      companions += times;
+    } else {
+      keyBytes += (long) times * key.value().length();
+    }
     memory.addRegardless((long) times * (OVERHEAD_BYTES + key.value().length()));
   }
 }

@@ -65,16 +65,21 @@ public final class PreparedTransactions {
   }
 
   /**
-   * Returns the end of a lock's holder if that is prepared, and otherwise null. Its commit may be
-   * visible elsewhere, so not even a statement that waits for no lock may report this one.
+   * Returns the end of one who keeps a transaction from a lock, if all who do are prepared, and
+   * otherwise null. Their commits may be visible elsewhere, so not even a statement that waits for
+   * no lock may report this one.
    */
-  public @Nullable CompletableFuture<Void> awaitHolder(LockKey key) {
-    ShardTransaction holder = locks.holder(key);
-    Prepared record = holder == null ? null : term.state().prepared().get(holder.id());
-    // Riders and large transactions may keep their locks for long, so those are reported.
-    return holder != null && record != null && record.rider() == null && record.staged() == null
-        ? term.onLoop(holder.ended())
+  public @Nullable CompletableFuture<Void> awaitHolder(ShardTransaction asking, LockKey key) {
+    Set<ShardTransaction> holders = locks.blockers(asking, key);
+    return !holders.isEmpty() && holders.stream().allMatch(this::endsSoon)
+        ? term.onLoop(holders.iterator().next().ended())
         : null;
+  }
+
+  /** Riders and large transactions may keep their locks for long. */
+  private boolean endsSoon(ShardTransaction transaction) {
+    Prepared record = term.state().prepared().get(transaction.id());
+    return record != null && record.rider() == null && record.staged() == null;
   }
 
   private static Predicate<ShardTransaction> mayBeMetBy(

@@ -7,6 +7,7 @@ import io.anabranch.shard.state.LockKey;
 import io.anabranch.store.StoreReader;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ public final class StagedLocks {
     Section.Kind kind =
         switch (key.kind()) {
           case ROW -> Section.Kind.ROWS;
+          case ROW_KEYS -> Section.Kind.ROW_KEYS;
+          case SHARED_ROW -> Section.Kind.SHARED_ROWS;
+          case SHARED_KEYS -> Section.Kind.SHARED_KEYS;
           case UNIQUE_VALUE -> Section.Kind.UNIQUE_VALUES;
           case ADVISORY -> Section.Kind.ADVISORY_LOCKS;
         };
@@ -58,10 +62,12 @@ public final class StagedLocks {
                 && holder.stage().compareTo(ShardTransaction.Stage.LOGGED) >= 0);
   }
 
-  @Nullable ShardTransaction holderOtherThan(@Nullable ShardTransaction asking, LockKey key) {
+  /** Returns the first holder of a lock, other than the one who asks, that passes the test. */
+  @Nullable ShardTransaction findHolder(
+      @Nullable ShardTransaction asking, LockKey key, Predicate<ShardTransaction> test) {
     if (!holders.isEmpty()) {
       for (ShardTransaction holder : holders) {
-        if (holder != asking && holds(holder, key)) {
+        if (holder != asking && holds(holder, key) && test.test(holder)) {
           return holder;
         }
       }
@@ -69,7 +75,7 @@ public final class StagedLocks {
     return null;
   }
 
-  boolean holds(ShardTransaction transaction, LockKey key) {
+  private boolean holds(ShardTransaction transaction, LockKey key) {
     return transaction.staging().writes() != null
         && transaction.database().equals(key.database())
         && transaction.staging().holds(sectionOf(key), key.value(), store);

@@ -1,5 +1,6 @@
 package io.anabranch.shard.txn;
 
+import io.anabranch.model.row.LockMode;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
@@ -148,11 +149,24 @@ public final class TableAccess {
   }
 
   /** Locks a row. One that earlier writers have released is busy until they are logged. */
-  public void lockRow(Bytes key) {
+  public void lockRow(Bytes key, LockMode mode) {
     LockKey row = LockKey.row(transaction.database(), table, key);
-    transactions.locks().acquire(transaction, row, step);
-    if (transactions.earlyReleases().writerBefore(transaction, row) != null) {
-      throw new LockTable.Busy(row);
+    LockKey lock =
+        row.as(
+            switch (mode) {
+              case KEY_SHARE -> LockKey.Kind.SHARED_KEYS;
+              case SHARE -> LockKey.Kind.SHARED_ROW;
+              case NO_KEY_UPDATE -> LockKey.Kind.ROW;
+              case UPDATE -> LockKey.Kind.ROW_KEYS;
+            });
+    if (lock.kind().isShared() && transactions.locks().holds(transaction, row)) {
+      lock = row;
+    }
+    transactions.locks().acquire(transaction, lock, step);
+    // Those writers keep the row's keys locked if they have changed them.
+    if (lock.kind() != LockKey.Kind.SHARED_KEYS
+        && transactions.earlyReleases().writerBefore(transaction, row) != null) {
+      throw new LockTable.Busy(lock.kind().isShared() ? lock : row);
     }
   }
 
@@ -250,6 +264,9 @@ public final class TableAccess {
 
   /** Replaces, makes or deletes a locked row. */
   private void write(Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
+    if (after == null) {
+      lockRow(key, LockMode.UPDATE);
+    }
     claimUniqueValues(key, before, after);
     put(key, before, after, committed.table().sourceOf(before != null));
   }
@@ -331,7 +348,7 @@ public final class TableAccess {
   }
 
   private void requireFree(Bytes key, Bytes row) {
-    lockRow(key);
+    lockRow(key, LockMode.NO_KEY_UPDATE);
     if (current(key) != null) {
       throw Violations.unique(rules, rules.table().primaryKey().id(), row);
     }
@@ -341,6 +358,9 @@ public final class TableAccess {
   private void claimUniqueValues(Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
     List<UniqueValue> had = rules.uniqueValues(before);
     List<UniqueValue> has = rules.uniqueValues(after);
+    if (before != null && rules.differInKeys(had, has)) {
+      lockRow(key, LockMode.UPDATE);
+    }
     for (UniqueValue value : had) {
       if (!has.contains(value)) {
         lockValue(value);

@@ -91,7 +91,7 @@ final class ConstraintEdits {
             : DefaultNames.choose(
                 table.name, read.size() == 1 ? read : List.of(), "check", schema::hasConstraint);
     requireFree(name);
-    table.checks.add(new Check(schema.newId(), name, condition));
+    table.checks.add(new Check(schema.newId(), name, condition).withValidity(check.valid()));
   }
 
   void createIndex(Ddl.CreateIndex create) {
@@ -161,6 +161,19 @@ final class ConstraintEdits {
     }
     table.indexes.removeIf(index -> index.constraint() && index.name().equals(drop.name()));
     table.checks.removeIf(check -> check.name().equals(drop.name()));
+  }
+
+  void validate(String name) {
+    if (!table.hasConstraint(name)) {
+      throw noConstraint(name);
+    }
+    if (table.checks.stream().noneMatch(check -> check.name().equals(name))) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "constraint \"%s\" of relation \"%s\" is not a foreign key or check constraint"
+              .formatted(name, table.name));
+    }
+    table.checks.replaceAll(check -> check.name().equals(name) ? check.withValidity(true) : check);
   }
 
   void rename(TableAction.RenameConstraint rename) {

@@ -12,7 +12,8 @@ final class TableAlteration {
     DROP,
     TYPE,
     ADD_COLUMN,
-    OTHER
+    OTHER,
+    VALIDATE
   }
 
   private final SchemaDraft schema;
@@ -33,9 +34,10 @@ final class TableAlteration {
       actions.stream().filter(action -> passOf(action) == pass).forEach(this::apply);
       if (pass == Pass.TYPE) {
         columns.followNewTypes();
+      } else if (pass == Pass.OTHER) {
+        constraints.addAll(newConstraints);
       }
     }
-    constraints.addAll(newConstraints);
   }
 
   private static Pass passOf(TableAction action) {
@@ -49,6 +51,7 @@ final class TableAlteration {
       case TableAction.SetNotNull set when !set.notNull() -> Pass.DROP;
       case TableAction.SetType _ -> Pass.TYPE;
       case AddColumn _ -> Pass.ADD_COLUMN;
+      case TableAction.ValidateConstraint _ -> Pass.VALIDATE;
       default -> Pass.OTHER;
     };
   }
@@ -68,6 +71,7 @@ final class TableAlteration {
       case TableAction.DropExpression drop -> columns.dropExpression(drop);
       case TableAction.DropIdentity drop -> columns.dropIdentity(drop);
       case TableAction.AddConstraint add -> newConstraints.add(add.constraint());
+      case TableAction.ValidateConstraint validate -> constraints.validate(validate.name());
       case TableAction.DropConstraint drop -> constraints.drop(drop);
       case TableAction.RenameConstraint rename -> constraints.rename(rename);
       case TableAction.RenameTable rename -> {

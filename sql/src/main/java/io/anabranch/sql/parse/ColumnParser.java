@@ -53,7 +53,31 @@ final class ColumnParser {
         || in.at("exclude", "using");
   }
 
+  /** Reads a constraint of CREATE TABLE, where NOT VALID means nothing. */
   Ddl.Constraint tableConstraint() {
+    Ddl.Constraint constraint = namedConstraint();
+    notValid(constraint);
+    return constraint;
+  }
+
+  /** Reads a constraint of ALTER TABLE. */
+  Ddl.Constraint addedConstraint() {
+    Ddl.Constraint constraint = namedConstraint();
+    return notValid(constraint) && constraint instanceof Ddl.CheckCondition check
+        ? new Ddl.CheckCondition(check.name(), check.condition(), false)
+        : constraint;
+  }
+
+  private boolean notValid(Ddl.Constraint constraint) {
+    boolean marked = in.accept("not", "valid");
+    if (marked && !(constraint instanceof Ddl.CheckCondition)) {
+      throw SqlException.unsupported("NOT VALID on a primary key or unique constraint");
+    }
+    in.refuse("NO INHERIT");
+    return marked;
+  }
+
+  private Ddl.Constraint namedConstraint() {
     String name = in.accept("constraint") ? in.name() : null;
     return constraint(
         name,
@@ -133,18 +157,12 @@ final class ColumnParser {
       constraint = new Ddl.Unique(name, columns.get(), included(in));
     } else {
       in.expect("check");
-      constraint = new Ddl.CheckCondition(name, in.parenthesized(terms::term));
+      constraint = new Ddl.CheckCondition(name, in.parenthesized(terms::term), true);
     }
     in.accept("not", "deferrable");
     in.accept("initially", "immediate");
-    in.refuse(
-        "DEFERRABLE",
-        "INITIALLY DEFERRED",
-        "NOT VALID",
-        "NO INHERIT",
-        "INCLUDE",
-        "WITH",
-        "USING INDEX");
+    in.refuse("DEFERRABLE", "INITIALLY DEFERRED", "NO INHERIT", "INCLUDE", "WITH", "USING INDEX");
+
     return constraint;
   }
 

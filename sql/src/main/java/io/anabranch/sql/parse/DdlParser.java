@@ -229,6 +229,9 @@ final class DdlParser {
     if (in.accept("drop")) {
       return dropPart();
     }
+    if (in.accept("validate", "constraint")) {
+      return new TableAction.ValidateConstraint(in.name());
+    }
     if (in.accept("alter")) {
       in.refuse("CONSTRAINT");
       in.accept("column");
@@ -236,21 +239,8 @@ final class DdlParser {
     }
     in.require(
         in.atAny(
-            "owner",
-            "set",
-            "reset",
-            "validate",
-            "enable",
-            "disable",
-            "force",
-            "no",
-            "cluster",
-            "inherit",
-            "of",
-            "not",
-            "replica",
-            "attach",
-            "detach"));
+            "owner", "set", "reset", "enable", "disable", "force", "no", "cluster", "inherit", "of",
+            "not", "replica", "attach", "detach"));
     throw unsupportedObject("ALTER TABLE ...");
   }
 
@@ -258,7 +248,7 @@ final class DdlParser {
     List<Ddl.Constraint> constraints = new ArrayList<>();
     ColumnParser element = new ColumnParser(in, constraints);
     if (element.atTableConstraint()) {
-      return new TableAction.AddConstraint(element.tableConstraint());
+      return new TableAction.AddConstraint(element.addedConstraint());
     }
     in.accept("column");
     boolean ifNotExists = ifNotExists();
@@ -318,7 +308,7 @@ final class DdlParser {
     in.accept("or", "replace");
     in.require(in.at(Token.Kind.WORD));
     boolean twoWords =
-        in.atAny("materialized", "temp", "temporary", "unlogged", "foreign", "validate", "owner");
+        in.atAny("materialized", "temp", "temporary", "unlogged", "foreign", "owner");
     String words = twoWords ? in.label() + " " + in.label() : in.label();
     return SqlException.unsupported(start + " " + words.toUpperCase(Locale.ROOT));
   }

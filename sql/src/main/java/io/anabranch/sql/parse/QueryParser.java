@@ -1,5 +1,6 @@
 package io.anabranch.sql.parse;
 
+import io.anabranch.model.row.LockMode;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.sql.syntax.Query;
@@ -133,10 +134,10 @@ final class QueryParser {
         orderBy.isEmpty() ? inner.orderBy() : orderBy,
         limit == null ? inner.limit() : limit,
         offset == null ? inner.offset() : offset,
-        leastPatient(locking, inner.locking()));
+        both(locking, inner.locking()));
   }
 
-  private static Query.@Nullable LockClause leastPatient(
+  private static Query.@Nullable LockClause both(
       Query.@Nullable LockClause one, Query.@Nullable LockClause other) {
     if (one == null || other == null) {
       return one == null ? other : one;
@@ -144,7 +145,7 @@ final class QueryParser {
     if (!one.tables().equals(other.tables())) {
       throw SqlException.unsupported("more than one locking clause");
     }
-    return one.mode() == Locking.NOWAIT || other.mode() == Locking.WAIT ? one : other;
+    return new Query.LockClause(one.mode().and(other.mode()), one.tables());
   }
 
   private static void requireOnce(String clause, boolean outside, boolean inside) {
@@ -326,26 +327,24 @@ final class QueryParser {
   }
 
   private Query.@Nullable LockClause locking() {
-    if (in.accept("for", "read", "only") || !in.accept("for")) {
-      return null;
+    Query.LockClause all = null;
+    if (!in.accept("for", "read", "only")) {
+      while (in.accept("for")) {
+        all = both(all, lockClause());
+      }
     }
-    if (in.accept("share") || in.accept("key", "share")) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "shared row locks are not supported",
-          null,
-          "Use FOR UPDATE, which also keeps out other transactions that only lock the row.");
-    }
-    in.require(in.accept("update") || in.accept("no", "key", "update"));
+    return all;
+  }
+
+  private Query.LockClause lockClause() {
+    LockMode strength = in.accept("key", "share") ? LockMode.KEY_SHARE
+        : in.accept("share") ? LockMode.SHARE
+        : in.accept("no", "key", "update") ? LockMode.NO_KEY_UPDATE : LockMode.UPDATE;
+    in.require(strength != LockMode.UPDATE || in.accept("update"));
     List<String> tables = in.accept("of") ? in.list(in::name) : List.of();
-    Locking locking =
-        in.accept("nowait")
-            ? Locking.NOWAIT
-            : in.accept("skip", "locked") ? Locking.SKIP_LOCKED : Locking.WAIT;
-    if (in.at("for")) {
-      throw SqlException.unsupported("more than one locking clause");
-    }
-    return new Query.LockClause(locking, tables);
+    Locking.Patience patience = in.accept("nowait") ? Locking.Patience.NOWAIT
+            : in.accept("skip", "locked") ? Locking.Patience.SKIP_LOCKED : Locking.Patience.WAIT;
+    return new Query.LockClause(new Locking(strength, patience), tables);
   }
 
   Source sources() {

@@ -153,7 +153,7 @@ public final class SqlPrinter {
         Stream.of(
                 table.visibleColumns().stream().map(column -> column(table, column)),
                 key,
-                table.checks().stream().map(check -> check(table, check)))
+                table.validChecks().stream().map(check -> check(table, check)))
             .flatMap(part -> part);
     List<String> statements = new ArrayList<>();
     statements.add(
@@ -167,6 +167,9 @@ public final class SqlPrinter {
             statements.add(
                 "ALTER TABLE %s ALTER COLUMN %s DROP NOT NULL"
                     .formatted(name, identifier(column.name()))));
+    table.checks().stream()
+        .filter(check -> !check.isValid())
+        .forEach(check -> statements.add("ALTER TABLE " + name + " ADD " + check(table, check)));
     table
         .indexes()
         .forEach(index ->
@@ -245,7 +248,10 @@ public final class SqlPrinter {
   public static String check(Table table, Check check) {
     return constraint(
         check.name(),
-        "CHECK (" + expression(Unpinning.withZonesNamed(check.condition()), table) + ")");
+        "CHECK ("
+            + expression(Unpinning.withZonesNamed(check.condition()), table)
+            + ")"
+            + (check.isValid() ? "" : " NOT VALID"));
   }
 
   /** Returns a unique constraint's clause, or the CREATE INDEX of any other index. */

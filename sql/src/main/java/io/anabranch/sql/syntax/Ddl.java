@@ -134,6 +134,7 @@ public sealed interface Ddl extends Statement {
   record Unique(@Nullable String name, List<String> columns, List<String> included)
       implements Constraint {}
 
-  /** CHECK. */
-  record CheckCondition(@Nullable String name, Term condition) implements Constraint {}
+  /** CHECK, which is valid unless ALTER TABLE adds it as NOT VALID. */
+  record CheckCondition(@Nullable String name, Term condition, boolean valid)
+      implements Constraint {}
 }

@@ -1,6 +1,8 @@
 package io.anabranch.sql.syntax;
 
 import com.google.common.collect.Streams;
+import com.google.common.collect.Comparators;
+import io.anabranch.model.row.LockMode;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -145,11 +147,20 @@ public record Query(
       Term.Call call, boolean ordinality, String alias, List<String> columnAliases)
       implements Source {}
 
-  /** FOR UPDATE or a weaker lock, by what it does at a row that is locked already. */
-  public enum Locking {
-    WAIT,
-    NOWAIT,
-    SKIP_LOCKED
+  /** FOR UPDATE or a weaker lock. */
+  public record Locking(LockMode strength, Patience patience) {
+    /** What it does at a row that is locked already, from the most patient. */
+    public enum Patience {
+      WAIT,
+      SKIP_LOCKED,
+      NOWAIT
+    }
+
+    /** Returns what two clauses mean together: the stronger lock, with the less patience. */
+    public Locking and(Locking other) {
+      return new Locking(
+          Comparators.max(strength, other.strength), Comparators.max(patience, other.patience));
+    }
   }
 
   /** A locking clause, of the items of FROM that it names, or of all if it names none. */

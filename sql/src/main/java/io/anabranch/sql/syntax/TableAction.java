@@ -43,6 +43,9 @@ public sealed interface TableAction {
   /** ADD CONSTRAINT. */
   record AddConstraint(Ddl.Constraint constraint) implements TableAction {}
 
+  /** VALIDATE CONSTRAINT. */
+  record ValidateConstraint(String name) implements TableAction {}
+
   /** DROP CONSTRAINT. */
   record DropConstraint(String name, boolean ifExists) implements TableAction {}
 }

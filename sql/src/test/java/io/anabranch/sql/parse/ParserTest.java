@@ -65,7 +65,7 @@ class ParserTest {
           ALTER TYPE t OWNER TO u | OWNER TO
           COMMENT ON SCHEMA public IS NULL | COMMENT ON SCHEMA
           DO $$ BEGIN END $$ | DO
-          ALTER TABLE t ADD CHECK (a > 0) NOT VALID | NOT VALID
+          ALTER TABLE t ADD UNIQUE (a) NOT VALID | NOT VALID
           ALTER TABLE t OWNER TO u | OWNER
           WITH RECURSIVE r AS (SELECT 1) CYCLE a SET b USING c SELECT 1 | CYCLE
           SELECT a::interval day to second | list of fields
@@ -88,9 +88,7 @@ class ParserTest {
           SELECT * FROM f() AS x (a int) | column definitions
           SELECT * FROM current_date | CURRENT_DATE in FROM
           SELECT * FROM (t CROSS JOIN u) j | alias for a join
-          SELECT * FROM t FOR UPDATE FOR SHARE | locking
-          SELECT * FROM t FOR SHARE | shared row locks
-          SELECT * FROM t FOR KEY SHARE | shared row locks
+          SELECT * FROM t FOR UPDATE OF t FOR SHARE | locking
           UPDATE t SET (a, b) = (SELECT 1, 2) | several columns
           COPY t FROM '/etc/passwd' | file
           COMMIT AND CHAIN | AND CHAIN

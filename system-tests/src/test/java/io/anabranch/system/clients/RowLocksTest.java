@@ -1,0 +1,261 @@
+package io.anabranch.system.clients;
+
+import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.anabranch.testkit.Postgres;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowingConsumer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The four row locks: which conflict, and that they last through waits, swaps and failovers. */
+class RowLocksTest {
+  private static final List<String> TAKERS =
+      List.of(
+          "SELECT * FROM @ WHERE id = 1 FOR KEY SHARE",
+          "SELECT * FROM @ WHERE id = 1 FOR SHARE",
+          "SELECT * FROM @ ORDER BY u LIMIT 1 FOR KEY SHARE FOR SHARE",
+          "SELECT * FROM @ WHERE id = 1 FOR NO KEY UPDATE",
+          "SELECT * FROM @ WHERE id = 1 FOR UPDATE",
+          "UPDATE @ SET v = v + 1, u = u WHERE id = 1",
+          "SELECT * FROM @ a JOIN @ b ON b.id = a.u + 1 WHERE a.id = 1 FOR SHARE OF a", "UPDATE @ a SET v = b.v FROM @ b WHERE a.id = 1 AND b.id = 2", "UPDATE @ SET u = -1 WHERE id = 1",
+          "UPDATE @ SET id = -1 WHERE id = 1",
+          "INSERT INTO @ VALUES (1, 1, 1) ON CONFLICT (id) DO UPDATE SET v = 5",
+          "DELETE FROM @ WHERE id = 1");
+
+  private static final AtomicInteger TABLES = new AtomicInteger();
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
+
+  @AutoClose("shutdownNow")
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  private final String table = "t" + TABLES.incrementAndGet();
+  @AutoClose private final Connection first = cluster.connect(PRODUCTION);
+  @AutoClose private final Connection second = cluster.connect(PRODUCTION);
+  @AutoClose private final Connection prober = cluster.connect(PRODUCTION);
+
+  RowLocksTest() throws SQLException {
+    create(first);
+  }
+
+  @BeforeAll
+  static void createBallast() throws SQLException {
+    // Each index counts toward a row's cost, so that few rows make a transaction large.
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE ballast (id int PRIMARY KEY, n int);"
+            + IntStream.range(0, 100)
+                .mapToObj(i -> "CREATE INDEX ON ballast (n) WHERE n < -" + i + ";")
+                .collect(Collectors.joining()),
+        "INSERT INTO ballast SELECT i, 0 FROM generate_series(1, 400) i");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSamePairsConflictAsInPostgres(boolean large) throws Exception {
+    try (var postgres = Postgres.start();
+        Connection holder = postgres.connect();
+        Connection asker = postgres.connect()) {
+      create(holder);
+      for (String held : TAKERS) {
+        run(holder, "BEGIN", held);
+        run(first, "BEGIN", "SAVEPOINT s", held);
+        growIf(large);
+        for (String wanted : TAKERS) {
+          assertThat(waits(prober, wanted))
+              .as("%s, then %s", held, wanted)
+              .isEqualTo(waits(asker, wanted));
+        }
+        run(first, "ROLLBACK TO s");
+        run(prober, "BEGIN", "DELETE FROM @", "ROLLBACK");
+        run(holder, "ROLLBACK");
+        run(first, "ROLLBACK");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriterWaitsForEverySharer(boolean large) throws Exception {
+    run(first, "BEGIN", "SELECT * FROM @ FOR SHARE");
+    growIf(large);
+    run(second, "BEGIN", "SELECT * FROM @ FOR SHARE");
+    Future<String> writer = start(prober, "UPDATE @ SET v = 1");
+    assertStillWaits(writer);
+    run(second, "COMMIT");
+    assertStillWaits(writer);
+    run(first, "COMMIT");
+    assertThat(writer.get(1, MINUTES)).isEqualTo("done");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM @ WHERE id = 1", "UPDATE @ SET u = -1 WHERE id = 1"})
+  void aSharerUpdatesItsRowPastThoseWhoWaitForIt(String sql) throws Exception {
+    run(first, "BEGIN", "SELECT * FROM @ FOR KEY SHARE");
+    Future<String> waiter = start(second, sql);
+    assertStillWaits(waiter);
+    run(first, "UPDATE @ SET v = 1", "SELECT * FROM @ FOR UPDATE", "COMMIT");
+    assertThat(waiter.get(1, MINUTES)).isEqualTo("done");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, false", "1, true"})
+  void twoSharersThatBothWriteAreADeadlock(int otherShard, boolean large) throws Exception {
+    run(first, "BEGIN", "SELECT * FROM @ FOR SHARE");
+    growIf(large);
+    run(second, "BEGIN", "SELECT * FROM @ FOR SHARE");
+    Future<String> one = start(first, "UPDATE @ SET v = 1 WHERE id = " + idOn(0));
+    Future<String> other = start(second, "UPDATE @ SET v = 2 WHERE id = " + idOn(otherShard));
+    assertThat(List.of(one.get(1, MINUTES), other.get(1, MINUTES)))
+        .containsExactlyInAnyOrder("done", "40P01");
+  }
+
+  /** The transaction is idle all along, so its leader has saved it for the next. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sharedLocksLastThroughASwapAndARestart(boolean large) throws Exception {
+    run(
+        first,
+        "BEGIN",
+        "SELECT * FROM @ WHERE id = 1 FOR SHARE",
+        "SELECT * FROM @ WHERE id = 2 FOR KEY SHARE");
+    growIf(large);
+    cluster.ok("branch", "create", table);
+    cluster.execute(
+        table, "ALTER TABLE " + table + " ADD w int GENERATED ALWAYS AS (v + 1) STORED");
+    cluster.merge(table);
+    assertKeptAndShared();
+    cluster.kill(cluster.leader(PRODUCTION, 0));
+    cluster.up();
+    assertKeptAndShared();
+    run(first, "UPDATE @ SET v = 7 WHERE id = 1", "COMMIT");
+    run(prober, "DELETE FROM @");
+  }
+
+  private void assertKeptAndShared() throws SQLException {
+    assertThat(waits(prober, "SELECT * FROM @ FOR SHARE")).isFalse();
+    assertThat(waits(prober, "UPDATE @ SET v = 1 WHERE id = 1")).isTrue();
+    assertThat(waits(prober, "UPDATE @ SET v = 1 WHERE id = 2")).isFalse();
+    assertThat(waits(prober, "DELETE FROM @ WHERE id = 2")).isTrue();
+  }
+
+  /** The writers commit on two shards, so that they pass their hot rows on early. */
+  @Test
+  void whatIsSharedDoesNotChangeAmongHotWriters() throws Exception {
+    int hot = idOn(0);
+    int far = idOn(1);
+    var tasks = new ArrayList<Callable<Void>>();
+    for (String column : List.of("v", "v", "v", "u")) {
+      tasks.add(
+          repeated(connection ->
+              run(
+                  connection,
+                  "UPDATE @ SET %1$s = %1$s + 1 WHERE id = %2$d".formatted(column, hot),
+                  "INSERT INTO @ VALUES ("
+                      + far
+                      + ", 0, 0) ON CONFLICT (id) DO UPDATE SET v = @.v + 1")));
+    }
+    for (String query :
+        List.of(
+            "SELECT u, v FROM %s WHERE id = %d FOR SHARE",
+            "SELECT u FROM %s WHERE id = %d FOR KEY SHARE")) {
+      String locking = query.formatted(table, hot);
+      tasks.add(
+          repeated(connection -> {
+            List<String> locked = Sql.query(connection, locking);
+            assertThat(Sql.query(connection, locking.replaceAll(" FOR .*", ""))).isEqualTo(locked);
+          }));
+    }
+    for (Future<Void> task : threads.invokeAll(tasks, 3, MINUTES)) {
+      task.get();
+    }
+    assertThat(Sql.query(first, "SELECT u - id, v FROM " + table + " WHERE id = " + hot))
+        .containsExactly("100|300");
+  }
+
+  private Callable<Void> repeated(ThrowingConsumer<Connection> transaction) {
+    return () -> {
+      try (Connection connection = cluster.connect(PRODUCTION)) {
+        for (int i = 0; i < 100; i++) {
+          run(connection, "BEGIN");
+          transaction.accept(connection);
+          run(connection, "COMMIT");
+        }
+      }
+      return null;
+    };
+  }
+
+  private void create(Connection connection) throws SQLException {
+    run(
+        connection,
+        "CREATE TABLE @ (id int PRIMARY KEY, u int, v int, UNIQUE (id, u))",
+        "INSERT INTO @ SELECT i, i, 0 FROM generate_series(1, 12) i");
+  }
+
+  private int idOn(int shard) throws SQLException {
+    return Integer.parseInt(
+        Sql.query(
+                prober, "SELECT min(id) FROM " + table + " WHERE anabranch_shard_of(id) = " + shard)
+            .getFirst());
+  }
+
+  private void growIf(boolean large) throws SQLException {
+    if (large) {
+      run(first, "UPDATE ballast SET n = n + 1");
+    }
+  }
+
+  /** The timeout runs only while a statement waits for a lock, so slowness alone never trips it. */
+  private boolean waits(Connection connection, String sql) throws SQLException {
+    run(connection, "BEGIN", "SET LOCAL lock_timeout = 100", "SAVEPOINT s");
+    String outcome = outcome(connection, sql);
+    run(connection, "ROLLBACK TO s", "ROLLBACK");
+    assertThat(outcome).as(sql).isIn("done", "55P03");
+    return outcome.equals("55P03");
+  }
+
+  private static void assertStillWaits(Future<String> statement) {
+    assertThatExceptionOfType(TimeoutException.class)
+        .isThrownBy(() -> statement.get(300, MILLISECONDS));
+  }
+
+  private Future<String> start(Connection connection, String sql) {
+    return threads.submit(() -> outcome(connection, sql));
+  }
+
+  private String outcome(Connection connection, String sql) {
+    try {
+      run(connection, sql);
+      return "done";
+    } catch (SQLException e) {
+      return e.getSQLState();
+    }
+  }
+
+  private void run(Connection connection, String... statements) throws SQLException {
+    for (String sql : statements) {
+      Sql.execute(connection, sql.replace("@", table));
+    }
+  }
+}
