@@ -1,8 +1,8 @@
 package io.anabranch.gateway.exec;
 
-import io.anabranch.model.row.LockMode;
 import com.google.common.collect.Lists;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.row.LockMode;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.sql.Operation;
@@ -49,7 +49,10 @@ public final class RowLocker implements Relation {
     this.recheck = Formula.all(lock.recheck());
     this.fixed = positions(lock.fixed());
     this.batchRows = lock.locking().inTurn() ? 1 : BATCH_ROWS;
-    this.targets = lock.rows().stream().map(row -> target(schema, row, locking, lock.locking().mode().strength())).toList();
+    this.targets =
+        lock.rows().stream()
+            .map(row -> target(schema, row, locking, lock.locking().mode().strength()))
+            .toList();
   }
 
   @Override
@@ -62,7 +65,8 @@ public final class RowLocker implements Relation {
         batch -> lock(execution, batch));
   }
 
-  private Target target(Schema schema, StoredRow row, Operation.Locking locking, LockMode strength) {
+  private Target target(
+      Schema schema, StoredRow row, Operation.Locking locking, LockMode strength) {
     Table table = row.table();
     List<Expr.Parameter> fetched =
         Stream.concat(
@@ -73,7 +77,9 @@ public final class RowLocker implements Relation {
         new Operation.Select(
             new Operation.Source(table.id(), null, false, null),
             fetched.stream().map(row::stored).toList(),
-            List.of(), locking, strength);
+            List.of(),
+            locking,
+            strength);
     return new Target(
         table,
         ShardStep.of(schema, table, _ -> select),

@@ -1,12 +1,12 @@
 package io.anabranch.gateway.plan;
 
-import io.anabranch.model.row.LockMode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.exec.ShardStep;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.row.LockMode;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
@@ -175,7 +175,12 @@ final class JoinedWrite implements Planned.Command {
             from.rows(),
             row.key().stream().map(part -> new Node.SortKey(part, false, false)).toList());
     return new Node.FirstOfEach(
-        from.lock(sorted, List.of(row), new Node.Locking(new Query.Locking(LockMode.NO_KEY_UPDATE, Query.Locking.Patience.WAIT), false)), row.key());
+        from.lock(
+            sorted,
+            List.of(row),
+            new Node.Locking(
+                new Query.Locking(LockMode.NO_KEY_UPDATE, Query.Locking.Patience.WAIT), false)),
+        row.key());
   }
 
   private Operation.Assignment chosenByKey(Column column, int position) {

@@ -1,6 +1,5 @@
 package io.anabranch.gateway.plan;
 
-import io.anabranch.model.row.LockMode;
 import io.anabranch.gateway.exec.Access;
 import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.LockedRows;
@@ -10,6 +9,7 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.row.KeyCodec;
+import io.anabranch.model.row.LockMode;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Schema;
@@ -43,14 +43,17 @@ final class TableSelect {
   private final Shards.Select select;
   private final Table table;
   private final @Nullable Expr filter;
-  private final Access access; private final LockMode strength;
+  private final Access access;
+  private final LockMode strength;
 
   TableSelect(Schema schema, Shards.Select select) {
     this.schema = schema;
     this.select = select;
     this.table = select.path().table();
     this.filter = select.path().filter();
-    this.access = new Access(select.path()); this.strength = select.locking().map(locking -> locking.mode().strength()).orElse(LockMode.UPDATE);
+    this.access = new Access(select.path());
+    this.strength =
+        select.locking().map(locking -> locking.mode().strength()).orElse(LockMode.UPDATE);
   }
 
   static Operation.Locking onShard(Node.Locking locking) {
@@ -167,7 +170,9 @@ final class TableSelect {
                     new Operation.Source(
                         table.id(), null, false, filter == null ? null : renumber.apply(filter)),
                     values.stream().map(renumber).toList(),
-                    List.of(), locking, strength));
+                    List.of(),
+                    locking,
+                    strength));
     KeyCodec codec = KeyCodec.forKey(table.layout());
     return (execution, _) ->
         candidates
@@ -201,6 +206,8 @@ final class TableSelect {
                     .map(part ->
                         new Index.Part(
                             renumber.apply(part.value()), part.descending(), part.nullsFirst()))
-                    .toList(), locking, strength));
+                    .toList(),
+                locking,
+                strength));
   }
 }

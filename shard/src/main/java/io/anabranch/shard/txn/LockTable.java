@@ -49,7 +49,6 @@ public final class LockTable {
     }
   }
 
-
   private final Executor later;
   private final StagedLocks staged;
   private final Map<LockKey, ShardTransaction> holders = new HashMap<>();

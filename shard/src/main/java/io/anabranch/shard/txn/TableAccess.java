@@ -1,9 +1,9 @@
 package io.anabranch.shard.txn;
 
-import io.anabranch.model.row.LockMode;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
+import io.anabranch.model.row.LockMode;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.TableId;

@@ -167,6 +167,12 @@ final class DdlParser {
 
   private Map.Entry<String, String> tableOption() {
     String option = in.label();
+    // No row lives in a page, so this changes nothing.
+    if (option.equals("fillfactor")) {
+      in.expect("=");
+      return Map.entry(
+          option, in.at(Token.Kind.STRING) ? in.string() : String.valueOf(in.integer()));
+    }
     if (!option.equals("shard_key") && !option.equals("placement")) {
       throw SqlException.unsupported("the storage parameter " + option);
     }

@@ -1,8 +1,7 @@
 package io.anabranch.sql.parse;
 
-import io.anabranch.model.row.LockMode;
 import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
+import io.anabranch.model.row.LockMode;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Query.Common;
 import io.anabranch.sql.syntax.Query.FromFunction;
@@ -337,12 +336,17 @@ final class QueryParser {
   }
 
   private Query.LockClause lockClause() {
-    LockMode strength = in.accept("key", "share") ? LockMode.KEY_SHARE
-        : in.accept("share") ? LockMode.SHARE
-        : in.accept("no", "key", "update") ? LockMode.NO_KEY_UPDATE : LockMode.UPDATE;
+    LockMode strength =
+        in.accept("key", "share")
+            ? LockMode.KEY_SHARE
+            : in.accept("share")
+                ? LockMode.SHARE
+                : in.accept("no", "key", "update") ? LockMode.NO_KEY_UPDATE : LockMode.UPDATE;
     in.require(strength != LockMode.UPDATE || in.accept("update"));
     List<String> tables = in.accept("of") ? in.list(in::name) : List.of();
-    Locking.Patience patience = in.accept("nowait") ? Locking.Patience.NOWAIT
+    Locking.Patience patience =
+        in.accept("nowait")
+            ? Locking.Patience.NOWAIT
             : in.accept("skip", "locked") ? Locking.Patience.SKIP_LOCKED : Locking.Patience.WAIT;
     return new Query.LockClause(new Locking(strength, patience), tables);
   }

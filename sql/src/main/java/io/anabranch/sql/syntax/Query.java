@@ -1,7 +1,7 @@
 package io.anabranch.sql.syntax;
 
-import com.google.common.collect.Streams;
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Streams;
 import io.anabranch.model.row.LockMode;
 import java.util.List;
 import java.util.stream.Stream;

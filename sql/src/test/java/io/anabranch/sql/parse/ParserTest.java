@@ -56,7 +56,7 @@ class ParserTest {
           CREATE TABLE t (a int REFERENCES u) | REFERENCES
           ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES u | FOREIGN KEY
           CREATE TABLE t (a int PRIMARY KEY DEFERRABLE) | DEFERRABLE
-          CREATE TABLE t (a int) WITH (fillfactor = 70) | fillfactor
+          CREATE TABLE t (a int) WITH (toast_tuple_target = 70) | toast_tuple_target
           CREATE TABLE t (a text COLLATE "de_DE") | de_DE
           CREATE TABLE t (a int) PARTITION BY RANGE (a) | PARTITION BY
           CREATE INDEX ON t USING gin (a) | gin

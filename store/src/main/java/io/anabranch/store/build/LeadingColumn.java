@@ -26,6 +26,7 @@ final class LeadingColumn {
   static boolean leads(Layout layout, TreeDef.Entries index) {
     Index.Part first = index.parts().getFirst();
     return !first.descending()
+        && !(first.nullsFirst() && layout.keyTakesNull() != null)
         && first.value() instanceof Expr.ColumnRef column
         && column.column().equals(layout.key().getFirst());
   }

@@ -76,6 +76,20 @@ class ClientToolsTest {
   }
 
   @Test
+  void pgbenchRunsItsOwnWorkload(@TempDir Path folder) throws Exception {
+    String pgbench = Postgres.program("pgbench");
+    Program.start(production, folder, pgbench, "-i", "-I", "dtpg", production.toString())
+        .succeeded();
+    Program.start(production, folder, pgbench, "-n", "-c", "4", "-t", "25", production.toString())
+        .succeeded();
+    assertThat(
+            cluster.query(
+                TestCluster.PRODUCTION,
+                "SELECT count(*), sum(delta) - (SELECT sum(abalance) FROM pgbench_accounts) FROM pgbench_history"))
+        .containsExactly("100|0");
+  }
+
+  @Test
   void controlCEndsAWaitForALock() throws Exception {
     cluster.execute(
         TestCluster.PRODUCTION,

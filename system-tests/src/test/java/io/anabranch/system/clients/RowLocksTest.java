@@ -38,7 +38,9 @@ class RowLocksTest {
           "SELECT * FROM @ WHERE id = 1 FOR NO KEY UPDATE",
           "SELECT * FROM @ WHERE id = 1 FOR UPDATE",
           "UPDATE @ SET v = v + 1, u = u WHERE id = 1",
-          "SELECT * FROM @ a JOIN @ b ON b.id = a.u + 1 WHERE a.id = 1 FOR SHARE OF a", "UPDATE @ a SET v = b.v FROM @ b WHERE a.id = 1 AND b.id = 2", "UPDATE @ SET u = -1 WHERE id = 1",
+          "SELECT * FROM @ a JOIN @ b ON b.id = a.u + 1 WHERE a.id = 1 FOR SHARE OF a",
+          "UPDATE @ a SET v = b.v FROM @ b WHERE a.id = 1 AND b.id = 2",
+          "UPDATE @ SET u = -1 WHERE id = 1",
           "UPDATE @ SET id = -1 WHERE id = 1",
           "INSERT INTO @ VALUES (1, 1, 1) ON CONFLICT (id) DO UPDATE SET v = 5",
           "DELETE FROM @ WHERE id = 1");

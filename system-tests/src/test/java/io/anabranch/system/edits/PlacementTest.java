@@ -136,6 +136,22 @@ class PlacementTest {
   }
 
   @Test
+  void anIndexMayOrderNullShardKeysOtherwiseThanTheRows() throws SQLException {
+    t.run(
+        PRODUCTION,
+        "CREATE TABLE @ (a int, b int)",
+        "INSERT INTO @ SELECT nullif(g % 10, 0), g FROM generate_series(1, 30000) g");
+    String branch = t.branch("b", "CREATE UNIQUE INDEX ON @ (a NULLS FIRST, b)");
+    control.verify(branch);
+    t.merge(branch);
+    t.run(PRODUCTION, "INSERT INTO @ VALUES (NULL, 10)");
+    assertThat(t.read(PRODUCTION, "SELECT * FROM @ ORDER BY a NULLS FIRST, b LIMIT 3"))
+        .containsExactly("null|10", "null|10", "null|20");
+    assertThat(t.read(PRODUCTION, "SELECT count(*) FROM @ WHERE a IS NULL"))
+        .containsExactly("3001");
+  }
+
+  @Test
   void aKeyIsAddedLaterAndReverted() throws SQLException {
     t.run(PRODUCTION, "CREATE TABLE @ (a int, b int)", "INSERT INTO @ VALUES (1, 1), (2, 2)");
     String branch = t.branch("key", "ALTER TABLE @ ADD PRIMARY KEY (a, b)");
