@@ -48,7 +48,7 @@ final class MomentQueue {
       }
       problem = null;
     } catch (CallException | SqlException e) {
-      problem = "a shard of production does not answer: " + e.getMessage();
+      problem = "no moment can be fixed on all shards: " + e.getMessage();
     }
     scheduler.await(next);
   }

@@ -27,6 +27,7 @@ import io.anabranch.catalog.state.Restore;
 import io.anabranch.catalog.state.SavedRecords;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.catalog.state.User;
+import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
@@ -162,7 +163,7 @@ public final class RestoreDriver {
     term.skipNumbersThrough(point.lastNumber());
     advance(
         restore,
-        new Restore.Opening(point.time(), point.positions(), counters.byId()),
+        new Restore.Opening(point.time(), schema, point.positions(), counters.byId()),
         draft -> take(draft, schema, records));
   }
 
@@ -223,7 +224,8 @@ public final class RestoreDriver {
   private void take(Draft draft, Schema schema, SavedRecords records) {
     List<AuditLog.Entry> own = List.copyOf(draft.state().audit().values());
     draft.nextNumber();
-    draft.add(new Edit.TakeRecords(schema, records));
+    draft.add(new Edit.TakeRecords(Hidden.strip(schema), records));
+    // This also gives the users a new version, so that the shards take them.
     draft.add(new Edit.PutUser(admin));
     long sequence = records.audit().isEmpty() ? 0 : records.audit().lastEntry().getKey();
     for (AuditLog.Entry entry : own) {
@@ -240,7 +242,7 @@ public final class RestoreDriver {
   }
 
   private void open(Restore restore, Restore.Opening stage) {
-    Schema schema = term.state().production().current();
+    Schema schema = stage.stored();
     leader.production().askAll(new MomentRequests.RaiseCounters(stage.counters()));
     Failpoints.reach("restore.opening");
     leader

@@ -147,7 +147,6 @@ final class Replay {
     var all = new LinkedHashMap<>(users);
     all.putAll(records.users());
     users = Collections.unmodifiableSequencedMap(all);
-    usersVersion++;
   }
 
   private void putMerge(Merge merge) {

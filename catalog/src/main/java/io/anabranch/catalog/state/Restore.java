@@ -3,6 +3,7 @@ package io.anabranch.catalog.state;
 import io.anabranch.backup.archive.Timeline;
 import io.anabranch.backup.store.Location;
 import io.anabranch.base.WireTag;
+import io.anabranch.model.schema.Schema;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +31,7 @@ public record Restore(
 
   /** The catalog has its records, and the shards take their tables. It needs the backup no more. */
   @WireTag(0xbac022)
-  public record Opening(Instant time, List<Long> positions, Map<Long, Long> counters)
+  public record Opening(Instant time, Schema stored, List<Long> positions, Map<Long, Long> counters)
       implements Stage {}
 
   /** Production is as it was at that time. */

@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 /** A production leader's answers to {@link MomentRequests}. */
 record Moments(Term term, Counters counters) {
   CompletableFuture<MomentRequests.Looked> look() {
+    // A shard that was put back from an older copy may lack its half of a commit.
+    term.agreement().requireAll(DatabaseId.PRODUCTION);
     return term.settled()
         .thenCompose(_ -> term.confirm())
         .thenApply(_ ->
@@ -29,6 +31,7 @@ record Moments(Term term, Counters counters) {
   }
 
   CompletableFuture<MomentRequests.Sealed> seal(MomentRequests.Seal request) {
+    term.agreement().requireAll(DatabaseId.PRODUCTION);
     return term.confirm()
         .thenApply(_ ->
             new MomentRequests.Sealed(

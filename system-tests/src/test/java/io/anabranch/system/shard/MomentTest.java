@@ -2,6 +2,12 @@ package io.anabranch.system.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.backup.BackupRequests;
+import io.anabranch.backup.archive.Archive;
+import io.anabranch.backup.archive.BackupId;
+import io.anabranch.backup.archive.Generation;
+import io.anabranch.backup.archive.LogEnd;
+import io.anabranch.backup.store.Location;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;
@@ -18,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
@@ -114,6 +121,40 @@ class MomentTest extends ShardsTest {
     shards.finish(1, 1, Outcome.COMMIT);
     maker.begin();
     assertThat(maker.takeSealed()).extracting(Moment::schemaVersion).containsExactly(2L);
+  }
+
+  @Test
+  void aRestoreLeavesOutALaterCommitThatLiesBeforeTheMomentsPosition() {
+    var backup = new BackupId(Location.parse(folder + "/backup"), UUID.randomUUID());
+    Archive.at(backup.location()).claim(backup.owner(), Shards.COUNT);
+    Generation.Base base =
+        ((BackupRequests.BaseSent)
+                carryOut(shards, new BackupRequests.SendBase(backup, 1, 0, null)))
+            .base();
+    MomentMaker maker = maker();
+    t.insert(0, 3, 30).count(session);
+    maker.begin();
+    t.insert(0, 4, 40).count(session);
+    Moment moment = maker.takeSealed().getFirst();
+    long through = moment.positions().getFirst();
+    carryOut(
+        shards, new BackupRequests.SendLog(backup, 1, new LogEnd(base.position(), null), through));
+
+    try (var empty = new Shards(folder.resolve("empty"))) {
+      assertThat(
+              carryOut(
+                  empty, new BackupRequests.Rebuild(1, backup, 1, base, moment.stamp(), through)))
+          .isEqualTo(new BackupRequests.Rebuilt(shards.schema(), 3));
+    }
+  }
+
+  private static BackupRequests.Report carryOut(Shards cluster, BackupRequests.Order order) {
+    NodeId replica = cluster.leader(0);
+    return Stream.generate(() -> cluster.catalog.callReplica(replica, 0, order).join())
+        .limit(120)
+        .filter(report -> !(report instanceof BackupRequests.Working))
+        .findFirst()
+        .orElseThrow();
   }
 
   private int writeBoth(int row, AtomicBoolean stop) {

@@ -1,0 +1,56 @@
+package io.anabranch.system.backup;
+
+import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.testkit.cluster.TestCluster;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A merge that is built before the base and swaps after it, and DDL that commits with rows. */
+class RestoredSchemaTest {
+  @Test
+  void theSchemaAndTheRowsAreThoseThatClientsSaw(@TempDir Path folder) throws SQLException {
+    List<Object> expected;
+    try (var cluster = TestCluster.start(1, 1)) {
+      cluster.execute(
+          PRODUCTION,
+          "CREATE TYPE mood AS ENUM ('calm', 'cross')",
+          "CREATE TABLE t (id int PRIMARY KEY, k int NOT NULL, m mood, s text, gone text)",
+          "INSERT INTO t SELECT n, n % 7, 'calm', md5(n::text), 'kept' FROM generate_series(1, 100) n");
+      cluster.ok("branch", "create", "key");
+      cluster.execute(
+          "key",
+          "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id, k), DROP gone, ALTER s TYPE text USING upper(s)");
+      cluster.ok("merge", "request", "key");
+      cluster.ok("merge", "approve", "key");
+      cluster.ok("merge", "apply", "key", "--postpone-swap");
+      cluster.ok("backup", "start", "--to", folder.toString());
+      cluster.execute(PRODUCTION, "UPDATE t SET k = k + 1, m = 'cross' WHERE id % 5 = 0");
+      cluster.ok("merge", "swap", "key");
+      cluster.execute(
+          PRODUCTION,
+          "BEGIN",
+          "CREATE TABLE r (a int, b text)",
+          "INSERT INTO r VALUES (1, 'x'), (NULL, 'y')",
+          "DELETE FROM t WHERE id < 10",
+          "COMMIT");
+      Waits.saved(cluster);
+      expected = contents(cluster);
+    }
+    try (var restored = TestCluster.start(1, 1)) {
+      restored.ok("restore", "--from", folder.toString());
+      assertThat(contents(restored)).isEqualTo(expected);
+    }
+  }
+
+  private static List<Object> contents(TestCluster cluster) throws SQLException {
+    return List.of(
+        cluster.ok("schema", PRODUCTION),
+        cluster.query(PRODUCTION, "SELECT * FROM t ORDER BY id"),
+        cluster.query(PRODUCTION, "SELECT * FROM r ORDER BY b"));
+  }
+}
