@@ -125,6 +125,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | Entry | Subject |
 | --- | --- |
 | [simulation](simulation.md) | The simulation runs the real classes |
+| [random-stories](random-stories.md) | The simulation draws its work too, and a model of the manual judges it |
 | [one-queue-of-tests](one-queue-of-tests.md) | CI builds once, and runs all else side by side |
 | [modelling-branches](modelling-branches.md) | Two models of a branch |
 | [bugs-found-by-faults](bugs-found-by-faults.md) | The outside checker, and what it found |

@@ -1,5 +1,6 @@
 package io.anabranch.simulation;
 
+import com.google.common.base.Splitter;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Failpoints;
 import java.io.IOException;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a scenario for many seeds, on every processor. {@code -Dseeds=N} sets how many, {@code
- * -DfirstSeed=N} where they start, and {@code -Dseed=N} replays one and prints what happens.
+ * -DfirstSeed=N} where they start, {@code -DonlySeeds=A,B} names them, and {@code -Dseed=N} replays
+ * one and prints what happens.
  */
 public final class Seeds {
   private static final int SUMMARY_CHARACTERS = 120;
@@ -62,11 +64,21 @@ public final class Seeds {
           "fingerprint " + once(replayed, scenario, System.out::println).fingerprint());
       return;
     }
-    long first = Long.getLong("firstSeed", 0);
-    int seeds = Integer.getInteger("seeds", defaultSeeds);
-    Results results = player.apply(LongStream.range(first, first + seeds).boxed().toList());
+    List<Long> seeds = chosen(defaultSeeds);
+    Results results = player.apply(seeds);
     System.out.println(results);
-    results.require(seeds, mustReach);
+    results.require(seeds.size(), mustReach);
+  }
+
+  private static List<Long> chosen(int defaultSeeds) {
+    String listed = System.getProperty("onlySeeds");
+    if (listed != null) {
+      return Splitter.on(',').omitEmptyStrings().splitToStream(listed).map(Long::valueOf).toList();
+    }
+    long first = Long.getLong("firstSeed", 0);
+    return LongStream.range(first, first + Integer.getInteger("seeds", defaultSeeds))
+        .boxed()
+        .toList();
   }
 
   /** Plays the seeds in this JVM, until enough have failed. */

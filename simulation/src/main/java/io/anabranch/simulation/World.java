@@ -1,5 +1,9 @@
 package io.anabranch.simulation;
 
+import io.anabranch.base.DurableFiles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,6 +36,7 @@ public final class World {
   }
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final long seed;
   private final SplittableRandom random;
   private final Path folder;
   private final @Nullable Consumer<String> tracer;
@@ -43,6 +48,7 @@ public final class World {
   @Nullable SimulatedProcess running;
 
   World(long seed, Path folder, @Nullable Consumer<String> tracer) {
+    this.seed = seed;
     random = new SplittableRandom(seed);
     this.folder = folder;
     this.tracer = tracer;
@@ -52,6 +58,20 @@ public final class World {
   /** Returns the run that this thread is executing, if any. */
   static @Nullable World current() {
     return CURRENT.get();
+  }
+
+  public long seed() {
+    return seed;
+  }
+
+  /** Ends this run, and begins another from the same seed, in the emptied folder. */
+  public World anew() {
+    try {
+      DurableFiles.delete(folder);
+      return new World(seed, Files.createDirectory(folder), null);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public long nanos() {

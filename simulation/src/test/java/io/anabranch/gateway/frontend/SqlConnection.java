@@ -9,6 +9,7 @@ import io.anabranch.gateway.wire.MessageReader;
 import io.anabranch.gateway.wire.MessageWriter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.FilterInputStream;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -23,6 +24,11 @@ import java.util.List;
 public final class SqlConnection {
   private static final MessageRoom ROOM = new MessageRoom(64 << 20, Duration.ZERO, () -> 0);
 
+  private static final int BYTES_AFTER_A_NAME = 18;
+
+  /** The columns that were described, the rows, and the last command tag. */
+  public record Result(List<String> columns, List<List<String>> rows, String tag) {}
+
   /** An error that the gateway sent. */
   public static final class Failure extends RuntimeException {
     public final String state;
@@ -33,8 +39,21 @@ public final class SqlConnection {
     }
   }
 
+  /** Holds a whole batch of the client's messages, since the gateway looks ahead. */
+  private static final class Inbox extends FilterInputStream {
+    Inbox() {
+      super(InputStream.nullInputStream());
+    }
+
+    void fill(InputStream batch) {
+      in = batch;
+    }
+  }
+
   private final ByteArrayOutputStream sent = new ByteArrayOutputStream();
   private final MessageWriter output = new MessageWriter(sent);
+  private final Inbox inbox = new Inbox();
+  private final MessageReader input = new MessageReader(inbox, ROOM, () -> {});
   private final Services services;
   private final Conversation conversation;
 
@@ -42,12 +61,7 @@ public final class SqlConnection {
     this.services = services;
 
     var session = new Session(services, 1, "admin", database, Settings.INITIAL, output);
-    conversation =
-        new Conversation(
-            session,
-            new StatementCache(),
-            new MessageReader(InputStream.nullInputStream(), ROOM, () -> {}),
-            output);
+    conversation = new Conversation(session, new StatementCache(), input, output);
   }
 
   public io.anabranch.base.Scheduler scheduler() {
@@ -56,28 +70,87 @@ public final class SqlConnection {
 
   /** Runs statements and returns their rows, as text. */
   public List<List<String>> run(String sql) {
+    return query(sql).rows();
+  }
+
+  public Result query(String sql) {
     output.begin('Q').string(sql).end();
-    try (var query = takeSent()) {
-      conversation.answer(query.next());
+    return exchange('Q');
+  }
+
+  /** Parses a statement, and returns the names of its columns. */
+  public List<String> prepare(String statement, String sql) {
+    output.begin('C').int8('S').string(statement).end();
+    output.begin('P').string(statement).string(sql).int16(0).end();
+    output.begin('D').int8('S').string(statement).end();
+    return sync().columns();
+  }
+
+  /** Binds a portal, and fetches so many rows of it, or with 0 all. */
+  public Result execute(String statement, List<String> parameters, String portal, int rows) {
+    output.begin('C').int8('P').string(portal).end();
+    output.begin('B').string(portal).string(statement).int16(0).int16(parameters.size());
+    parameters.forEach(value -> output.value(value.getBytes(StandardCharsets.UTF_8)));
+    output.int16(0).end();
+    return fetch(portal, rows);
+  }
+
+  public Result fetch(String portal, int rows) {
+    output.begin('E').string(portal).int32(rows).end();
+    return sync();
+  }
+
+  public void close() {
+    conversation.close();
+  }
+
+  private Result sync() {
+    output.begin('S').end();
+    return exchange('S');
+  }
+
+  private Result exchange(char lastType) {
+    inbox.fill(takeSent());
+    try (input) {
+      Message message;
+      do {
+        message = input.next();
+        conversation.answer(message);
+      } while (message.type() != lastType);
     }
+    List<String> columns = List.of();
     var rows = new ArrayList<List<String>>();
-    try (var answers = takeSent()) {
+    String tag = "";
+    try (var answers = new MessageReader(takeSent(), ROOM, () -> {})) {
       for (Message answer = answers.next(); answer.type() != 'Z'; answer = answers.next()) {
-        if (answer.type() == 'D') {
-          rows.add(row(answer));
-        } else if (answer.type() == 'E') {
-          throw failure(answer);
+        switch (answer.type()) {
+          case 'T' -> columns = columns(answer);
+          case 'D' -> rows.add(row(answer));
+          case 'C' -> tag = answer.string();
+          case 'E' -> throw failure(answer);
+          default -> {}
         }
       }
     }
-    return rows;
+    return new Result(columns, rows, tag);
   }
 
-  private MessageReader takeSent() {
+  private static List<String> columns(Message message) {
+    var names = new ArrayList<String>();
+    for (int left = message.int16(); left > 0; left--) {
+      names.add(message.string());
+      for (int i = 0; i < BYTES_AFTER_A_NAME; i++) {
+        message.int8();
+      }
+    }
+    return names;
+  }
+
+  private InputStream takeSent() {
     output.flush();
     var bytes = new ByteArrayInputStream(sent.toByteArray());
     sent.reset();
-    return new MessageReader(bytes, ROOM, () -> {});
+    return bytes;
   }
 
   private static List<String> row(Message message) {

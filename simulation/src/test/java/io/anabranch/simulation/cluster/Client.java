@@ -22,7 +22,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** What a user outside the cluster does: run SQL on some gateway, and call some catalog replica. */
-final class Client {
+public final class Client {
   /** What a fault may cause. Any other error fails the run. */
   static final Set<String> TRANSIENT = Set.of("40001", "40003", "40P01", "57P03", "08006");
 
@@ -32,7 +32,7 @@ final class Client {
   private final Scheduler director;
   private int requests;
 
-  Client(World world, Cluster cluster, Scheduler director) {
+  public Client(World world, Cluster cluster, Scheduler director) {
     this.world = world;
     this.cluster = cluster;
     this.director = director;
@@ -88,12 +88,12 @@ final class Client {
     }
   }
 
-  <Q, R> R call(Endpoint<Q, R> endpoint, String name, Q request) {
+  public <Q, R> R call(Endpoint<Q, R> endpoint, String name, Q request) {
     return callUntil(endpoint, name, request, _ -> true);
   }
 
   /** Calls the API, under one request id, until it gives a final answer. Throws a refusal. */
-  <Q, R> R callUntil(Endpoint<Q, R> endpoint, String name, Q request, Predicate<R> isFinal) {
+  public <Q, R> R callUntil(Endpoint<Q, R> endpoint, String name, Q request, Predicate<R> isFinal) {
     var call =
         new ApiCall(
             endpoint.method().name(),
@@ -118,7 +118,7 @@ final class Client {
     }
   }
 
-  <R> R call(Endpoint<Messages.Empty, R> endpoint, String name) {
+  public <R> R call(Endpoint<Messages.Empty, R> endpoint, String name) {
     return call(endpoint, name, Messages.Empty.EMPTY);
   }
 
@@ -134,7 +134,7 @@ final class Client {
   }
 
   /** Waits for an operation to end, and throws its problem. */
-  void finish(io.anabranch.api.Operation operation) {
+  public void finish(io.anabranch.api.Operation operation) {
     while (!operation.finished()) {
       director.sleep(RETRY);
       operation = call(Endpoint.OPERATION, operation.id());
@@ -144,7 +144,8 @@ final class Client {
     }
   }
 
-  private <T> Optional<T> inside(SimulatedProcess process, Supplier<Optional<T>> work) {
+  /** Does the work as a task of the process. Returns nothing if that crashes first. */
+  public <T> Optional<T> inside(SimulatedProcess process, Supplier<Optional<T>> work) {
     var result = new CompletableFuture<Optional<T>>();
     process.onCrash(() -> result.complete(Optional.empty()));
     process

@@ -41,12 +41,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Both clusters and the catalog, built from the classes that a real node runs. */
-final class Cluster implements AutoCloseable {
+public final class Cluster implements AutoCloseable {
   private static final Token ADMIN = new Token("simulated");
 
   /** A gateway's life. Its clients run inside it, and end with it. */
-  record Gateway(SimulatedProcess process, Services services) {
-    SqlConnection connect(String database) {
+  public record Gateway(SimulatedProcess process, Services services) {
+    public SqlConnection connect(String database) {
       return new SqlConnection(services, database);
     }
   }
@@ -54,7 +54,7 @@ final class Cluster implements AutoCloseable {
   /** A catalog replica's life. */
   record Api(SimulatedProcess process, Catalog catalog) {}
 
-  final SimulatedNetwork network;
+  public final SimulatedNetwork network;
   private final World world;
   private final Topology topology;
   private final LogRetention retention;
@@ -62,7 +62,7 @@ final class Cluster implements AutoCloseable {
   private final Map<NodeId, Api> apis = new LinkedHashMap<>();
   private final Map<NodeId, Gateway> gateways = new LinkedHashMap<>();
 
-  Cluster(World world, LogRetention retention) {
+  public Cluster(World world, LogRetention retention) {
     this.world = world;
     this.retention = retention;
     network = new SimulatedNetwork(world);
@@ -177,7 +177,7 @@ final class Cluster implements AutoCloseable {
                 Settings.INITIAL)));
   }
 
-  List<Machine> machines() {
+  public List<Machine> machines() {
     return machines;
   }
 
@@ -196,7 +196,7 @@ final class Cluster implements AutoCloseable {
             .filter(gateway -> gateway != null && gateway.process().alive()));
   }
 
-  Gateway gatewayOn(Machine machine) {
+  public Gateway gatewayOn(Machine machine) {
     return gateways.get(machine.id);
   }
 

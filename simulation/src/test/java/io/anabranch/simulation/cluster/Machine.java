@@ -27,7 +27,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /** A node across its lives: its folder, the disks of its logs, and what it runs. */
-final class Machine {
+public final class Machine {
   /** Starts what a node serves, in a task of its new process. */
   interface Program {
     void start(Machine machine, SimulatedProcess process, Transport transport);
@@ -36,8 +36,8 @@ final class Machine {
   private static final RaftTuning SMALL_LOG =
       new RaftTuning(2 << 10, 8 << 10, 4 << 10, 16 << 10, 2);
 
-  final NodeId id;
-  final NodeKind kind;
+  public final NodeId id;
+  public final NodeKind kind;
   private final World world;
   private final SimulatedNetwork network;
   private final Program program;
@@ -60,7 +60,7 @@ final class Machine {
     this.program = program;
   }
 
-  SimulatedProcess process() {
+  public SimulatedProcess process() {
     return process;
   }
 
@@ -68,7 +68,7 @@ final class Machine {
     return world.folder().resolve(id.name());
   }
 
-  List<RaftGroup<?>> groups() {
+  public List<RaftGroup<?>> groups() {
     return groups;
   }
 
@@ -76,7 +76,7 @@ final class Machine {
     return disks.values();
   }
 
-  void onFailpoint(BiConsumer<Machine, String> listener) {
+  public void onFailpoint(BiConsumer<Machine, String> listener) {
     failpoints = listener;
   }
 
@@ -128,7 +128,7 @@ final class Machine {
     }
   }
 
-  void stopCleanly() {
+  public void stopCleanly() {
     SimulatedProcess stopping = process;
     var stops = List.copyOf(cleanStops);
     cleanStops.clear();
@@ -143,7 +143,7 @@ final class Machine {
   }
 
   /** Crashes, and comes back with the disk of an earlier restart, or with an empty one. */
-  void loseDisk() {
+  public void loseDisk() {
     rollBack = true;
     process.crash();
   }

@@ -1,0 +1,209 @@
+package io.anabranch.simulation.story;
+
+import io.anabranch.simulation.story.model.Action;
+import io.anabranch.simulation.story.model.Answer;
+import io.anabranch.simulation.story.model.Command;
+import io.anabranch.simulation.story.model.Connection;
+import io.anabranch.simulation.story.model.Control;
+import io.anabranch.simulation.story.model.Cursors;
+import io.anabranch.simulation.story.model.Ddl;
+import io.anabranch.simulation.story.model.Prepared;
+import io.anabranch.simulation.story.model.Query;
+import io.anabranch.simulation.story.model.Reset;
+import io.anabranch.simulation.story.model.State;
+import io.anabranch.simulation.story.model.Step;
+import io.anabranch.simulation.story.model.Table;
+import io.anabranch.simulation.story.model.Unmodelled;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a story up as it is played. A new kind of step joins by a line in one of its menus. */
+final class Author {
+  private static final int EVENTS = Integer.getInteger("events", 150);
+  private static final List<String> BRANCHES = List.of("a", "b", "c");
+  private static final int CONNECTIONS = 2;
+
+  /** It has no transaction, and so can always run DDL and see what is committed. */
+  private static final int SPARE_CONNECTION = CONNECTIONS;
+
+  private final Dice dice;
+  private final Player player;
+  private final Edits edits;
+  private final Statements statements;
+  private final List<String> branches;
+  private final Dice.Menu<Connection, Step> clients;
+  private final Dice.Menu<String, Step> commands;
+  private final double faults;
+  private final double races;
+
+  Author(Dice dice, Player player) {
+    this.dice = dice;
+    this.player = player;
+    edits = new Edits(dice);
+    statements = new Statements(dice);
+    branches = BRANCHES.subList(0, 2 + dice.below(2));
+    faults = dice.pick(List.of(0.0, 0.0, 0.01, 0.04));
+    races = dice.pick(List.of(0.0, 0.1, 0.3));
+    clients =
+        dice.new Menu<Connection, Step>()
+            .always(10, on -> new Query(on, statements.write(table(on))))
+            .always(5, on -> new Query(on, statements.select(table(on))))
+            .sometimes(4, on -> new Control(on, Control.Kind.BEGIN))
+            .sometimes(
+                1,
+                on ->
+                    new Control(
+                        on, dice.chance(0.3) ? Control.Kind.BEGIN_REPEATABLE : Control.Kind.BEGIN))
+            .always(
+                dice.pick(List.of(2, 5)),
+                on ->
+                    new Control(on, dice.chance(0.9) ? Control.Kind.COMMIT : Control.Kind.ROLLBACK))
+            .sometimes(
+                3,
+                on ->
+                    new Control(
+                        on, dice.chance(0.4) ? Control.Kind.SAVEPOINT : Control.Kind.ROLLBACK_TO))
+            .sometimes(
+                8,
+                on ->
+                    dice.chance(0.2)
+                        ? new Cursors.Open(on, statements.cursor(table(on)))
+                        : new Cursors.Fetch(on))
+            .sometimes(3, on -> dice.chance(0.2) ? prepare(on) : new Prepared.Execute(on));
+    commands =
+        dice.new Menu<String, Step>()
+            .always(12, this::ddl)
+            .always(10, oneOf(Action.Verb.CREATE))
+            .always(
+                8,
+                oneOf(
+                    Action.Verb.MERGE,
+                    Action.Verb.MERGE,
+                    Action.Verb.MERGE,
+                    Action.Verb.MERGE_POSTPONED))
+            .always(9, oneOf(Action.Verb.APPLY, Action.Verb.APPLY, Action.Verb.CANCEL))
+            .always(2, oneOf(Action.Verb.REBASE))
+            .always(1, oneOf(Action.Verb.DROP, Action.Verb.VERIFY))
+            .sometimes(3, oneOf(Action.Verb.MISFITS))
+            .sometimes(1, oneOf(Action.Verb.REBASE))
+            .sometimes(1, oneOf(Action.Verb.RESET))
+            .sometimes(1, name -> new Reset(name, table(new Connection(name, 0)).id()))
+            .sometimes(3, oneOf(Action.Verb.PAUSE, Action.Verb.RESUME, Action.Verb.RESUME))
+            .sometimes(
+                4,
+                oneOf(
+                    Action.Verb.REVERT,
+                    Action.Verb.REVERT,
+                    Action.Verb.REVERT_DISCARDING,
+                    Action.Verb.FINISH))
+            .sometimes(1, name -> ddl(dice.chance(0.3) ? Connection.PRODUCTION : name));
+  }
+
+  void tell() {
+    var production = new Connection(Connection.PRODUCTION, SPARE_CONNECTION);
+    for (int tables = 1 + dice.below(2); tables > 0; tables--) {
+      take(new Ddl(production, edits.createTable()));
+    }
+    tables(production).forEach(table -> take(new Query(production, statements.fill(table))));
+    for (int played = 0; played < EVENTS; ) {
+      played += playAnEvent() ? 1 : 0;
+    }
+    for (String database : player.state().databases()) {
+      var auditor = new Connection(database, SPARE_CONNECTION);
+      tables(auditor)
+          .forEach(
+              table -> statements.audit(table).forEach(select -> take(new Query(auditor, select))));
+      take(new Command(Action.Verb.VERIFY, database));
+    }
+  }
+
+  private void take(Step step) {
+    player.play(new Event.Take(step));
+  }
+
+  private boolean playAnEvent() {
+    if (dice.chance(0.002)) {
+      return player.play(new Event.Sleep(millis()));
+    }
+    boolean command = dice.chance(0.4);
+    return draw(command).filter(step -> play(step, dice.below(command ? 12 : 3))).isPresent();
+  }
+
+  private boolean play(Step step, int cue) {
+    if (dice.chance(faults)) {
+      return player.play(
+          dice.chance(0.3)
+              ? fault(dice.pick(player.nodes()))
+              : new Event.Race(step, 1 + cue, fault(null)));
+    }
+    for (int tries = dice.chance(races) ? 5 : 0; tries > 0; tries--) {
+      if (draw(dice.chance(0.3))
+          .filter(rival -> player.play(new Event.Race(step, cue, new Event.Take(rival))))
+          .isPresent()) {
+        return true;
+      }
+    }
+    return player.play(new Event.Take(step));
+  }
+
+  private Optional<Step> draw(boolean command) {
+    try {
+      return Optional.of(command ? commands.draw(dice.pick(branches)) : clients.draw(connection()))
+          .filter(step -> changesOrShowsSomething(step) || dice.chance(0.2));
+    } catch (Unmodelled e) {
+      return Optional.empty();
+    }
+  }
+
+  private boolean changesOrShowsSomething(Step step) {
+    State state = player.state();
+    step.action(state);
+    return step.outcomes(state).stream()
+        .anyMatch(
+            outcome -> outcome.answer() instanceof Answer.Rows || !outcome.state().equals(state));
+  }
+
+  private Event fault(@Nullable String node) {
+    return new Event.Fault(dice.pick(List.of(Event.Fault.Kind.values())), node, millis());
+  }
+
+  private int millis() {
+    return 30 << dice.below(8);
+  }
+
+  /** One with an open transaction is likelier to go on. */
+  private Connection connection() {
+    Set<Connection> busy = player.state().open().keySet();
+    return !busy.isEmpty() && dice.chance(0.3)
+        ? dice.pick(busy)
+        : new Connection(
+            dice.chance(0.2) ? Connection.PRODUCTION : dice.pick(player.state().databases()),
+            dice.below(CONNECTIONS));
+  }
+
+  private Function<String, Step> oneOf(Action.Verb... verbs) {
+    return name -> new Command(dice.pick(List.of(verbs)), name);
+  }
+
+  private Step prepare(Connection on) {
+    return new Prepared.Prepare(
+        on, dice.chance(0.5) ? statements.select(table(on)) : statements.write(table(on)));
+  }
+
+  private Step ddl(String database) {
+    var on = new Connection(database, SPARE_CONNECTION);
+    return new Ddl(on, tables(on).isEmpty() ? edits.createTable() : edits.draw(table(on)));
+  }
+
+  private Collection<Table> tables(Connection connection) {
+    return player.state().schema(connection.database()).tables().values();
+  }
+
+  private Table table(Connection connection) {
+    return dice.pick(tables(connection));
+  }
+}

@@ -1,0 +1,32 @@
+package io.anabranch.simulation.story;
+
+import io.anabranch.simulation.story.model.Step;
+import org.jspecify.annotations.Nullable;
+
+/** One line of a story. */
+sealed interface Event {
+  record Take(Step step) implements Event {}
+
+  record Sleep(int millis) implements Event {}
+
+  /**
+   * Takes a step, and something else meanwhile.
+   *
+   * @param cue how many different failpoints the cluster reaches before that
+   */
+  record Race(Step step, int cue, Event rival) implements Event {}
+
+  /** Without a node, it strikes the one that reaches the cue of its race. */
+  record Fault(Kind kind, @Nullable String node, int millis) implements Event {
+    enum Kind {
+      CRASH,
+      /** All nodes with the same job. */
+      CRASH_ALL,
+      STOP,
+      FREEZE,
+      CUT_OFF,
+      HAND_OVER,
+      LOSE_DISK
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package io.anabranch.simulation.story;
+
+import io.anabranch.branching.production.LogRetention;
+import io.anabranch.simulation.SimulatedProcess;
+import io.anabranch.simulation.World;
+import io.anabranch.simulation.cluster.Client;
+import io.anabranch.simulation.cluster.Cluster;
+import io.anabranch.simulation.cluster.Machine;
+import io.anabranch.simulation.story.model.Action;
+import io.anabranch.simulation.story.model.Answer;
+import io.anabranch.simulation.story.model.Command;
+import io.anabranch.simulation.story.model.Races;
+import io.anabranch.simulation.story.model.State;
+import io.anabranch.simulation.story.model.Step;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Plays a story on a new cluster, and writes down what happens. */
+final class Player {
+  private static final Duration LONGEST_STEP = Duration.ofSeconds(90);
+
+  /** The events that took place, a line for each answer, and what went wrong. */
+  record Performance(List<Event> events, List<String> lines, Optional<Throwable> failure) {}
+
+  private final World world;
+  private final Cluster cluster;
+  private final SimulatedProcess director;
+  private final Performance record;
+  private final Judge judge = new Judge();
+  private final Sessions sessions;
+  private final Operator operator;
+  private final Saboteur saboteur;
+  private BiConsumer<Machine, String> atFailpoint = (_, _) -> {};
+
+  private Player(World world, Cluster cluster, SimulatedProcess director, Performance record) {
+    this.world = world;
+    this.cluster = cluster;
+    this.director = director;
+    this.record = record;
+    var client = new Client(world, cluster, director);
+    sessions = new Sessions(cluster, client, director);
+    operator = new Operator(world, client);
+    saboteur = new Saboteur(world, cluster);
+    cluster
+        .machines()
+        .forEach(machine -> machine.onFailpoint((at, name) -> atFailpoint.accept(at, name)));
+  }
+
+  static Performance perform(World world, Consumer<Player> story) {
+    var record = new Performance(new ArrayList<>(), new ArrayList<>(), Optional.empty());
+    try (var cluster = new Cluster(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
+      // A merge can be reverted for longer, so the model needs no clock.
+      world.run(
+          Duration.ofMinutes(25),
+          director -> story.accept(new Player(world, cluster, director, record)));
+      return record;
+    } catch (RuntimeException | AssertionError e) {
+      return new Performance(record.events, record.lines, Optional.of(e));
+    }
+  }
+
+  State state() {
+    return judge.likeliest();
+  }
+
+  List<String> nodes() {
+    return cluster.machines().stream().map(machine -> machine.id.name()).toList();
+  }
+
+  /** Returns whether the event took place. One that the model cannot judge is left out. */
+  boolean play(Event event) {
+    record.events.add(event);
+    var ended = new AtomicBoolean();
+    world.after(LONGEST_STEP, () -> world.check(ended.get(), "each step ends", event));
+    boolean played =
+        switch (event) {
+          case Event.Take take -> take(take.step());
+          case Event.Race race -> race(race);
+          case Event.Sleep sleep -> {
+            note("wait " + sleep.millis() + " ms");
+            director.sleep(Duration.ofMillis(sleep.millis()));
+            yield true;
+          }
+          case Event.Fault fault -> {
+            strike(fault, null);
+            yield true;
+          }
+        };
+    ended.set(true);
+    if (!played) {
+      record.events.removeLast();
+    }
+    return played;
+  }
+
+  private void strike(Event.Fault fault, @Nullable Machine cued) {
+    Machine victim =
+        fault.node() == null ? cued : cluster.machines().get(nodes().indexOf(fault.node()));
+    note("fault: " + fault.kind() + " " + victim.id.name() + ", " + fault.millis() + " ms");
+    saboteur.strike(fault, victim);
+  }
+
+  private Optional<Judge.Plan> prepare(List<Step> steps, boolean faultIsDue) {
+    sessions.takeLost().forEach(lost -> judge.update(state -> state.disconnected(lost)));
+    var shaken = new TreeSet<>(state().databases());
+    shaken.removeIf(database -> !faultIsDue && !saboteur.disturbs(database));
+    judge.update(state -> state.shaking(shaken));
+    Optional<Judge.Plan> plan = judge.plan(steps);
+    plan.ifPresent(each -> each.reads().forEach(operator::awaitFeed));
+    return plan;
+  }
+
+  private boolean take(Step step) {
+    Optional<Judge.Plan> planned = prepare(List.of(step), false);
+    planned.ifPresent(plan -> conclude(plan, List.of(act(plan.actions().getFirst()))));
+    return planned.isPresent();
+  }
+
+  private boolean race(Event.Race race) {
+    Optional<Judge.Plan> planned =
+        race.rival() instanceof Event.Take rival
+            ? prepare(List.of(race.step(), rival.step()), false)
+                .filter(_ -> Races.haveAnOrder(race.step(), rival.step(), state()))
+            : prepare(List.of(race.step()), true);
+    planned.ifPresent(plan -> conclude(plan, race(race, plan.actions())));
+    return planned.isPresent();
+  }
+
+  /** If the cue never comes, a fault is left out, and a rival step comes afterwards. */
+  private List<Answer> race(Event.Race race, List<Action> actions) {
+    var cue = new CompletableFuture<Boolean>();
+    var reached = new HashSet<String>();
+    atFailpoint =
+        (machine, name) -> {
+          if (reached.add(name) && reached.size() == race.cue()) {
+            note("during the next step, as " + machine.id.name() + " reaches " + name + ":");
+            world.count("race");
+            cue.complete(true);
+            if (race.rival() instanceof Event.Fault fault) {
+              strike(fault, machine);
+            }
+          }
+        };
+    var rivals =
+        actions.stream()
+            .skip(1)
+            .map(action ->
+                director.spawn(
+                    "rival",
+                    () -> {
+                      director.await(cue);
+                      return act(action);
+                    }))
+            .toList();
+    if (race.cue() == 0) {
+      note("at once:");
+      cue.complete(true);
+    }
+    var answers = new ArrayList<>(List.of(act(actions.getFirst())));
+    atFailpoint = (_, _) -> {};
+    cue.complete(true);
+    rivals.forEach(rival -> answers.add(director.await(rival)));
+    return answers;
+  }
+
+  private Answer act(Action action) {
+    Reply reply =
+        switch (action) {
+          case Action.Sql sql -> sessions.send(sql);
+          case Action.Command command -> operator.give(command);
+        };
+    note(action + "  => " + reply);
+    if (action instanceof Action.Command command) {
+      world.count(command.verb() + " " + reply.answer());
+      if (command.verb() == Action.Verb.DROP && reply.answer() == Answer.Plain.DONE) {
+        sessions.closeAllOf(command.branch());
+      }
+    } else {
+      world.count(reply.answer() instanceof Answer.Failed failed ? failed.state() : "statement");
+    }
+    return reply.answer();
+  }
+
+  private void conclude(Judge.Plan plan, List<Answer> answers) {
+    State before = state();
+    judge.judge(plan, answers);
+    if (answers.contains(Answer.Plain.UNKNOWN)) {
+      // What the statement set going must have ended, one way or the other.
+      director.sleep(Saboteur.AFTERMATH);
+    }
+    // Whether a branch is rebased by itself is decided after the command has returned.
+    Races.unsettled(before, state()).forEach(name -> take(new Command(Action.Verb.SETTLE, name)));
+  }
+
+  private void note(String line) {
+    record.lines.add(line);
+    world.trace(() -> "story: " + line);
+  }
+}

@@ -1,0 +1,41 @@
+package io.anabranch.simulation.story;
+
+import io.anabranch.simulation.Seeds;
+import io.anabranch.simulation.World;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Random work, on production and on branches, gets only answers that the manual allows. */
+class StorySimulationTest {
+  private static final int SEEDS_PER_CORE = 4;
+
+  @Test
+  void everyAnswerIsOneThatTheManualAllows() {
+    Seeds.runInForks(
+        SEEDS_PER_CORE * Runtime.getRuntime().availableProcessors(),
+        Scenario.class,
+        "MERGE merged",
+        "REBASE DONE",
+        "REVERT DONE",
+        "RESET DONE",
+        "RESUME DONE",
+        "40001",
+        "55P03",
+        "race",
+        "fault");
+  }
+
+  private static final class Scenario implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      Player.Performance first =
+          Player.perform(world, player -> new Author(new Dice(world.seed()), player).tell());
+      if (first.failure().isPresent()) {
+        Player.Performance shortest = Shrinker.shrink(world, first);
+        Throwable failure = shortest.failure().orElseThrow();
+        throw new AssertionError(
+            ("\n" + String.join("\n", shortest.lines())).indent(2) + failure.getMessage(), failure);
+      }
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package io.anabranch.simulation.story.model;
+
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Edits a branch, or an empty table of production. */
+public record Ddl(Connection connection, Edit edit) implements Step {
+  @Override
+  public Action action(State state) {
+    Unmodelled.when(state.open().containsKey(connection), "DDL in a transaction");
+    return new Action.Sql(connection, edit.sql(state.schema(connection.database())));
+  }
+
+  @Override
+  public Optional<String> reads(State state) {
+    return state.live(connection.database()).filter(_ -> edit.canFail());
+  }
+
+  @Override
+  public List<Outcome> outcomes(State state) {
+    return connection.onBranch() ? onBranch(state) : onProduction(state);
+  }
+
+  private List<Outcome> onProduction(State state) {
+    var merge = new Merge(Connection.PRODUCTION, List.of(edit), state.production().schema());
+    Merging.requireFreeTables(merge, state);
+    return state.production().rows(edit.table()).isEmpty()
+        ? Merging.swap(merge, state).stream().map(Outcome::done).toList()
+        : List.of(new Outcome(Answer.Any.REFUSAL, state));
+  }
+
+  private List<Outcome> onBranch(State state) {
+    String name = connection.database();
+    Branch branch = state.branch(name);
+    Swap swap = Swap.by(List.of(edit), branch.schema());
+    var refusal = new Outcome(Answer.Any.REFUSAL, state);
+    Branch.Consent consent = branch.consentTo(swap, state.production());
+    if (branch.merging() || consent == Branch.Consent.NO) {
+      return List.of(refusal);
+    }
+    Unmodelled.when(
+        branch.held()
+            && (edit instanceof Edit.DropTable || edit.destroys() || edit instanceof Edit.Rekey),
+        "an edit that may end a hold");
+    Branch edited = branch.edited(branch.edits().plus(edit));
+    var outcomes =
+        new ArrayList<Outcome>(consent == Branch.Consent.YES ? List.of() : List.of(refusal));
+    boolean fits = true;
+    if (edit instanceof Edit.Alter && edit.canFail()) {
+      int id = edit.table();
+      List<Row> rows = state.committed(name, id);
+      Table table = swap.to().table(id);
+      var violations = table.violations(rows.stream().map(edit::convert).toList());
+      if (!swap.keepsKeyOf(id)
+          && violations.stream()
+              .noneMatch(violation ->
+                  violation.of() == Key.PRIMARY || table.key().contains(violation.of()))) {
+        Unmodelled.when(
+            !Feed.unfollowed(state.production().schema(), edited).isEmpty(),
+            "a key of a dropped column");
+        violations.addAll(collisions(table, edited, state));
+      }
+      violations.forEach(
+          violation -> outcomes.add(new Outcome(new Answer.Failed(violation.state()), state)));
+      // A misfit that was there before need not stop it, unless the key would hold NULL.
+      Table old = swap.from().table(id);
+      fits =
+          Sets.union(
+                      old.violations(rows),
+                      edit instanceof Edit.Rekey ? Set.of() : collisions(old, branch, state))
+                  .containsAll(violations)
+              && violations.stream().noneMatch(violation -> table.key().contains(violation.of()));
+    }
+    if (fits) {
+      edited
+          .guarded(guard -> guard.withMigrated(swap.to().tables().keySet(), branch.own()))
+          .across(swap)
+          .ifPresent(
+              after -> outcomes.add(Outcome.done(state.with(name, after).carrying(name, swap))));
+    }
+    return outcomes;
+  }
+
+  /** Production's rows count here even if the branch has deleted them. */
+  private static Set<Table.Violation> collisions(Table table, Branch branch, State state) {
+    return Sets.filter(
+        table.violations(branch.fed(table.id(), state.production())),
+        violation -> violation.of() == Key.PRIMARY);
+  }
+}

@@ -1,0 +1,95 @@
+package io.anabranch.simulation.story.model;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import org.pcollections.TreePVector;
+
+/**
+ * How production's rows show on a branch (branches.md: misfits, and when another branch merges).
+ */
+final class Feed {
+  private Feed() {}
+
+  /** Returns the rows in the order of production's key, before any collide on the branch's. */
+  static List<Row> translate(Snapshot source, Snapshot base, List<Edit> edits, int table) {
+    if (!base.schema().has(table) || !source.schema().has(table)) {
+      return List.of();
+    }
+    // The source lacks merges of the base if they were reverted, or came after the branch's pause.
+    List<Edit> ahead = Edit.of(table, base.editsBeyond(source));
+    Unmodelled.when(
+        !ahead.isEmpty() && !Edit.of(table, source.editsBeyond(base)).isEmpty(),
+        "a table merged again after a revert");
+    Table stored = source.schema().table(table);
+    Table start = ahead.isEmpty() ? base.schema().table(table) : stored;
+    var steps = TreePVector.from(ahead).plusAll(Edit.of(table, edits));
+    return source.rows(table).stream()
+        .flatMap(row -> convert(start, start.read(row, stored), steps).stream())
+        .toList();
+  }
+
+  /** Returns nothing for a row that is set aside. */
+  private static Optional<Row> convert(Table start, Row source, List<Edit> edits) {
+    Table table = start;
+    Row row = source;
+    boolean lostOnTheWay = false;
+    for (Edit edit : edits) {
+      for (int column : edit.columns()) {
+        lostOnTheWay |=
+            (edit.destroys() || edit.changesMeaning())
+                && row.get(column) != null
+                && !table.column(column).type().holds(row.get(column));
+      }
+      table = edit.apply(Schema.EMPTY.with(table)).table(table.id());
+      row = edit.convert(row);
+    }
+    if (!table.holdsValuesOf(row)) {
+      return Optional.empty();
+    }
+    Unmodelled.when(lostOnTheWay, "a value that only a type on the way cannot hold");
+    Unmodelled.when(table.keyOf(row).values().contains(null), "NULL in a branch's key");
+    return Optional.of(row);
+  }
+
+  /** Of rows that collide, the one with the lowest production key shows. */
+  static List<Row> firstOfEachKey(Table table, List<Row> rows) {
+    var first = new LinkedHashMap<Key, Row>();
+    rows.forEach(row -> first.putIfAbsent(table.keyOf(row), row));
+    return List.copyOf(first.values());
+  }
+
+  /** Returns the branch's tables that it cannot work out of production's any more. */
+  static List<Integer> unfollowed(Schema production, Branch branch) {
+    var tables = new ArrayList<Integer>();
+    for (Table old : branch.base().schema().tables().values()) {
+      if (production.has(old.id()) && branch.schema().has(old.id())) {
+        Table own = branch.schema().table(old.id());
+        if (old.columns().values().stream()
+            .anyMatch(column -> loses(column, old, own, production, branch))) {
+          tables.add(old.id());
+        }
+      }
+    }
+    return tables;
+  }
+
+  private static boolean loses(
+      Column column, Table old, Table own, Schema production, Branch branch) {
+    Column now = production.table(old.id()).columns().get(column.id());
+    if (now != null) {
+      boolean rewritten = now.rewrites() > column.rewrites();
+      Unmodelled.when(
+          rewritten && !own.columns().containsKey(column.id()),
+          "a rewrite of what a branch has dropped");
+      return rewritten;
+    }
+    Unmodelled.when(
+        branch.edits().stream()
+            .anyMatch(
+                edit -> edit instanceof Edit.AddColumn && edit.columns().contains(column.id())),
+        "a column filled from a dropped one");
+    return old.key().contains(column.id()) || own.key().contains(column.id());
+  }
+}
