@@ -29,6 +29,8 @@ But a layout travels whole. For 480 shards on that many nodes it is about 300 KB
 
 - Seed 2924 of the simulation stopped for good. Its last state suggests that a leader of two made itself the only voter, told its peer in an answer to a probe, and crashed before saving it. Restarted, it learned this from the peer, and then waited to hear from nobody. The gate now opens when no peer is left.
 - The outside checker played 17 of the 24 faults at a step of a move, beside 19 merges and 54,007 acknowledged writes, and every rule of correctness held. The machine was several times oversubscribed, so stalls were not judged, and the slowest write of a move is still to be measured.
+- Of four planted bugs, the random simulation stopped at three within 80 seeds. A vote that ignores the members passed all 3,000, probably because under steady writes a removed replica's log is too short to win anyway. An idle group now has a scenario of its own.
+- By hand, on that machine, three production nodes were swapped for three new ones during a backup and 200 updates a second. Six replicas of 275 MB moved by snapshot in 18 s. All 9,098 updates were there, none failed, and the backup verified.
 - A test that killed a staying replica and then waited for the move to end was wrong: the move rightly waited.
 - The first test of the longer log proved little. In some seeds its follower was away for under 20 s, and a silent follower had always pinned the log for 30 s. Its control showed that.
 

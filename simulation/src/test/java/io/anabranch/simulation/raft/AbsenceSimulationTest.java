@@ -1,6 +1,12 @@
 package io.anabranch.simulation.raft;
 
+import io.anabranch.net.Membership;
+import io.anabranch.net.NodeId;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** What it costs a group that one replica is away. */
@@ -22,6 +28,50 @@ class AbsenceSimulationTest {
         3,
         group ->
             group.world.check(snapshotsAfterAbsence(group, 1 << 10) > 0, "it needs a snapshot"));
+  }
+
+  /** The group is idle, so only its members tell the removed replica from a worthy candidate. */
+  @Test
+  void aReplicaThatMissedItsRemovalWinsNoElection() {
+    Group.runWithSpares(
+        3,
+        1,
+        group -> {
+          group.members.forEach(member -> member.writing = false);
+          group.director.sleep(Duration.ofSeconds(1));
+          Member leader = group.leader();
+          NodeId removed = group.others(leader).get(0).id;
+          NodeId voter = group.others(leader).get(1).id;
+          Set<NodeId> apart = new HashSet<>(Set.of(removed));
+          group.network.cut(
+              (from, to) -> apart.contains(from) != apart.contains(to), Duration.ofMinutes(5));
+          moveTo(group, List.of(leader.id, voter, group.members.getLast().id));
+
+          apart.add(voter);
+          group.director.sleep(Duration.ofSeconds(3));
+          group.world.check(
+              group.members.stream()
+                  .filter(Member::leads)
+                  .noneMatch(member -> apart.contains(member.id)),
+              "two of the old members elect nobody");
+          group.members.forEach(member -> member.writing = true);
+          group.takesWrites();
+        });
+  }
+
+  private static void moveTo(Group group, List<NodeId> voters) {
+    var settled = new CompletableFuture<Membership>();
+    group.until(
+        "the move ends",
+        () -> {
+          group
+              .leader()
+              .machine
+              .group()
+              .reconfigure(1, voters)
+              .thenAccept(reached -> reached.ifPresent(settled::complete));
+          return settled.isDone();
+        });
   }
 
   private static int snapshotsAfterAbsence(Group group, long keptBytes) {

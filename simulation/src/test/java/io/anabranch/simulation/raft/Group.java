@@ -20,23 +20,28 @@ final class Group {
   final History history;
   final List<Member> members;
 
-  private Group(World world, Scheduler director, int size) {
+  private Group(World world, Scheduler director, int size, int spares) {
     this.world = world;
     this.director = director;
     network = new SimulatedNetwork(world);
     history = new History(world);
-    members = Member.group(world, network, history, size);
+    members = Member.group(world, network, history, size, spares);
     members.forEach(Member::start);
     takesWrites();
   }
 
   static void run(int size, Consumer<Group> scenario, String... mustReach) {
+    runWithSpares(size, 0, scenario, mustReach);
+  }
+
+  /** The last of its members are then no founders. */
+  static void runWithSpares(int size, int spares, Consumer<Group> scenario, String... mustReach) {
     Seeds.run(
         SEEDS,
         world ->
             world.run(
                 Duration.ofMinutes(5),
-                director -> scenario.accept(new Group(world, director, size))),
+                director -> scenario.accept(new Group(world, director, size, spares))),
         mustReach);
   }
 
