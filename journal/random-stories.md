@@ -25,12 +25,13 @@ A story of 150 events takes about 2.5 s of processor time. Failures of 90 to 490
 
 | finding | |
 | --- | --- |
+| On a branch, a locking cursor whose transaction has written its table skips rows that production has since deleted or moved (seeds 1147 and 1177) | A bug: a wrong answer |
 | The revert of a change of type fails open transactions with `40001`, though `reverting.md` says that they carry on | A bug, also of 0.3.0 |
 | A rebase that is refused for a table's key answered `failed`, with status 500 | A bug, mended before it was committed |
 | A branch that is paused between a merge that drops a table and its revert goes on without the rows. One page says that it stands still, and another that it gets them back | The manual's; left out of stories |
 | A rewrite of a column that a branch does not have holds that branch, and an `UPDATE` of no rows counts as writing the table at a change of key | The manual allows either; so does the model |
 
-It found no lost row and no wrong answer in today's code, in about 300 different stories.
+That took about 500 different stories. The cursor's bug showed in 2 of the last 256, and in none of CI's 128.
 
 ## Wrong guesses
 
@@ -45,3 +46,26 @@ The first stories spent many steps on idle rebases, duplicate keys and updates o
 
 Reverting a fix on today's code does not work: the commits that added 48 of 368 bug files still apply backwards, and few of those concern rows. So `simulation/undo-fixes` plays today's stories on the commit before a fix,
 and those that fail also on the fix itself. A fix is *found* if a story fails only before it. Old releases let a key change under own writes, so that step is left out there, which hides most bugs of moving holds.
+
+We chose twenty commits by their titles, as those nearest to what stories do, so they are no sample of all bugs. Each got seeds 1 to 64, half of what CI plays on 32 cores.
+A first attempt at 48 seeds had missed `6e5913ac`, and we made cursors and long transactions likelier before this one.
+
+**It found 4 of the 20.** A commit often holds several fixes, and counts once. The parent of `af58fd03` did not compile, so `2f4b33fa` took its place.
+
+| commit | fixes | what a story showed before it |
+| --- | --- | --- |
+| `82083087` | Own writes' holds, among others | Rows on a branch that should be hidden (seed 1) |
+| `f660cf55` | Holds under a wider or narrower key | Production's rows missing on a branch (5, 7, 15, 53) |
+| `6e5913ac` | Locking cursors, among others | A fetch of a row that should be skipped (29) |
+| `94a7950e` | A branch's key on a dropped column | `live` for `needs_rebase` (51) |
+
+The reasons for the misses are judged from the titles, and were not traced:
+
+| commits | likely reason |
+| --- | --- |
+| `578a887b`, `c3aa40cd`, `3986740c`, `f00f1c0b`, `acc86e4f` | They need a change of key under own writes, or their fix follows the old rule too |
+| `2fb03aa7`, `aaceb34a`, `1e07fc5c` | A writer that waits while others act, or a large transaction at a swap. Both are rare in stories |
+| `4f01561a`, `c56a63ef`, `6d1c55d4`, `7ec07c7e`, `2f4b33fa` | Forms that stories lack: text values, names that pass on, subqueries, `LIMIT`, DDL beside rows |
+| `20ee21d6`, `217d4971`, `0083f9f3` | Within reach, but a rare order of several steps or a fault |
+
+So stories should next gain writers that wait across other steps, and more forms of statements. Long runs of many seeds matter more than CI's few.

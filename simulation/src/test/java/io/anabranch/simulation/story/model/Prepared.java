@@ -64,7 +64,10 @@ public final class Prepared {
         return query.run(state);
       }
       if (!now.columns().keySet().containsAll(described.columns().keySet())) {
-        return List.of(failure("0A000", state));
+        // If it also meets a lock, either error may come first.
+        var others =
+            query.run(state).stream().filter(each -> each.answer() instanceof Answer.Failed);
+        return Stream.concat(Stream.of(failure("0A000", state)), others).toList();
       }
       List<Row> rows = dml.filter().among(query.visible(state));
       Table sorted = now.keyed(described.key());
