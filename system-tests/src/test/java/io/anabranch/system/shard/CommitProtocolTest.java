@@ -49,7 +49,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** Locks and commits while messages are lost and leaders change at chosen steps. */
-class CommitProtocolTest extends ShardsTest {
+class CommitProtocolTest extends ShardsFixture {
   private static final NodeId SILENT = new NodeId("silent");
 
   @AfterEach

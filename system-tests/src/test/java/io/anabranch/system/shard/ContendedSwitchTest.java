@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
  * Adds and drops a unique index again and again, while writers fight over a few rows and keep
  * making and mending duplicates. Whenever the index exists, no duplicate may.
  */
-class ContendedSwitchTest extends ShardsTest {
+class ContendedSwitchTest extends ShardsFixture {
   private static final int ROUNDS = Integer.getInteger("rounds", 40);
   private static final int IDS = 5;
   private static final int VALUES = 12;

@@ -14,7 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The counters of serial columns, when the shard that leases them loses writes. */
-class CountersTest extends ShardsTest {
+class CountersTest extends ShardsFixture {
   private static final long COUNTER = 7;
 
   /** A request that is sent twice takes two blocks, so later ones may start further on. */

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
  * Updates a row behind a transaction that has released it and is not logged yet. That one's gateway
  * is held just before it asks for the last vote, and the test then lets it commit or fail.
  */
-class HotRowTest extends ShardsTest {
+class HotRowTest extends ShardsFixture {
   private static final NodeId HELD = new NodeId("held");
 
   private final CompletableFuture<Void> goOn = new CompletableFuture<>();

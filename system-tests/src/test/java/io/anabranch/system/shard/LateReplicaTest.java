@@ -29,7 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Switches in which some replicas of one shard build late. */
-class LateReplicaTest extends ShardsTest {
+class LateReplicaTest extends ShardsFixture {
   private static final String WIDEN = "ALTER TABLE t ALTER v TYPE bigint USING v + 1";
   private static final int SHARD = 1;
 

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions that are large, or stay open for several swaps. */
-class LongWorkAcrossSwapsTest extends ShardsTest {
+class LongWorkAcrossSwapsTest extends ShardsFixture {
   private static final String UNIQUE = "CREATE UNIQUE INDEX ON t (k, v)";
   private static final int LARGE = 20_000;
 

@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Fixes moments at awkward times, and then reads the change logs to see what each one holds. */
-class MomentTest extends ShardsTest {
+class MomentTest extends ShardsFixture {
   private MomentMaker maker() {
     return new MomentMaker(shards.catalog, shards.scheduler);
   }

@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** All replicas of a shard are put back from copies, and the other shard is not, or not alike. */
-class OneHistoryTest extends ShardsTest {
+class OneHistoryTest extends ShardsFixture {
   @Test
   void aShardWithoutItsHalfOfACommitRefusesUntilTheOtherIsOfTheSameMoment() throws IOException {
     save(0, "before");

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Switches of two tables that are pending at once, and the work on a table that a swap leaves. */
-class OverlappingSwitchesTest extends ShardsTest {
+class OverlappingSwitchesTest extends ShardsFixture {
   private static final String REWRITE = "ALTER TABLE %s ALTER v TYPE bigint USING v + 1";
 
   @BeforeEach

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads as of one instant while leaders change, schemas swap and replicas restart. */
-class ReadPointTest extends ShardsTest {
+class ReadPointTest extends ShardsFixture {
   private static final List<String> AT_FIRST = List.of("1|10", "2|20");
 
   @Test

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Open transactions go on under the next leader, with their writes, locks and savepoints. */
-class SavedTransactionsTest extends ShardsTest {
+class SavedTransactionsTest extends ShardsFixture {
   private static final String WIDEN =
       "ALTER TABLE t ALTER v TYPE bigint, ADD twice bigint GENERATED ALWAYS AS (v * 2) STORED";
 

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** The schema switch, stopped between its steps while writes meet it. */
-class SwitchProtocolTest extends ShardsTest {
+class SwitchProtocolTest extends ShardsFixture {
   private static final String WIDEN =
       "ALTER TABLE t ALTER v TYPE bigint, ADD w bigint GENERATED ALWAYS AS (v / 5) STORED";
   private static final String UNIQUE = "CREATE UNIQUE INDEX ON t (k, v)";

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Gives each test shards of its own, with a table that holds rows 1 and 2 on each. */
-abstract class ShardsTest {
+abstract class ShardsFixture {
   @TempDir Path folder;
   Shards shards;
   ShardSession session;
