@@ -8,7 +8,7 @@
 #   pull-request.sh close NUMBER             drops the branch
 #
 #   RECORD_TOKEN      the token that records migrations, if the usual one may not write production
-#   MIGRATION_TABLE   the migration tool's history table, if record-migrations does not know it
+#   MIGRATION_TABLE   the migration tool's history table, if its name is unusual
 set -eu
 
 usage() {
@@ -51,7 +51,7 @@ case $action in
     # The history of the last merge must have arrived, or its migrations would run again.
     anabranch branch wait "$branch"
     on_branch "$@"
-    anabranch merge request "$branch"
+    anabranch merge request "$branch" ${MIGRATION_TABLE:+--history-table "$MIGRATION_TABLE"}
     ;;
   run)
     [ $# -ge 1 ] || usage

@@ -137,7 +137,7 @@ class Cluster:
             self.sql(name, *statements)
 
     def merge(self, name, *options):
-        self.must("merge", "request", name)
+        self.must("merge", "request", name, "--without-rows")
         self.must("merge", "approve", name)
         return self.must("merge", "apply", name, *options)
 

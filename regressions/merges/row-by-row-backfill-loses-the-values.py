@@ -17,7 +17,7 @@ def main():
         "CREATE TABLE invoices (id int PRIMARY KEY, dollars int)",
         "INSERT INTO invoices SELECT g, g * 10 FROM generate_series(1, 50) g",
     )
-    cluster.branch("note", "ALTER TABLE invoices ADD note text", "UPDATE invoices SET note = 'a test' WHERE id = 1")
+    cluster.branch("note", "ALTER TABLE invoices ADD note text", "UPDATE invoices SET dollars = 0 WHERE id = 1")
     expect(cluster.cli("merge", "request", "note")[0], 0, "the exit code for a test write, where nothing is destroyed")
     cluster.branch("cents", "ALTER TABLE invoices ADD cents bigint NOT NULL DEFAULT 0")
     fills = [

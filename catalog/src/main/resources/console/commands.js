@@ -9,7 +9,7 @@ const ENDED = ["merged", "reverted", "cancelled", "refused"];
 const NAMED_ROWS = 10;
 
 const WAIVERS = {
-  without_rows: "Request the merge without the backfilled values? Production will not get them.",
+  without_rows: "Request the merge without those rows? Production will not get them.",
   repeat: "Request the merge all the same? It will rewrite those values a second time.",
 };
 

@@ -6,13 +6,14 @@ import java.util.List;
  * The three-way diff of a branch.
  *
  * @param revision names this diff and no other, so that an approval can name it
+ * @param ownRows the rows written on the branch, which stay behind
  */
 public record Diff(
     List<Change> changes,
     List<Conflict> conflicts,
     List<String> warnings,
     List<TableSides> tables,
-    long revision) {
+    long revision, List<MergeStatus.OwnRows> ownRows) {
   /** One statement that the merge amounts to. */
   public record Change(String object, String sql) {}
 

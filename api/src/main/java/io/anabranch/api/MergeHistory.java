@@ -5,7 +5,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Who merged what, newest first, open merges included. */
 public record MergeHistory(List<Entry> merges) {
-  /** One merge. Times are in ISO 8601. */
+  /**
+   * One merge. Times are in ISO 8601.
+   *
+   * @param migrationTables the tables in which its branch wrote a migration tool's history
+   * @param recorded whether {@code record-migrations} has given production that history
+   */
   public record Entry(
       long id,
       String branch,
@@ -16,5 +21,5 @@ public record MergeHistory(List<Entry> merges) {
       String requestedAt,
       @Nullable String endedAt,
       List<Diff.Change> changes,
-      @Nullable String revertibleUntil) {}
+      @Nullable String revertibleUntil, List<String> migrationTables, boolean recorded) {}
 }

@@ -25,9 +25,17 @@ public final class Messages {
   /** If the positions were not reached yet, ask again with them. */
   public record Waited(boolean reached, List<Long> positions) {}
 
-  /** Opens a merge, setting aside the checks that {@link Waiver} describes. */
-  public record RequestMerge(boolean withoutRows, boolean repeat) {
+  /**
+   * Opens a merge, setting aside the checks that {@link Waiver} describes.
+   *
+   * @param historyTables a migration tool's own tables, if they have unusual names
+   */
+  public record RequestMerge(boolean withoutRows, boolean repeat, @Nullable List<String> historyTables) {
     public static final RequestMerge CHECKED = new RequestMerge(false, false);
+
+    public RequestMerge(boolean withoutRows, boolean repeat) {
+      this(withoutRows, repeat, null);
+    }
   }
 
   /** Approves the diff that has this revision, or without one the diff that was requested. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostTables the tables whose own rows a reset discarded, though their edits were merged
  * @param rolledBack the versions of golang-migrate that other branches have rolled back since it
  *     was created
+ * @param leftBehind where the rows of migrations that it has yet to record did not reach production
  */
 public record Recordings(
     List<Mark> marks,
@@ -21,7 +22,7 @@ public record Recordings(
     @Nullable Reverted reverted,
     Set<Long> unsharedRows,
     Set<String> lostTables,
-    Set<Long> rolledBack) {
+    Set<Long> rolledBack, List<LeftBehind> leftBehind) {
   /** A branch keeps this many. A rollback takes the newest migrations first. */
   public static final int MOST_MARKS = 256;
 
@@ -31,6 +32,9 @@ public record Recordings(
    * @param rolledBack the row's version, if golang-migrate went from it to a lower one or to none
    */
   public record Mark(long row, long content, @Nullable Long rolledBack) {}
+
+  /** A table in which a migration wrote rows on the branch alone. */
+  public record LeftBehind(String table, String reason) {}
 
   /** A merge, and the branch that it was of. */
   public record Reverted(long id, String branch) {}

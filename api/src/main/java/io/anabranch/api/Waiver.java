@@ -4,7 +4,7 @@ import io.anabranch.base.WireTag;
 
 /** A check that whoever requests a merge may set aside. The approver is told of each. */
 public enum Waiver {
-  /** Merges although the branch ran a backfill, whose values stay behind. */
+  /** Merges although the branch ran a data migration, whose rows stay behind. */
   @WireTag(0x3e90c4)
   WITHOUT_ROWS,
   /** Merges although an earlier merge rewrote a column in the same way. */

@@ -1,18 +1,23 @@
 package io.anabranch.branching;
 
-import io.anabranch.branching.branch.Backfills;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.feed.MirrorHost;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.support.Handlers;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeKind;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.OwnWriteRequests.NoteHistory;
 import io.anabranch.protocol.OwnWriteRequests.NoteUpdates;
 import io.anabranch.protocol.OwnWriteRequests.Summarize;
 import io.anabranch.protocol.OwnWriteRequests.Summary;
+import io.anabranch.protocol.OwnWriteRequests.TableWrites;
 import io.anabranch.store.Snapshot;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Keeps and reports what a merge would leave behind on a branch. */
 final class OwnWriteService {
@@ -24,30 +29,31 @@ final class OwnWriteService {
 
   void register(Handlers handlers) {
     handlers.serveAsLeader(NoteUpdates.class, Set.of(NodeKind.BRANCH_GATEWAY), this::note);
+    handlers.serveAsLeader(NoteHistory.class, Set.of(NodeKind.BRANCH_GATEWAY),
+        note -> log(new MirrorCommand.NoteHistory(note.branch(), note.write())));
     handlers.serveAsLeader(Summarize.class, Set.of(NodeKind.CATALOG), this::summarize);
   }
 
   private CompletableFuture<Done> note(NoteUpdates note) {
     Branch branch = host.data().started(note.branch());
-    Backfills known = branch.overlay().backfills();
-    if (known.with(note.updates(), branch.anchor().edits()).equals(known)) {
-      return CompletableFuture.completedFuture(Done.DONE);
-    }
-    var command = new MirrorCommand.NoteUpdates(note.branch(), note.updates());
+    return host.data().written().knows(note.branch(), branch, note.updates())
+        ? CompletableFuture.completedFuture(Done.DONE)
+        : log(new MirrorCommand.NoteKeyless(note.branch(), note.updates()));
+  }
+
+  private CompletableFuture<Done> log(MirrorCommand command) {
     return host.shard().propose(command.encode()).thenApply(_ -> Done.DONE);
   }
 
   private CompletableFuture<Summary> summarize(Summarize request) {
-    Branch branch = host.data().started(request.branch());
+    DatabaseId id = request.branch();
+    Branch branch = host.data().started(id);
+    Predicate<TableId> committing = table -> host.shard().isCommitting(id, table);
+    List<TableWrites> writes = host.data().written().report(id, branch, committing);
+    Set<TableId> unsettled = host.data().written().unsettled(id, branch, committing);
     Snapshot snapshot = host.data().store().snapshot();
     return host.scheduler()
-        .offload(() ->
-            new Summary(
-                branch.ownRowsByTable(snapshot),
-                branch
-                    .overlay()
-                    .backfills()
-                    .lostByMerging(branch.anchor().edits(), branch.overlay().rows().schema())))
+        .offload(() -> new Summary(branch.ownRowsByTable(snapshot), writes, unsettled))
         .whenComplete((_, _) -> snapshot.close());
   }
 }

@@ -432,7 +432,7 @@ final class FakeShards {
           summarize -> {
             summarized.add(summarize.branch());
             report(summarize.branch());
-            return new OwnWriteRequests.Summary(Map.of(), List.of());
+            return new OwnWriteRequests.Summary(Map.of(), List.of(), Set.of());
           });
       serve(
           BranchRequests.ListMisfits.class,

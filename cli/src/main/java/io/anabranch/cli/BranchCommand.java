@@ -3,7 +3,7 @@ package io.anabranch.cli;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.BranchState;
-import io.anabranch.api.MigrationTables;
+import io.anabranch.model.schema.MigrationTables;
 import io.anabranch.api.Operation;
 import io.anabranch.api.Verification;
 import io.anabranch.cli.migrations.HistoryCopy;

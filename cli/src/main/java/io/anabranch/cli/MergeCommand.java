@@ -31,14 +31,19 @@ final class MergeCommand extends Subcommand {
       @Parameters(paramLabel = "NAME") String branch,
       @Option(
               names = "--without-rows",
-              description = "Even if the branch ran a backfill, whose values stay behind.")
+              description = "Even if the branch ran a data migration, whose rows stay behind.")
           boolean withoutRows,
       @Option(
               names = "--repeat",
               description = "Even if an earlier merge rewrote a column in the same way.")
-          boolean repeat) {
+          boolean repeat,
+      @Option(
+              names = "--history-table",
+              paramLabel = "TABLE",
+              description = "A migration tool's own table, if its name is unusual. May be repeated.")
+          @Nullable List<String> historyTables) {
     MergeStatus merge =
-        tool.client().requestMerge(branch, new Messages.RequestMerge(withoutRows, repeat));
+        tool.client().requestMerge(branch, new Messages.RequestMerge(withoutRows, repeat, historyTables));
     tool.print(merge, Reports::mergeRequest);
     return exitCode(merge);
   }
@@ -164,9 +169,11 @@ final class MergeCommand extends Subcommand {
             .filter(merge -> Objects.equals(operation.mergeId(), merge.id()))
             .findFirst()
             .orElseThrow();
-    String words =
-        outcome
-            + merges.stream()
+    String history = Reports.historyAfterRevert(entry);
+    if (tool.json() && !history.isEmpty()) {
+      System.err.println(history.strip());
+    }
+    String words = outcome + history + merges.stream()
                 .filter(merge -> merge.revertibleUntil() != null)
                 .map(merge ->
                     "\nIts merge %d can still be reverted or finished, with --id %d."
@@ -175,7 +182,7 @@ final class MergeCommand extends Subcommand {
     try {
       MergeStatus merge = client.mergeStatus(branch);
       if (merge.id() == entry.id()) {
-        tool.print(merge, _ -> words + Reports.historyAfterRevert(merge));
+        tool.print(merge, _ -> words);
         return;
       }
     } catch (ApiException e) {

@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Bring production's history of migrations up to date with a merged branch's, so that they do not run again.",
       "It logs in to both as you, so it needs the roles application and developer. It can be repeated."
-          + " Exits 3 if the branch has unmerged edits, or a revert, a rollback or a reset has made its history unsure."
+          + " Exits 3 if the branch has unmerged edits, a migration's rows stayed behind, or a revert, a rollback or a reset has made its history unsure."
     })
 final class RecordMigrationsCommand extends Subcommand implements Runnable {
   record Recorded(String branch, List<String> tables, List<String> statements, boolean applied) {}
@@ -41,6 +41,9 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
   @Option(names = "--dry-run", description = "Print the statements, and do not run them.")
   boolean dryRun;
 
+  @Option(names = "--without-rows", description = "Even if a migration's rows stayed behind on the branch.")
+  boolean withoutRows;
+
   @Override
   public void run() {
     ApiClient client = tool.client();
@@ -55,6 +58,7 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
       MergeStatus merge = listing(client).merge() == null ? null : client.mergeStatus(branch);
       Recordings past = client.recordings(branch);
       requireNoReset(past, plan);
+      requireRows(past, plan);
       requireSure(past, plan);
       if (!dryRun) {
         copy.run(plan);
@@ -98,6 +102,23 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
       throw plan.statements().isEmpty()
           ? new ApiException(Problem.Kind.REFUSED, reason)
           : unsure(reason, plan);
+    }
+  }
+
+  /** Once a migration is listed as run, its tool will never give production its rows. */
+  private void requireRows(Recordings past, HistoryCopy.Plan plan) {
+    List<String> reasons =
+        past.leftBehind().stream()
+            .filter(left -> !plan.tables().contains(left.table()))
+            .map(Recordings.LeftBehind::reason)
+            .toList();
+    if (!withoutRows && !reasons.isEmpty() && !plan.statements().isEmpty()) {
+      throw new ApiException(
+          Problem.Kind.REFUSED,
+          String.join("\n",
+              "a migration's rows stayed behind on " + branch + ", so nothing was recorded",
+              String.join("\n", reasons),
+              "Make those changes on production, and then run: anabranch record-migrations " + branch + " --without-rows"));
     }
   }
 

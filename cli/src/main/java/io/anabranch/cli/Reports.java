@@ -4,6 +4,7 @@ import io.anabranch.api.BranchStatus;
 import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.Diff;
 import io.anabranch.api.Json;
+import io.anabranch.api.MergeHistory;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Misfits;
 import io.anabranch.api.Problem;
@@ -98,6 +99,9 @@ final class Reports {
   static String diff(Diff diff) {
     return (diff.changes().isEmpty() && diff.conflicts().isEmpty() ? "-- No changes.\n" : "")
         + changes(diff.changes(), diff.warnings())
+        + diff.ownRows().stream()
+            .map(own -> "-- Rows written to %s on the branch stay behind: %s\n".formatted(Words.plain(own.table()), Words.count(own.rows())))
+            .collect(Collectors.joining())
         + (diff.changes().isEmpty() ? "" : "-- Revision " + diff.revision() + "\n")
         + conflicts(diff.conflicts());
   }
@@ -159,12 +163,16 @@ final class Reports {
         : standing(merge);
   }
 
-  static String historyAfterRevert(MergeStatus merge) {
-    return merge.state() != MergeStatus.State.REVERTED || merge.migrationTables().isEmpty()
-        ? ""
-        : "\nIf record-migrations has run, delete this branch's migrations from production's "
-            + Words.plain(String.join(", ", merge.migrationTables()))
-            + ". To try them again, use a new branch.";
+  static String historyAfterRevert(MergeHistory.Entry merge) {
+    if (merge.state() != MergeStatus.State.REVERTED
+        || (merge.migrationTables().isEmpty() && !merge.recorded())) {
+      return "";
+    }
+    String tables =
+        merge.migrationTables().isEmpty() ? "" : " (" + Words.plain(String.join(", ", merge.migrationTables())) + ")";
+    return (merge.recorded() ? "\nProduction's" : "\nIf they were recorded by hand, production's")
+        + " history" + tables
+        + " still lists this merge's migrations as run. Delete them there. To try them again, use a new branch.";
   }
 
   static String outlook(MergeStatus.SlowestShard slowest, @Nullable Double secondsLeft) {

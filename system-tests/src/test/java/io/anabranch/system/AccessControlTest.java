@@ -108,6 +108,10 @@ class AccessControlTest {
     assertThat(example(bin, recording, "merge", "8")).isZero();
     assertThat(cluster.query(PRODUCTION, "SELECT * FROM knex_migrations"))
         .containsExactly("1|first");
+
+    String rowsAlone = "psql \"$DATABASE_URL\" -c \"DELETE FROM t; INSERT INTO knex_migrations (name) VALUES ('rows')\"";
+    assertThat(example(bin, ci, "test", "9", "sh", "-c", rowsAlone)).isEqualTo(3);
+    assertThat(example(bin, recording, "merge", "9")).isEqualTo(3);
   }
 
   private static int example(Path bin, String token, String... arguments) throws Exception {

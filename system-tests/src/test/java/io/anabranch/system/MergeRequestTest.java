@@ -72,22 +72,21 @@ class MergeRequestTest {
         "CREATE TABLE fresh (id int PRIMARY KEY, n int)",
         "INSERT INTO fresh VALUES (1, 1)",
         "UPDATE fresh SET n = 2",
-        "UPDATE items SET tax = 1 WHERE id IN (1, 2)",
+        "UPDATE items SET price = 1 WHERE id IN (1, 2)",
         "UPDATE items SET price = 0 WHERE price = 1",
         "BEGIN; UPDATE items SET tax = 2; ROLLBACK",
         "BEGIN; SAVEPOINT s; UPDATE items SET tax = 3; ROLLBACK TO s; COMMIT");
     assertThat(api.requestMerge("tests").ownRows())
         .containsExactly(new MergeStatus.OwnRows("fresh", 1), new MergeStatus.OwnRows("items", 2));
 
-    cluster.execute(
-        "tests", "UPDATE items SET tax = (SELECT max(price) FROM items) WHERE tax IS NULL");
+    cluster.execute("tests", "ALTER TABLE fresh ADD m int", "UPDATE items SET tax = (SELECT max(price) FROM items) WHERE tax IS NULL");
     assertThat(refusal("tests").message()).contains("items.tax", "No USING");
     api.await(api.resetBranch("tests"), _ -> {});
     assertThat(api.requestMerge("tests").ownRows()).isEmpty();
   }
 
   @Test
-  void aFillRowByRowIsRefusedOnceTheMergeDestroysItsSource() throws Exception {
+  void aFillRowByRowIsRefusedWhetherOrNotTheMergeDestroysItsSource() throws Exception {
     table("orm", "dollars int");
     table("orm_other", "n int");
     for (String fill :
@@ -97,7 +96,7 @@ class MergeRequestTest {
       for (String drop : List.of("ALTER TABLE orm DROP dollars", "DROP TABLE orm_other")) {
         branch("orm");
         cluster.execute("orm", "ALTER TABLE orm ADD cents int", fill);
-        assertThat(api.requestMerge("orm").state()).isEqualTo(MergeStatus.State.REQUESTED);
+        assertThat(refusal("orm").message()).contains("orm.cents");
         cluster.execute("orm", drop);
         assertThat(refusal("orm").message()).contains("orm.cents", "--without-rows");
         api.await(api.dropBranch("orm"), _ -> {});
@@ -116,7 +115,7 @@ class MergeRequestTest {
           "INSERT INTO zips SELECT id, zip FROM homes");
       assertThat(api.requestMerge("moved").state()).isEqualTo(MergeStatus.State.REQUESTED);
       cluster.execute("moved", drop, "ALTER TABLE zips RENAME TO codes");
-      assertThat(refusal("moved").message()).contains("from homes to codes", "--without-rows");
+      assertThat(refusal("moved").message()).contains("rows of codes", "--without-rows");
       api.await(api.resetBranch("moved"), _ -> {});
       assertThat(api.requestMerge("moved").state()).isEqualTo(MergeStatus.State.REQUESTED);
       api.await(api.dropBranch("moved"), _ -> {});
@@ -135,6 +134,8 @@ class MergeRequestTest {
         "ALTER TABLE sizes DROP doubled");
     assertThat(refusal("edits").message()).contains("sizes.copy");
     cluster.execute("edits", "ALTER TABLE sizes ALTER copy TYPE int USING size * 2");
+    assertThat(refusal("edits").message()).contains("before its latest DDL").doesNotContain("sizes.copy");
+    api.await(api.resetBranch("edits"), _ -> {});
     assertThat(api.requestMerge("edits").warnings()).isEmpty();
 
     cluster.execute(

@@ -12,13 +12,11 @@ import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
-import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.store.FreezeId;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -120,10 +118,6 @@ public final class BranchDraft {
     overlay = overlay.without(context.draft(), tables);
   }
 
-  public void note(List<KeylessUpdate> updates) {
-    overlay = overlay.with(overlay.backfills().with(updates, anchor.edits()));
-  }
-
   public void beginSwitch(
       SchemaChange change, SwitchPlan.Anchor next, @Nullable Boolean defersBuild) {
     pending =
@@ -155,7 +149,7 @@ public final class BranchDraft {
     overlay =
         done.overlay()
             .promote(context.draft())
-            .with(overlay.backfills().across(done.change(), anchor.edits(), done.anchor().edits()));
+            .withNotesOf(overlay);
     anchor = done.anchor();
     fed = done.live() ? base : null;
     hold = done.live() ? null : Objects.requireNonNull(hold).withBase(base);

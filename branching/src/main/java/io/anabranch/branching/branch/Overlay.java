@@ -1,6 +1,7 @@
 package io.anabranch.branching.branch;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.branching.legacy.NotedUpdates;
 import io.anabranch.branching.legacy.OldRules;
 import io.anabranch.branching.legacy.RowIdentity;
 import io.anabranch.branching.placement.ForestDraft;
@@ -26,13 +27,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rows the rows written on the branch, in tables like any other
  * @param hidden the {@link HiddenKeys} of each table
- * @param noted the keyless updates among those writes, or null for none
+ * @param noted what an earlier release noted of those writes, which is read at the upgrade
  * @param identities only for the {@link OldRules}
  */
 public record Overlay(
     Tables rows,
     Map<TableId, TreeId> hidden,
-    @Nullable Backfills noted,
+    @Nullable NotedUpdates noted,
     @Nullable Map<TableId, RowIdentity> identities) {
 
   static Overlay create(ForestDraft draft, Schema schema) {
@@ -83,7 +84,7 @@ public record Overlay(
         left = left.emptied(draft, table);
       }
     }
-    return new Overlay(left, next, noted, identities).with(backfills().without(tables));
+    return new Overlay(left, next, noted, identities);
   }
 
   /** Applies a change to the own rows, and returns whether one of them had its key. */
@@ -96,13 +97,8 @@ public record Overlay(
     return before != null;
   }
 
-  public Backfills backfills() {
-    return noted == null ? Backfills.NONE : noted;
-  }
-
-  Overlay with(Backfills backfills) {
-    return new Overlay(
-        rows, hidden, backfills.equals(Backfills.NONE) ? null : backfills, identities);
+  Overlay withNotesOf(Overlay earlier) {
+    return new Overlay(rows, hidden, earlier.noted, identities);
   }
 
   public TreeId hidden(TableId table) {

@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.base.WireTag;
 import io.anabranch.branching.branch.Rules;
+import io.anabranch.branching.legacy.NotedUpdates;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogRun;
 import io.anabranch.branching.log.LogTail;
@@ -11,6 +12,7 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.KeylessUpdate;
+import io.anabranch.protocol.OwnWriteRequests;
 import io.anabranch.store.TreeId;
 import java.util.List;
 import java.util.Map;
@@ -113,9 +115,17 @@ public sealed interface MirrorCommand {
   @WireTag(0x0989ad)
   record Reset(DatabaseId branch, long step) implements MirrorCommand {}
 
-  /** Remembers updates that are about to commit on a branch. */
+  /** What the logs of 0.2.0 and 0.3.0 hold in place of {@link NoteKeyless}. */
   @WireTag(0x5c41b7)
-  record NoteUpdates(DatabaseId branch, List<KeylessUpdate> updates) implements MirrorCommand {}
+  record NoteUpdates(DatabaseId branch, List<NotedUpdates.Update> updates) implements MirrorCommand {}
+
+  /** Remembers keyless updates that are about to commit on a branch. */
+  @WireTag(0x7a1e11)
+  record NoteKeyless(DatabaseId branch, List<KeylessUpdate> updates) implements MirrorCommand {}
+
+  /** Remembers that a row of a migration tool's history is about to commit, on whichever shard. */
+  @WireTag(0x7a1e12)
+  record NoteHistory(DatabaseId branch, OwnWriteRequests.HistoryWrite write) implements MirrorCommand {}
 
   /** Removes a branch for good. */
   @WireTag(0x7d0e23)

@@ -8,6 +8,7 @@ import io.anabranch.branching.branch.Rules;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.support.MetaKey;
+import io.anabranch.branching.written.WriteRecords;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
@@ -55,6 +56,7 @@ public final class MirrorData {
   private final Store store;
   private final NavigableMap<Long, BranchEntry> branches;
   private final NavigableMap<Long, SchemaChange> history;
+  private final WriteRecords written;
   private MirrorState mirror;
   private FeedPosition feed;
   private @Nullable Parts parts;
@@ -67,6 +69,7 @@ public final class MirrorData {
     this.store = store;
     branches = BRANCH.readAll(store);
     history = HISTORY.readAll(store);
+    written = new WriteRecords(store);
     mirror = MIRROR.read(store).orElse(MirrorState.NONE);
     feed = FEED.read(store).orElse(FeedPosition.START);
     parts = PARTS.read(store).orElse(null);
@@ -78,6 +81,10 @@ public final class MirrorData {
 
   public Rules rules() {
     return rules;
+  }
+
+  public WriteRecords written() {
+    return written;
   }
 
   public Store store() {
@@ -243,6 +250,7 @@ public final class MirrorData {
   void drop(Batch batch, DatabaseId id) {
     branches.remove(id.value());
     BRANCH.at(id.value()).delete(batch);
+    written.drop(batch, id);
     DROPPED.at(id.value()).write(batch, Done.DONE);
   }
 

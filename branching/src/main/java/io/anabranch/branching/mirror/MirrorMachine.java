@@ -5,6 +5,7 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDraft;
 import io.anabranch.branching.branch.Rules;
+import io.anabranch.branching.legacy.NotedUpdates;
 import io.anabranch.branching.legacy.OldRules;
 import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;
@@ -15,6 +16,7 @@ import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.txn.FeedDeletes;
 import io.anabranch.store.Batch;
@@ -75,7 +77,12 @@ public final class MirrorMachine {
 
   public void apply(Batch batch, MirrorCommand command) {
     switch (command) {
-      case MirrorCommand.Upgrade(Rules rules) -> upgrade(batch, rules);
+      case MirrorCommand.Upgrade(Rules rules) -> {
+        if (rules != data.rules()) {
+          startWriteRecords(batch);
+        }
+        upgrade(batch, rules);
+      }
       case MirrorCommand.Want want -> want(batch, want);
       case MirrorCommand.BeginSeed begin -> beginSeed(batch, begin);
       case MirrorCommand.AdoptSeed(long generation) -> adoptSeed(batch, generation);
@@ -118,7 +125,11 @@ public final class MirrorMachine {
       case MirrorCommand.Reset(DatabaseId id, long step) ->
           step(batch, data.entry(id), step, null, BranchDraft::reset);
       case MirrorCommand.NoteUpdates note ->
-          edit(batch, note.branch(), draft -> draft.note(note.updates()));
+          apply(batch, new MirrorCommand.NoteKeyless(note.branch(), new NotedUpdates(note.updates()).keyless()));
+      case MirrorCommand.NoteKeyless(DatabaseId id, var updates) ->
+          ifStarted(id, branch -> data.written().updates(batch, id, branch, updates));
+      case MirrorCommand.NoteHistory(DatabaseId id, var write) ->
+          ifStarted(id, branch -> data.written().history(batch, id, branch, write, committingIn(id)));
       case MirrorCommand.Drop(DatabaseId id) -> reshape(batch, _ -> data.drop(batch, id));
     }
   }
@@ -131,13 +142,30 @@ public final class MirrorMachine {
       return;
     }
     if (data.rules() == Rules.BRANCH_KEYS) {
-      branch.write(batch, changes);
+      data.written().commit(batch, id, branch, changes);
+ branch.write(batch, changes);
       return;
     }
     Branch next = OldRules.write(batch, data.store(), branch, changes, data.history());
     if (!next.equals(branch)) {
       data.put(batch, entry.with(next));
     }
+  }
+
+  /** Swaps a branch's pending switch, by the given edit. */
+  public void swap(Batch batch, DatabaseId id, SwitchPlan plan, Consumer<BranchDraft> swap) {
+    ifStarted(id, before -> {
+      edit(batch, id, swap);
+      data.written().swap(batch, id, before, data.started(id), plan, committingIn(id));
+    });
+  }
+
+  private void ifStarted(DatabaseId id, Consumer<Branch> action) {
+    Optional.ofNullable(data.branch(id)).ifPresent(action);
+  }
+
+  private Predicate<TableId> committingIn(DatabaseId id) {
+    return table -> committing.test(id, table);
   }
 
   private void rename(Batch batch, DatabaseId id, String name) {
@@ -197,6 +225,13 @@ public final class MirrorMachine {
             }
           }
         });
+  }
+
+  private void startWriteRecords(Batch batch) {
+    for (BranchEntry entry : data.entries()) {
+      DatabaseId id = entry.id();
+      ifStarted(id, branch -> data.written().startFromRows(batch, id, branch, committingIn(id)));
+    }
   }
 
   private void want(Batch batch, MirrorCommand.Want want) {

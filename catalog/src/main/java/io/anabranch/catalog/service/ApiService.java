@@ -68,7 +68,7 @@ public final class ApiService {
       backups =
           new BackupCommands(leader, new BackupDuty(leader), new RestoreDriver(leader, admin));
       backups.addTo(routes);
-      var recordings = new RecordingCommands(term);
+      var recordings = new RecordingCommands(leader);
       routes.add(Endpoint.RECORDINGS, REVIEWERS, (_, name, _) -> recordings.show(name));
       routes.add(Endpoint.RECORDED, DEVELOPERS, recordings::recorded);
       addAccounts(routes, new Accounts(leader));

@@ -22,6 +22,8 @@ import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.merge.MergeResult;
+import io.anabranch.model.schema.MigrationTables;
+import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -78,13 +80,15 @@ final class MergeCommands {
     if (request.repeat()) {
       waived.add(Waiver.REPEAT);
     }
+    Set<String> historyTables = historyTables(state, branch, request);
+    open.ifPresent(merge -> historyTables.addAll(merge.review().historyTables()));
     if (state.attempting(branch.id()).isPresent()) {
       // Its shards may show the new schema already, and the diff would lack it.
       throw new ApiException(Kind.UNAVAILABLE, "branch " + name + " is switching its schema");
     }
     try {
       MergePlanner.Plan plan = MergePlanner.plan(leader, state, branch);
-      Review review = reviewer.review(state, branch, plan.diff(), waived);
+      Review review = reviewer.review(state, branch, plan.diff(), waived, historyTables);
       return open(
           caller,
           branch,
@@ -94,13 +98,28 @@ final class MergeCommands {
     }
   }
 
+  /** Returns those of the tables that a request names which are not known as a tool's anyway. */
+  private static Set<String> historyTables(CatalogState state, Branch branch, Messages.RequestMerge request) {
+    Set<String> tables = new TreeSet<>();
+    for (String name : Objects.requireNonNullElse(request.historyTables(), List.<String>of())) {
+      Table table =
+          Optional.ofNullable(name)
+              .flatMap(state.schema(branch.id())::findTable)
+              .orElseThrow(() -> new ApiException(Kind.NOT_FOUND, "branch " + branch.name() + " has no table " + name));
+      if (!MigrationTables.belongsToTool(table)) {
+        tables.add(name);
+      }
+    }
+    return tables;
+  }
+
   /** A request that is made again keeps an approval only if it asks for nothing more. */
   private static Merge reviewed(
       CatalogState state, Merge merge, MergePlanner.Plan plan, Review review) {
     Merge next = merge.with(plan.proposal()).with(review);
     boolean staysApproved =
         merge.state() == State.APPROVED
-            && merge.review().waived().containsAll(review.waived())
+            && merge.review().covers(review)
             && Approvals.uncovered(state, merge, plan.diff()).isEmpty();
     return staysApproved
         ? next

@@ -5,7 +5,6 @@ import io.anabranch.api.Diff;
 import io.anabranch.api.MergeHistory;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
-import io.anabranch.api.MigrationTables;
 import io.anabranch.api.Problem;
 import io.anabranch.catalog.drive.Approvals;
 import io.anabranch.catalog.drive.Forecast;
@@ -28,6 +27,7 @@ import io.anabranch.catalog.state.Term;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.MigrationTables;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -71,14 +71,16 @@ final class MergeReports {
             .map(id -> sideBySide(id, sides))
             .toList();
     Review review =
-        state.latestMerge(branch.id()).filter(Merge::isOpen).map(Merge::review).orElse(Review.NONE);
+        new Reviewer(leader).withWrites(state, branch, diff.forProduction(),
+ state.latestMerge(branch.id()).filter(Merge::isOpen).map(Merge::review).orElse(Review.UNANSWERED));
     return new Diff(
         MergePlanner.changesOf(diff),
         Refusals.conflictsOf(diff),
-        Stream.concat(Approvals.warnings(state, branch, diff).stream(), review.setAside().stream())
+        Stream.concat(Approvals.warnings(state, branch, diff).stream(), review.warnings().stream())
             .toList(),
         tables,
-        Approvals.revision(branch, Approvals.scope(state, branch, diff), review));
+        Approvals.revision(branch, Approvals.scope(state, branch, diff), review),
+ Objects.requireNonNullElse(review.rows(), Review.Rows.NONE).own());
   }
 
   private static Diff.TableSides sideBySide(TableId id, List<Schema> sides) {
@@ -186,7 +188,7 @@ final class MergeReports {
                   signed.requested().time().toString(),
                   ended == null ? null : ended.toString(),
                   merge.proposal().changes(),
-                  revertibleUntil(state, merge));
+ revertibleUntil(state, merge), migrationTables(merge), merge.migrations().recordedAt() != null);
             })
             .toList());
   }
@@ -235,11 +237,7 @@ final class MergeReports {
         branch.created().user(),
         MergeCommands.authors(branch, merge),
         rows.own(),
-        Stream.concat(
-                rows.own().stream().map(MergeStatus.OwnRows::table),
-                rows.tablesWithLostHistory().stream())
-            .filter(MigrationTables::isKnown)
-            .toList(),
+        migrationTables(merge),
         merge.isUnderReview()
             ? rows.misfits().stream().map(Failure.ShardMisfit::view).toList()
             : List.of(),
@@ -250,6 +248,15 @@ final class MergeReports {
         forecast == null ? null : forecast.secondsLeft(),
         forecast == null ? null : forecast.slowest(),
         revertibleUntil(state, merge));
+  }
+
+  private static List<String> migrationTables(Merge merge) {
+    Review.Rows rows = Objects.requireNonNullElse(merge.review().rows(), Review.Rows.NONE);
+    return Stream.concat(
+            rows.own().stream().map(MergeStatus.OwnRows::table),
+            rows.tablesWithLostHistory().stream())
+        .filter(table -> MigrationTables.isKnown(table) || merge.review().historyTables().contains(table))
+        .toList();
   }
 
   private static @Nullable String revertibleUntil(CatalogState state, Merge merge) {
@@ -267,12 +274,9 @@ final class MergeReports {
 
   private static List<String> warnings(CatalogState state, Merge merge) {
     List<String> warnings = new ArrayList<>(merge.proposal().warnings());
-    warnings.addAll(merge.review().repeats());
+    warnings.addAll(merge.review().warnings());
     Review.Rows rows = merge.review().rows();
-    if (rows == null) {
-      warnings.add("The branch cluster did not answer, so the branch's rows were not looked at.");
-    } else {
-      warnings.addAll(rows.backfills());
+    if (rows != null) {
       rows.tablesWithLostHistory().stream()
           .filter(MigrationTables::isKnown)
           .forEach(table ->

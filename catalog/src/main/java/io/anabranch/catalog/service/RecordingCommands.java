@@ -4,25 +4,31 @@ import io.anabranch.api.ApiException;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Recordings;
+import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.MigrationHistory;
 import io.anabranch.catalog.state.Term;
+import io.anabranch.protocol.OwnWriteRequests;
 import java.util.List;
 import java.util.Objects;
 
 /** The catalog's part of {@code record-migrations}, which does the rest as an SQL client. */
 final class RecordingCommands {
+  private final Leader leader;
   private final Term term;
 
-  RecordingCommands(Term term) {
-    this.term = term;
+  RecordingCommands(Leader leader) {
+    this.leader = leader;
+    this.term = leader.term();
   }
 
   Recordings show(String name) {
     CatalogState state = term.state();
-    return MigrationHistory.of(state, Guards.branch(state, name));
+    Branch branch = Guards.startedBranch(state, name);
+    var guard = new RowGuard(state, branch, leader.branches().askAll(new OwnWriteRequests.Summarize(branch.id())));
+    return MigrationHistory.of(state, branch, guard.leftByRecording());
   }
 
   Messages.Empty recorded(Caller caller, String name, Recordings.Done done) {

@@ -1,7 +1,8 @@
 package io.anabranch.catalog.service;
 
+import io.anabranch.api.ApiException;
 import io.anabranch.api.MergeStatus;
-import io.anabranch.api.MigrationTables;
+import io.anabranch.api.Problem;
 import io.anabranch.api.Waiver;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -12,28 +13,31 @@ import io.anabranch.catalog.drive.Stopped;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.LeftRows;
 import io.anabranch.catalog.state.Review;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableWork;
+import io.anabranch.model.schema.MigrationTables;
 import io.anabranch.net.CallException;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
-import io.anabranch.protocol.OwnWriteRequests.Backfill;
 import io.anabranch.protocol.OwnWriteRequests.Summarize;
 import io.anabranch.protocol.OwnWriteRequests.Summary;
 import io.anabranch.protocol.ShardRequests;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 
 /**
- * Looks for what a clean diff does not show: a backfill that a merge would leave behind, a
+ * Looks for what a clean diff does not show: rows of a migration that a merge would leave behind, a
  * migration that has run before, and the rows that would block the merge.
  */
 final class Reviewer {
@@ -43,6 +47,9 @@ final class Reviewer {
   /** For what can be done without, when a shard is down. */
   private static final Duration BRIEF = Duration.ofSeconds(1);
 
+  private static final Duration SETTLE_PAUSE = Duration.ofMillis(50);
+  private static final int SETTLE_TRIES = 100;
+
   private final Leader leader;
 
   Reviewer(Leader leader) {
@@ -50,34 +57,24 @@ final class Reviewer {
   }
 
   /** Returns the review, or throws {@link Stopped} with every cause that has not been waived. */
-  Review review(CatalogState state, Branch branch, MergeResult diff, Set<Waiver> waived) {
+  Review review(CatalogState state, Branch branch, MergeResult diff, Set<Waiver> waived, Set<String> historyTables) {
     SchemaChange change = diff.forProduction();
     if (readsRows(change)) {
       catchUp(branch);
     }
-    var review = new Review(waived, Rewrites.repeated(state, diff), null, null);
+    var review = new Review(waived, Rewrites.repeated(state, diff), null, null, historyTables.isEmpty() ? null : historyTables);
     review =
         waived.contains(Waiver.WITHOUT_ROWS)
-            ? refresh(branch, change, review)
-            : review.with(rows(leader.branches(), branch, change));
+            ? refresh(state, branch, review)
+            : judged(state, branch, change, review, settledSummaries(branch), misfits(leader.branches(), branch, change));
+
     Set<Waiver> needed = EnumSet.noneOf(Waiver.class);
     List<String> lines = new ArrayList<>();
-    Review.Rows rows = review.rows();
-    if (rows != null && !rows.backfills().isEmpty() && !waived.contains(Waiver.WITHOUT_ROWS)) {
+    if (!review.left().isEmpty() && !waived.contains(Waiver.WITHOUT_ROWS)) {
       needed.add(Waiver.WITHOUT_ROWS);
-      lines.add("branch " + branch.name() + " ran a backfill, and a merge carries no rows");
-      lines.addAll(rows.backfills());
-      // A reset would discard the record of the migration together with its backfill.
-      boolean hasHistory =
-          rows.own().stream().map(MergeStatus.OwnRows::table).anyMatch(MigrationTables::isKnown);
-      lines.add(
-          "Put the USING in the UPDATE's place, and run the migration on a new branch"
-              + (hasHistory
-                  ? ""
-                  : "; or discard the branch's rows with: anabranch branch reset " + branch.name())
-              + "; or merge without those values: anabranch merge request "
-              + branch.name()
-              + " --without-rows");
+      lines.add("branch " + branch.name() + " ran a backfill or wrote rows as a migration does, and a merge carries no rows");
+      lines.addAll(reasons(review.left()));
+      lines.add(waysOut(branch, review));
     }
     if (!review.repeats().isEmpty() && !waived.contains(Waiver.REPEAT)) {
       needed.add(Waiver.REPEAT);
@@ -95,14 +92,55 @@ final class Reviewer {
     return review;
   }
 
-  /** Returns the review with the branch's rows as they are now, if its shards answer promptly. */
-  Review refresh(CatalogState state, Branch branch, Review review) {
-    return refresh(branch, state.diff(branch).forProduction(), review);
+  private static String waysOut(Branch branch, Review review) {
+    // A reset would discard the record of the migration together with its rows.
+    boolean hasHistory =
+        review.left().stream().anyMatch(rows -> !rows.marks().isEmpty())
+            || !review.historyTables().isEmpty()
+            || Objects.requireNonNull(review.rows()).own().stream()
+                .map(MergeStatus.OwnRows::table)
+                .anyMatch(MigrationTables::isKnown);
+    return "On a new branch, fill columns with a USING, and leave other changes of rows to be run on production"
+        + (hasHistory ? "" : "; or, if tests wrote the rows, discard them: anabranch branch reset " + branch.name())
+        + "; or merge without them: anabranch merge request "
+        + branch.name()
+        + " --without-rows";
   }
 
-  private Review refresh(Branch branch, SchemaChange change, Review review) {
+  /** Asks until each commit that was under way at the first answer has reached its tables. */
+  private List<Summary> settledSummaries(Branch branch) {
+    var request = new Summarize(branch.id());
+    List<Summary> summaries = leader.branches().askAll(request);
+    var unsettled = summaries.stream().map(shard -> new HashSet<>(shard.unsettled())).toList();
+    for (int tries = 0; !unsettled.stream().allMatch(Set::isEmpty); tries++) {
+      if (tries == SETTLE_TRIES) {
+        throw new ApiException(
+            Problem.Kind.UNAVAILABLE, "branch " + branch.name() + " is still committing a transaction");
+      }
+      leader.scheduler().sleep(SETTLE_PAUSE);
+      summaries = leader.branches().askAll(request);
+      for (int shard = 0; shard < summaries.size(); shard++) {
+        unsettled.get(shard).retainAll(summaries.get(shard).unsettled());
+      }
+    }
+    return summaries;
+  }
+
+  /** Returns the review with the branch's rows as they are now, if its shards answer promptly. */
+  Review refresh(CatalogState state, Branch branch, Review review) {
+    SchemaChange change = state.diff(branch).forProduction();
+    return ifAnswered(state, branch, change, review, shards -> misfits(shards, branch, change));
+  }
+
+  /** Like {@link #refresh}, but looks for no misfits. */
+  Review withWrites(CatalogState state, Branch branch, SchemaChange change, Review review) {
+    return ifAnswered(state, branch, change, review, _ -> List.of());
+  }
+
+  private Review ifAnswered(CatalogState state, Branch branch, SchemaChange change, Review review, Function<Shards, List<Misfit.Listing>> misfits) {
+    Shards shards = leader.branches().withPatience(BRIEF);
     try {
-      return review.with(rows(leader.branches().withPatience(BRIEF), branch, change));
+      return judged(state, branch, change, review, shards.askAll(new Summarize(branch.id())), misfits.apply(shards));
     } catch (CallException _) {
       return review;
     } catch (SqlException e) {
@@ -141,54 +179,30 @@ final class Reviewer {
     return change.tables().stream().anyMatch(table -> TableWork.of(table) != TableWork.NONE);
   }
 
-  private static Review.Rows rows(Shards shards, Branch branch, SchemaChange change) {
-    List<Summary> summaries = shards.askAll(new Summarize(branch.id()));
-    List<Misfit.Listing> misfits =
-        readsRows(change)
-            ? shards.askAll(new BranchRequests.ListMisfits(branch.id(), NAMED_MISFITS, change))
-            : List.of();
+  private static List<Misfit.Listing> misfits(Shards shards, Branch branch, SchemaChange change) {
+    return readsRows(change)
+        ? shards.askAll(new BranchRequests.ListMisfits(branch.id(), NAMED_MISFITS, change))
+        : List.of();
+  }
+
+  private static Review judged(
+      CatalogState state, Branch branch, SchemaChange change, Review review, List<Summary> summaries, List<Misfit.Listing> misfits) {
     Map<String, Long> own = Summary.rowsByTable(summaries);
     List<String> lostHistory = new ArrayList<>(branch.definition().historyThatWasReset());
     lostHistory.removeAll(own.keySet());
-    return new Review.Rows(
+    List<LeftRows> left = new RowGuard(state, branch, summaries).leftByMerging(change, review.historyTables());
+    return review.with(new Review.Rows(
         own.entrySet().stream()
             .map(table -> new MergeStatus.OwnRows(table.getKey(), table.getValue()))
             .toList(),
-        summaries.stream()
-            .flatMap(summary -> summary.backfills().stream())
-            .map(Reviewer::describe)
-            .distinct()
-            .limit(NAMED_BACKFILLS)
-            .toList(),
+        reasons(left),
         misfits.stream().mapToLong(Misfit.Listing::count).sum(),
         Failure.ShardMisfit.first(misfits, NAMED_MISFITS),
-        lostHistory.isEmpty() ? null : lostHistory);
+        lostHistory.isEmpty() ? null : lostHistory,
+        left));
   }
 
-  private static String describe(Backfill backfill) {
-    if (backfill.copiedFrom() != null) {
-      return "An INSERT on the branch copied rows from %1$s to %2$s; production will not get them, and the merge destroys values of %1$s. Copy the rows on production, and drop their source in a later merge."
-          .formatted(backfill.copiedFrom(), backfill.table());
-    }
-    return backfill.columns().stream()
-            .map(column -> backfill.table() + "." + column)
-            .collect(
-                Collectors.joining(
-                    ", ",
-                    backfill.byKey()
-                        ? "Updates of single rows on the branch filled "
-                        : "An UPDATE on the branch filled ",
-                    "; production will not get those values."))
-        + " "
-        + advice(backfill);
-  }
-
-  private static String advice(Backfill backfill) {
-    if (backfill.byKey()) {
-      return "The merge destroys values that they may have come from. If that was a data migration, write it as a USING, or run it on production before its sources are dropped.";
-    }
-    return backfill.asUsing() == null
-        ? "No USING gives the same fill, so run it on production after the merge, before its sources are dropped."
-        : "The same fill as a USING: " + backfill.asUsing() + ";";
+  private static List<String> reasons(List<LeftRows> left) {
+    return left.stream().map(LeftRows::reason).limit(NAMED_BACKFILLS).toList();
   }
 }

@@ -2,12 +2,12 @@ package io.anabranch.catalog.state;
 
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
-import io.anabranch.api.MigrationTables;
 import io.anabranch.api.Recordings;
 import io.anabranch.api.Recordings.Mark;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.MigrationTables;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Instant;
@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 public final class MigrationHistory {
   private MigrationHistory() {}
 
-  public static Recordings of(CatalogState state, Branch branch) {
+  public static Recordings of(CatalogState state, Branch branch, List<Recordings.LeftBehind> left) {
     List<Merge> own = mergesOf(state, branch.id());
     List<Merge> others =
         state.merges().values().stream()
@@ -45,7 +45,7 @@ public final class MigrationHistory {
             .orElse(null),
         rowsIn(others.stream().filter(merge -> merge.migrations().isApart(branch.id()))),
         lostTables(own),
-        rolledBackSince(state, branch));
+        rolledBackSince(state, branch), left);
   }
 
   /** A branch that is made between a rollback's merge and its recording has the old version too. */
@@ -196,7 +196,7 @@ public final class MigrationHistory {
         .orElse(List.of());
   }
 
-  private static List<Merge> mergesOf(CatalogState state, DatabaseId branch) {
+  public static List<Merge> mergesOf(CatalogState state, DatabaseId branch) {
     return state.merges().values().stream().filter(merge -> merge.branch().equals(branch)).toList();
   }
 

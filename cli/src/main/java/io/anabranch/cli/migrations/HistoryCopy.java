@@ -4,7 +4,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Diff;
-import io.anabranch.api.MigrationTables;
+import io.anabranch.model.schema.MigrationTables;
 import io.anabranch.api.Problem;
 import io.anabranch.api.Recordings.Mark;
 import io.anabranch.cli.migrations.HistoryTable.Step;

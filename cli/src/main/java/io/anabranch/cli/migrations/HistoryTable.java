@@ -9,6 +9,7 @@ import io.anabranch.api.ApiException;
 import io.anabranch.api.Json;
 import io.anabranch.api.Problem;
 import io.anabranch.api.Recordings.Mark;
+import io.anabranch.model.schema.MigrationTables;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -56,13 +57,6 @@ record HistoryTable(
 
   private static final String ALEMBIC = "\"alembic_version\"";
   private static final List<String> GOLANG_MIGRATE_LAYOUT = List.of(VERSION, "\"dirty\"");
-
-  /** The columns of "migrations" in TypeORM, Laravel and db-migrate. */
-  private static final Set<Set<String>> GENERIC_LAYOUTS =
-      Set.of(
-          Set.of("id", "timestamp", "name"),
-          Set.of("id", "migration", "batch"),
-          Set.of("id", "name", "run_on"));
 
   /** One row's values, by column. */
   record Row(Map<String, String> values) {
@@ -175,11 +169,9 @@ record HistoryTable(
     return found;
   }
 
-  /** Several tools call their table "migrations", and so may an application. */
   boolean mayHoldOtherData() {
-    return name.equalsIgnoreCase("\"migrations\"")
-        && !GENERIC_LAYOUTS.contains(
-            columns.stream().map(column -> column.replace("\"", "")).collect(toSet()));
+    return MigrationTables.mayHoldOtherData(
+        name.replace("\"", ""), columns.stream().map(column -> column.replace("\"", "")).toList());
   }
 
   boolean isRanked() {

@@ -1,7 +1,6 @@
 package io.anabranch.gateway.plan;
 
 import com.google.common.collect.ImmutableSortedMap;
-import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -13,9 +12,7 @@ import io.anabranch.gateway.exec.ShardStep;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
-import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.Type;
-import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.query.bind.BoundQuery;
@@ -39,10 +36,8 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -112,8 +107,7 @@ final class InsertPlanner {
         new Insertion(
             new RowBatch.Target(table),
             step,
-            Mover.of(planning.schema(), table, conflicts.assignments()),
-            possibleBackfills(conflicts));
+            Mover.of(planning.schema(), table, conflicts.assignments()));
     String label = WritePlanner.label("INSERT", table);
     if (insert.rows() instanceof Write.Values) {
       return new WritePlan(
@@ -136,23 +130,8 @@ final class InsertPlanner {
             : execution -> insertion.atOnce(execution, rows.open(execution)));
   }
 
-  private List<KeylessUpdate> possibleBackfills(Conflicts conflicts) {
-    List<KeylessUpdate> updates = new ArrayList<>();
-    if (!conflicts.assignments().isEmpty()) {
-      updates.add(KeylessUpdates.byKey(table, conflicts.assignments()));
-    }
-    Set<TableId> sources =
-        Sets.union(planning.shards().tables().read(), planning.shards().tables().locked()).stream()
-            .filter(source -> !source.equals(table.id()))
-            .collect(Collectors.toSet());
-    if (insert.rows() instanceof Write.Selected && !sources.isEmpty()) {
-      updates.add(KeylessUpdate.copy(table.id(), sources));
-    }
-    return updates;
-  }
-
   private record Insertion(
-      RowBatch.Target target, ShardStep step, @Nullable Mover mover, List<KeylessUpdate> updates) {
+      RowBatch.Target target, ShardStep step, @Nullable Mover mover) {
     Outcome atOnce(Execution execution, RowSource rows) {
       RowBatch batch = new RowBatch(target, Exchange.of(execution).shardCount());
       rows.drain(row -> {
@@ -182,10 +161,7 @@ final class InsertPlanner {
 
     private Outcome send(Execution execution, RowBatch batch) {
       var routed = batch.route(step.arguments(execution));
-      Result result =
-          updates.isEmpty()
-              ? step.run(execution, routed)
-              : KeylessUpdates.run(step, execution, routed, updates);
+      Result result = step.run(execution, routed);
       RowSource returned = batch.returned(execution, result);
       if (mover != null) {
         mover.move(execution, result.moved());

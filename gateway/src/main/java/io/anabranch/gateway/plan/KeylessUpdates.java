@@ -24,7 +24,6 @@ import io.anabranch.sql.print.SqlPrinter;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -37,31 +36,22 @@ final class KeylessUpdates {
 
   private KeylessUpdates() {}
 
-  static Result run(
-      ShardStep step,
-      Execution execution,
-      Map<Integer, Arguments> routed,
-      Supplier<KeylessUpdate> update) {
-    return isOnBranch(execution)
-        ? run(step, execution, routed, List.of(update.get()))
-        : step.run(execution, routed);
-  }
-
   /**
-   * Runs a step that may fill rows. On a branch that is in a transaction, which tells a shard of
-   * the updates before it commits.
+   * Runs an UPDATE. On a branch, one that fixes no key runs in a transaction, which tells a shard
+   * of it before it commits.
    */
   static Result run(
       ShardStep step,
       Execution execution,
       Map<Integer, Arguments> routed,
-      List<KeylessUpdate> updates) {
-    if (!isOnBranch(execution) || routed.isEmpty()) {
+      Table table, Access access, List<Assignment> assignments) {
+    if (!isOnBranch(execution)
+        || access.isByFullKey() || routed.isEmpty()) {
       return step.run(execution, routed);
     }
     Transaction transaction = Exchange.of(execution).session().work().transaction();
     Result result = step.run(execution, routed);
-    updates.forEach(update -> transaction.note(Collections.min(routed.keySet()), update));
+    transaction.note(Collections.min(routed.keySet()), describe(table, access, assignments, execution));
     return result;
   }
 
@@ -69,16 +59,8 @@ final class KeylessUpdates {
     return !Exchange.of(execution).session().databaseId().equals(DatabaseId.PRODUCTION);
   }
 
-  static KeylessUpdate byKey(Table table, List<Assignment> assignments) {
-    return KeylessUpdate.byKey(
-        table.id(), assignments.stream().map(Assignment::column).collect(toSet()));
-  }
-
-  static KeylessUpdate describe(
+  private static KeylessUpdate describe(
       Table table, Access access, List<Assignment> assignments, Execution execution) {
-    if (access.isByFullKey()) {
-      return byKey(table, assignments);
-    }
     Expr filter = access.source(UnaryOperator.identity()).filter();
     return new KeylessUpdate(
         table.id(),
@@ -86,9 +68,7 @@ final class KeylessUpdates {
         asUsing(
             table,
             assignments.stream().map(assignment -> where(filter, assignment, table)).toList(),
-            execution),
-        null,
-        null);
+            execution));
   }
 
   private static Assignment where(@Nullable Expr filter, Assignment assignment, Table table) {

@@ -88,7 +88,7 @@ final class WritePlanner {
                   step,
                   execution,
                   routed,
-                  () -> KeylessUpdates.describe(table, access, assignments, execution));
+                  table, access, assignments);
           RowSource rows = ShardStep.rows(execution, result, RowOrder.NONE);
           if (mover != null) {
             mover.move(execution, result.moved());

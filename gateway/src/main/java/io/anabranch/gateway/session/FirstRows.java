@@ -70,6 +70,15 @@ final class FirstRows {
     rows.advanceCounters(table);
   }
 
+  /** Returns the schema that the transaction leaves. */
+  Schema schema() {
+    return schema;
+  }
+
+  Set<TableId> tables() {
+    return batches.stream().map(batch -> batch.target().table().id()).collect(Collectors.toSet());
+  }
+
   Map<Integer, Map<TableId, List<Bytes>>> byShard() {
     var byShard = new HashMap<Integer, Map<TableId, List<Bytes>>>();
     for (int shard = 0; shard < shardCount; shard++) {

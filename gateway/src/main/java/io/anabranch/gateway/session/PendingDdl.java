@@ -247,6 +247,7 @@ final class PendingDdl {
             session.database().schema(), change, session.services().cluster().shardCount());
     newTables.written().forEach(table -> rows.add(table, newTables, session.settings().zone()));
     session.advisoryLocks().bindTo(transaction);
+    transaction.noteDdl(rows.schema(), rows.tables());
     transaction.ride(boarding.switchId(), rows.byShard());
   }
 

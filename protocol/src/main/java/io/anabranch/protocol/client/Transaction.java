@@ -5,6 +5,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.KeylessUpdate;
@@ -95,7 +96,7 @@ public final class Transaction {
   private final SortedMap<Integer, Part> parts = new TreeMap<>();
   private final Map<Integer, Ride> riding = new HashMap<>(0);
   private long firstVersion = Long.MAX_VALUE;
-  private final UnsentUpdates updates = new UnsentUpdates();
+  private final WriteNotes notes;
 
   /** The tables that it has written, each with a range that holds the steps that did. */
   private final Map<TableId, Range<Integer>> written = new HashMap<>();
@@ -108,6 +109,7 @@ public final class Transaction {
     this.session = session;
     this.cluster = session.cluster();
     this.id = id;
+    this.notes = new WriteNotes(cluster, session.database(), id);
   }
 
   public Result execute(Plan plan, Map<Integer, Arguments> shards) {
@@ -251,7 +253,12 @@ public final class Transaction {
 
   /** Has a shard that the last statement ran on remember it, if it is committed. */
   public void note(int shard, KeylessUpdate update) {
-    updates.add(steps, shard, update);
+    notes.add(steps, shard, update);
+  }
+
+  /** Tells a branch's shards what it has done, before it {@linkplain #ride rides} its DDL. */
+  public void noteDdl(Schema after, Set<TableId> newTablesWithRows) {
+    notes.send(after, newTablesWithRows);
   }
 
   /** Returns a savepoint. */
@@ -263,7 +270,7 @@ public final class Transaction {
   public void rollbackTo(int mark) {
     written.values().removeIf(range -> range.lowerEndpoint() > mark);
     written.replaceAll((_, range) -> range.intersection(Range.atMost(mark)));
-    updates.rollbackTo(mark);
+    notes.rollbackTo(mark);
     int number = ++steps;
     var calls = new ArrayList<CompletableFuture<Done>>();
     parts.forEach((shard, part) -> {
@@ -287,7 +294,7 @@ public final class Transaction {
     });
     boolean outcomeKnown = false;
     try {
-      updates.send(cluster, session.database().id());
+      notes.send();
       if (!participants.isEmpty()) {
         commit(participants);
       }
@@ -539,6 +546,9 @@ public final class Transaction {
       return page;
     }
     part.keepThrough = request.step().number();
+    if (page.count() > 0) {
+      notes.matched(part.keepThrough, plan.operation());
+    }
     if (page.count() > 0 || locksEachRow(plan, request.statement().arguments())) {
       part.firstEffect = Math.min(part.firstEffect, part.keepThrough);
     }

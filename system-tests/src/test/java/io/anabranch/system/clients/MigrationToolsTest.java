@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The real migration tools drive branches from an empty database through two merges. */
@@ -106,6 +107,29 @@ class MigrationToolsTest {
       assertThat(cluster.query(database, count)).as(database).isEqualTo(once);
     }
     assertThat(tool.migrate(cluster.url(PRODUCTION), project)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DJANGO, shop/migrations", "ALEMBIC, revisions/versions"})
+  void aToolsDataMigrationIsNeitherMergedNorRecordedUnasked(Migrator tool, String migrations) throws Exception {
+    Path project = folder.resolve("data-" + tool.label());
+    tool.install(project, false);
+    tool.migrate(cluster.url(branch("base")), project);
+    release("base");
+    cluster.execute(PRODUCTION, "INSERT INTO people (name) VALUES ('Ada')");
+    tool.install(project, true);
+    Files.copy(
+        Migrator.PROJECTS.resolve("fills/" + tool.label() + ".py"),
+        project.resolve(migrations).resolve("4_fill.py"));
+    assertThat(tool.migrate(cluster.url(branch("fill")), project)).isEqualTo(2);
+    assertThat(cluster.query("fill", "SELECT age FROM people")).containsExactly("36");
+
+    Outcome request = cluster.run("merge", "request", "fill");
+
+    assertThat(request.exitCode()).isEqualTo(3);
+    assertThat(request.json().get("message").asText()).contains("listed as run", "people.age");
+    cluster.merge("fill");
+    assertRefused("fill", "rows stayed behind");
   }
 
   @Test

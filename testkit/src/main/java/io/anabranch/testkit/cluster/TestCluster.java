@@ -141,7 +141,7 @@ public final class TestCluster implements AutoCloseable {
 
   /** Requests, approves and applies the merge of a branch. */
   public JsonNode merge(String branch) {
-    ok("merge", "request", branch);
+    ok("merge", "request", branch, "--without-rows");
     ok("merge", "approve", branch);
     return ok("merge", "apply", branch);
   }

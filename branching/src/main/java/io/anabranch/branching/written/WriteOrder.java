@@ -1,0 +1,89 @@
+package io.anabranch.branching.written;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.OwnWriteRequests.HistoryWrite;
+import io.anabranch.protocol.OwnWriteRequests.Timing;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * When a branch wrote each table, in relation to its DDL and to its migration tool's history.
+ *
+ * @param unlisted the tables written since the last row of history
+ * @param listed the tables whose rows a row of history followed, with the mark of that. Neither a
+ *     reset nor a merge ends this, since the history would still say that the migration ran.
+ * @param discarded the tables of which a reset took a migration's rows before any history listed it
+ */
+record WriteOrder(Map<TableId, Timing> unlisted, Map<TableId, Long> listed, Set<TableId> discarded) {
+
+  static final WriteOrder NONE = new WriteOrder(Map.of(), Map.of(), Set.of());
+
+  WriteOrder afterRows(Set<TableId> tables, Timing timing) {
+    if (unlisted.keySet().containsAll(tables)) {
+      return this;
+    }
+    Map<TableId, Timing> next = new HashMap<>(unlisted);
+    tables.forEach(table -> next.putIfAbsent(table, timing));
+    return new WriteOrder(next, listed, discarded);
+  }
+
+  /** Whatever history comes next is that of this DDL, and not of rows that were discarded. */
+  WriteOrder afterDdl() {
+    return new WriteOrder(Maps.toMap(unlisted.keySet(), _ -> Timing.BEFORE_DDL), listed, Set.of());
+  }
+
+  WriteOrder afterHistory(HistoryWrite write) {
+    Map<TableId, Long> next = new HashMap<>(listed);
+    for (TableId table :
+        Iterables.concat(unlisted.keySet(), write.tables(), write.withDdl() ? Set.<TableId>of() : discarded)) {
+      next.put(table, write.mark());
+    }
+    return new WriteOrder(Map.of(), next, Set.of());
+  }
+
+  WriteOrder afterReset(Predicate<TableId> resets, Set<TableId> filled) {
+    Set<TableId> lost = new HashSet<>(discarded);
+    Sets.union(filled, Maps.filterValues(unlisted, timing -> timing != Timing.AFTER_DDL).keySet())
+        .stream().filter(resets).forEach(lost::add);
+    return new WriteOrder(Map.copyOf(Maps.filterKeys(unlisted, table -> !resets.test(table))), listed, lost);
+  }
+
+  /** Production has the edits that these rows went with. */
+  WriteOrder afterMerge() {
+    return new WriteOrder(Map.of(), listed, Set.of());
+  }
+
+  /** Follows tables to the ids that a rebase gives them, and forgets those that are dropped. */
+  WriteOrder across(SchemaChange change) {
+    return new WriteOrder(
+        across(change, unlisted),
+        across(change, listed),
+        Set.copyOf(across(change, Maps.toMap(discarded, _ -> true)).keySet()));
+  }
+
+  private static <V> Map<TableId, V> across(SchemaChange change, Map<TableId, V> byTable) {
+    Map<TableId, V> next = new HashMap<>(byTable);
+    Map<TableId, V> altered = new HashMap<>();
+    for (TableChange table : change.tables()) {
+      switch (table) {
+        case TableChange.Created _ -> {}
+        case TableChange.Dropped(Table before) -> next.remove(before.id());
+        case TableChange.Altered edit ->
+            Optional.ofNullable(next.remove(edit.before().id()))
+                .ifPresent(value -> altered.put(edit.after().id(), value));
+      }
+    }
+    next.putAll(altered);
+    return next;
+  }
+}

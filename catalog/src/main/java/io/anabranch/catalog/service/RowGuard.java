@@ -1,0 +1,165 @@
+package io.anabranch.catalog.service;
+
+import com.google.common.collect.Sets;
+import io.anabranch.api.MergeStatus.State;
+import io.anabranch.api.Recordings;
+import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.LeftRows;
+import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.MigrationHistory;
+import io.anabranch.catalog.state.Review;
+import io.anabranch.model.change.KeptMerge;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.OwnWriteRequests.Summary;
+import io.anabranch.protocol.OwnWriteRequests.TableWrites;
+import io.anabranch.protocol.OwnWriteRequests.Timing;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Tells a migration's rows from a test's, by when they were written and what they changed. A merge
+ * carries neither, but production is wrong only without the first.
+ */
+final class RowGuard {
+
+  /** One table is enough to refuse a merge, and each merge keeps what was found. */
+  private static final int MOST_TABLES = 200;
+
+  private static final int NAMED_USINGS = 5;
+
+  private final List<Merge> merges;
+  private final Branch branch;
+  private final Collection<TableWrites> tables;
+
+  RowGuard(CatalogState state, Branch branch, List<Summary> shards) {
+    this.branch = branch;
+    merges = MigrationHistory.mergesOf(state, branch.id());
+    tables =
+        shards.stream()
+            .flatMap(shard -> shard.writes().stream())
+            .collect(Collectors.toMap(TableWrites::name, table -> table, TableWrites::and, TreeMap::new))
+            .values();
+  }
+
+  /**
+   * Returns the rows that a merge of the branch would be wrong to leave behind.
+   *
+   * @param namedHistory the tables of a tool that the shards do not know
+   */
+  List<LeftRows> leftByMerging(SchemaChange change, Set<String> namedHistory) {
+    Set<Long> merged = mergedMarks();
+    Optional<Set<TableId>> atRequest = earlierVerdict();
+    boolean destroys = KeptMerge.destroysValues(change);
+    boolean unordered = tables.stream().anyMatch(table -> namedHistory.contains(table.name()));
+    List<LeftRows> left = new ArrayList<>();
+    for (TableWrites table : tables) {
+      Optional<String> cause = beforeHistory(table, merged).or(() -> beforeDdl(table));
+      if (atRequest.map(found -> found.contains(table.table())).orElse(true)) {
+        cause = cause.or(() -> byEffect(table, destroys, unordered));
+      }
+      if (!namedHistory.contains(table.name()) && left.size() < MOST_TABLES) {
+        cause.ifPresent(found -> left.add(describe(table, found)));
+      }
+    }
+    return left;
+  }
+
+  /**
+   * Returns the rows that production lacks of the migrations that the branch has yet to record:
+   * those that a merge left behind, and those of migrations that no merge has seen.
+   */
+  List<Recordings.LeftBehind> leftByRecording() {
+    List<LeftRows> left = new ArrayList<>();
+    merges.stream()
+        .filter(merge -> merge.state() == State.MERGED && merge.migrations().recordedAt() == null)
+        .forEach(merge -> left.addAll(merge.review().left()));
+    Set<Long> merged = mergedMarks();
+    for (TableWrites table : tables) {
+      beforeHistory(table, merged).ifPresent(cause -> left.add(describe(table, cause)));
+    }
+    return left.stream()
+        .map(rows -> new Recordings.LeftBehind(rows.name(), rows.reason()))
+        .distinct()
+        .limit(MOST_TABLES)
+        .toList();
+  }
+
+  /** Returns the tables found when the same edits were last requested. Later writes are tests'. */
+  private Optional<Set<TableId>> earlierVerdict() {
+    return merges.reversed().stream()
+        .filter(merge -> merge.revision() == branch.definition().revision())
+        .takeWhile(merge -> merge.state() != State.MERGED)
+        .map(Merge::review)
+        .filter(Review::hasVerdict)
+        .findFirst()
+        .map(Review::leftTables);
+  }
+
+  /** Returns the marks of the history whose rows an earlier merge has left behind already. */
+  private Set<Long> mergedMarks() {
+    return merges.stream()
+        .filter(merge -> merge.state() == State.MERGED)
+        .flatMap(merge -> merge.review().left().stream())
+        .flatMap(rows -> rows.marks().stream())
+        .collect(Collectors.toSet());
+  }
+
+  private static Optional<String> beforeHistory(TableWrites table, Set<Long> merged) {
+    Set<Long> marks = Sets.difference(table.marks(), merged);
+    if (marks.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        marks.equals(Set.of(TableWrites.UNORDERED))
+            ? "beside a migration tool's history, under a release that did not note which came first"
+            : "before a migration was listed as run, or in that transaction");
+  }
+
+  private static Optional<String> beforeDdl(TableWrites table) {
+    return switch (table.timing()) {
+      case NEVER, AFTER_DDL -> Optional.empty();
+      case UNKNOWN -> Optional.of("under a release that did not note whether its DDL came later");
+      case BEFORE_DDL -> Optional.of("before its latest DDL, or in that transaction");
+    };
+  }
+
+  private static Optional<String> byEffect(TableWrites table, boolean destroys, boolean unordered) {
+    if (!table.filled().isEmpty()) {
+      return Optional.of("in a column that the merge adds or rewrites");
+    }
+    if (table.timing() == Timing.NEVER || !(destroys || unordered)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        destroys
+            ? "while the merge destroys values, which they may have come from"
+            : "beside a history in a table of another name, so perhaps as part of a migration");
+  }
+
+  private static LeftRows describe(TableWrites table, String cause) {
+    var reason =
+        new StringBuilder(
+            "The branch wrote rows of %s %s. Production will not get them.".formatted(table.name(), cause));
+    if (!table.filled().isEmpty()) {
+      reason.append(
+          table.filled().stream()
+              .sorted()
+              .map(column -> table.name() + "." + column)
+              .collect(Collectors.joining(", ", " It filled ", ".")));
+      reason.append(
+          table.usings().isEmpty()
+              ? " No USING is known to give the same fill."
+              : table.usings().stream()
+                  .limit(NAMED_USINGS)
+                  .collect(Collectors.joining("; ", " The same fill as a USING: ", ";")));
+    }
+    return new LeftRows(table.table(), table.name(), reason.toString(), table.marks());
+  }
+}

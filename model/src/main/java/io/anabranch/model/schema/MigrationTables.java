@@ -1,0 +1,81 @@
+package io.anabranch.model.schema;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** The tables that the usual migration tools keep for themselves. */
+public final class MigrationTables {
+  public static final String FLYWAY = "flyway_schema_history";
+
+  private static final Set<String> NAMES =
+      Set.of(
+          "__diesel_schema_migrations",
+          "__drizzle_migrations",
+          "__efmigrationshistory",
+          "_prisma_migrations",
+          "_sqlx_migrations",
+          "_yoyo_migration",
+          "adonis_schema",
+          "alembic_version",
+          "atlas_schema_revisions",
+          "databasechangelog",
+          "django_migrations",
+          "doctrine_migration_versions",
+          FLYWAY,
+          "goose_db_version",
+          "gorp_migrations",
+          "knex_migrations",
+          "kysely_migration",
+          "migrations",
+          "mikro_orm_migrations",
+          "pgmigrations",
+          "phinxlog",
+          "refinery_schema_history",
+          "schema_migrations",
+          "schemaversions",
+          "seaql_migrations",
+          "sequelizemeta");
+
+  /** Locks and logs, and what Django fills by itself in every database that it migrates. */
+  private static final Set<String> BOOKKEEPING =
+      Set.of("_yoyo_log", "_yoyo_version", "adonis_schema_versions", "ar_internal_metadata", "auth_permission",
+          "databasechangeloglock", "django_content_type", "knex_migrations_lock", "kysely_migration_lock", "yoyo_lock");
+
+  /** The columns of "migrations" in TypeORM, Laravel and db-migrate. */
+  private static final Set<Set<String>> GENERIC_LAYOUTS =
+      Set.of(
+          Set.of("id", "timestamp", "name"),
+          Set.of("id", "migration", "batch"),
+          Set.of("id", "name", "run_on"));
+
+  private MigrationTables() {}
+
+  /** Returns whether a tool lists its migrations in the table. */
+  public static boolean isHistory(Table table) {
+    return isKnown(table.name())
+        && !mayHoldOtherData(table.name(), table.columns().stream().map(Column::name).toList());
+  }
+
+  /** Returns whether the table is a tool's own, and so holds none of the application's data. */
+  public static boolean belongsToTool(Table table) {
+    return isHistory(table) || BOOKKEEPING.contains(table.name().toLowerCase(Locale.ROOT));
+  }
+
+  /** Several tools call their table "migrations", and so may an application. */
+  public static boolean mayHoldOtherData(String table, List<String> columns) {
+    return table.equalsIgnoreCase("migrations") && !GENERIC_LAYOUTS.contains(Set.copyOf(columns));
+  }
+
+  /**
+   * Returns whether it is Alembic's, which keeps only the heads. golang-migrate keeps only a
+   * version too, but there the higher number of a branch side by side rightly replaces the lower.
+   */
+  public static boolean keepsOnlyHeads(String table) {
+    return table.equals("alembic_version");
+  }
+
+  public static boolean isKnown(String table) {
+    return NAMES.contains(table.toLowerCase(Locale.ROOT));
+  }
+}
