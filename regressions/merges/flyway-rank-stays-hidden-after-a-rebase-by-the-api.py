@@ -4,7 +4,7 @@ Trigger: two branches each give a migration Flyway's next rank. One is merged an
 through the HTTP API, as the console does it.
 Right: the rebased branch lists both. In the control the command line rebases it.
 
-Status: open
+Status: fixed
 """
 
 import http.client

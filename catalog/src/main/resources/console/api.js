@@ -4,10 +4,25 @@ const TOKEN = "anabranch-token";
 const PATIENCE_MS = 15_000;
 const RETRY_MS = 500;
 
+/** Aborted when the token changes, so that nothing one user began goes on as another. */
+let signedIn = new AbortController();
+
+function endCommands() {
+  signedIn.abort();
+  signedIn = new AbortController();
+}
+
 export const session = {
   isOpen: () => sessionStorage.getItem(TOKEN) !== null,
-  open: (token) => sessionStorage.setItem(TOKEN, token),
-  close: () => sessionStorage.removeItem(TOKEN),
+  ending: () => signedIn.signal,
+  open(token) {
+    endCommands();
+    sessionStorage.setItem(TOKEN, token);
+  },
+  close() {
+    endCommands();
+    sessionStorage.removeItem(TOKEN);
+  },
 };
 
 export class Problem extends Error {
@@ -31,7 +46,7 @@ async function call(method, path, body, headers) {
       method,
       headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`, ...headers },
       body: body && JSON.stringify(body),
-      signal: AbortSignal.timeout(10_000),
+      signal: AbortSignal.any([session.ending(), AbortSignal.timeout(10_000)]),
     });
     answer = JSON.parse(await response.text(), exactIntegers);
   } catch {
@@ -44,7 +59,9 @@ async function call(method, path, body, headers) {
 /** A command outlives a lost answer, so silence is never reported as its failure. */
 async function persistently(send) {
   const deadline = performance.now() + PATIENCE_MS;
+  const ending = session.ending();
   for (let attempt = 1; ; attempt++) {
+    ending.throwIfAborted();
     try {
       return await send(attempt);
     } catch (problem) {

@@ -32,9 +32,10 @@ async function act(command) {
   if (acting) return;
   acting = true;
   document.querySelectorAll("#page button").forEach((button) => (button.disabled = true));
+  const ending = session.ending();
   commandError = await command().then(
     () => null,
-    (problem) => problem.message,
+    (problem) => (ending.aborted ? null : problem.message),
   );
   acting = false;
   statesAtError = null;

@@ -2,7 +2,7 @@
 
 import { follow, post } from "./api.js";
 import { h } from "./dom.js";
-import { code, note, quiet, scrolling } from "./widgets.js";
+import { code, hasKey, note, quiet, scrolling } from "./widgets.js";
 
 const ENDED = ["merged", "reverted", "cancelled", "refused"];
 
@@ -73,6 +73,9 @@ async function revertMerge(name, merge) {
   const agreed = await confirmed(
     h("p", {}, `Revert the merge of ${name}? Production gets its old schema back, and keeps the writes made since.`),
     about(merge),
+    merge.migration_tables.map((table) =>
+      note("warn", `Once recorded, its migrations stay listed as run in production's ${table}. Delete them there.`),
+    ),
     h("label", {}, "Values for dropped columns in rows inserted since, one column a line", fills),
     h("label", {}, discard, " Discard what was written to added columns and tables"),
   );
@@ -84,7 +87,7 @@ async function revertMerge(name, merge) {
   } catch (problem) {
     const rows = (problem.misfits ?? [])
       .slice(0, NAMED_ROWS)
-      .map(({ table, key, reason }) => `\n${table} ${JSON.stringify(key)}: ${reason}`);
+      .map(({ table, key, reason }) => `\n${table}${hasKey(key) ? ` ${JSON.stringify(key)}` : ""}: ${reason}`);
     throw new Error(problem.message + rows.join(""));
   }
 }
@@ -131,7 +134,7 @@ export function commands(name, merge, diff, context) {
         ? `Build the merge of ${name} in production, and wait before the swap?`
         : `Build the merge of ${name}, and change production's schema as soon as it is built?`,
       "apply",
-      { postpone_swap: postpone },
+      { postpone_swap: postpone, revision: merge.revision },
     );
 
   function request() {

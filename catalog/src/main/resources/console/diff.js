@@ -1,7 +1,7 @@
 // Shows the three-way diff: its SQL, its conflicts, and each table side by side.
 
 import { h } from "./dom.js";
-import { card, code, note, quiet } from "./widgets.js";
+import { card, code, count, note, quiet } from "./widgets.js";
 
 const SIDES = { base: "Base", production: "Production now", branch: "Branch" };
 const lines = (sql) => sql.split("\n").filter((line) => line.trim() && line !== "(absent)");
@@ -45,6 +45,9 @@ export function diffCard(diff) {
     unchanged && quiet("A merge would change nothing in production."),
     diff.conflicts.map(conflictView),
     diff.warnings.map((warning) => note("warn", warning)),
+    diff.own_rows.map(({ table, rows }) =>
+      quiet(`${count(rows)} rows written to ${table} on the branch stay behind.`),
+    ),
     diff.changes.length > 0 &&
       h(
         "div",

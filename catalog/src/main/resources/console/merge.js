@@ -55,11 +55,12 @@ const blockingRows = (merge) => merge.shards.reduce((sum, shard) => sum + shard.
 
 export function mergeCard(name, merge, diff, context) {
   const actions = h("div", { class: "row push" }, commands(name, merge, diff, context));
+  const conflicts = ["requested", "approved"].includes(merge?.state) && diff.conflicts.length > 0;
   const title = h(
     "div",
     { class: "row" },
     h("h2", {}, "Merge"),
-    merge && badge(merge.state),
+    merge && badge(conflicts ? "conflicts" : merge.state),
     actions,
   );
   const body = merge
@@ -72,9 +73,6 @@ export function mergeCard(name, merge, diff, context) {
           quiet(`It can be reverted until ${new Date(merge.revertible_until).toLocaleString()}.`),
         merge.slowest_shard && outlook(merge),
         merge.stalled && note("bad", merge.stalled),
-        merge.own_rows.map(({ table, rows }) =>
-          quiet(`${count(rows)} rows written to ${table} on the branch stay behind.`),
-        ),
         merge.misfit_rows > 0 && [
           note("warn", `${count(merge.misfit_rows)} rows of production would block it.`),
           misfitTable(merge.misfits, merge.misfit_rows),

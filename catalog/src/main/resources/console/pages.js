@@ -33,7 +33,7 @@ export async function branchesPage() {
   const columns = [
     ["Branch", (branch) => branchLink(branch.name)],
     ["State", (branch) => [badge(branch.state), branch.problem && quiet(branch.problem)]],
-    ["Merge", (branch) => branch.merge && badge(branch.merge)],
+    ["Merge", (branch) => branch.merge && badge(branch.merge_conflicts ? "conflicts" : branch.merge)],
     ["Owner", (branch) => branch.owner],
     ["Created", (branch) => time(branch.created_at)],
     ["Expires", (branch) => time(branch.expires_at)],
@@ -89,7 +89,7 @@ export async function mergesPage(context) {
   const { merges } = await get("merges");
   const columns = [
     ["Branch", (merge) => branchLink(merge.branch)],
-    ["State", (merge) => badge(merge.state)],
+    ["State", (merge) => badge(merge.conflicts ? "conflicts" : merge.state)],
     ["Changes", (merge) => merge.changes.map((change) => h("div", {}, code(change.sql)))],
     ["Requested by", (merge) => merge.requested_by],
     ["Approved by", (merge) => merge.approved_by],

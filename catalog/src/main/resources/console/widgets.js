@@ -6,7 +6,7 @@ const TONES = {
   good: ["live", "merged", "approved", "up"],
   busy: ["seeding", "queued", "building", "verifying", "swapping", "ready"],
   warn: ["paused", "needs_rebase", "requested"],
-  bad: ["blocked", "refused", "down"],
+  bad: ["blocked", "conflicts", "refused", "down"],
 };
 
 export function badge(state) {
@@ -42,12 +42,15 @@ export const counted = (title, field) => [title, (row) => count(row[field]), "nu
 export const cutShort = (shown, total) =>
   shown < total && quiet(`Only ${count(shown)} of ${count(total)} are shown.`);
 
+/** A user who may run no SQL is given no keys. */
+export const hasKey = (key) => Object.keys(key).length > 0;
+
 export function misfitTable(misfits, total) {
   const key = (row) => Object.entries(row.key).map(([column, value]) => `${column} = ${value}`);
   const columns = [
     ["Table", (row) => row.table],
     ["Shard", (row) => row.shard],
-    ["Key", (row) => code(key(row).join(", "))],
+    ["Key", (row) => (hasKey(row.key) ? code(key(row).join(", ")) : "not shown")],
     ["Reason", (row) => row.reason],
   ];
   return [scrolling(table(columns, misfits)), cutShort(misfits.length, total)];

@@ -10,6 +10,7 @@ public record BranchList(List<Entry> branches) {
    * unless every shard answered, and misfits also while they are being counted.
    *
    * @param problem why it is not being fed, or why that is not known
+   * @param mergeConflicts whether its merge is open, and now conflicts with production
    */
   public record Entry(
       String name,
@@ -20,5 +21,5 @@ public record BranchList(List<Entry> branches) {
       MergeStatus.@Nullable State merge,
       @Nullable Long lagMs,
       @Nullable Long misfitRows,
-      @Nullable String problem) {}
+      @Nullable String problem, boolean mergeConflicts) {}
 }

@@ -10,6 +10,7 @@ public record MergeHistory(List<Entry> merges) {
    *
    * @param migrationTables the tables in which its branch wrote a migration tool's history
    * @param recorded whether {@code record-migrations} has given production that history
+   * @param conflicts whether it is open, and its branch now conflicts with production
    */
   public record Entry(
       long id,
@@ -21,5 +22,5 @@ public record MergeHistory(List<Entry> merges) {
       String requestedAt,
       @Nullable String endedAt,
       List<Diff.Change> changes,
-      @Nullable String revertibleUntil, List<String> migrationTables, boolean recorded) {}
+      @Nullable String revertibleUntil, List<String> migrationTables, boolean recorded, boolean conflicts) {}
 }

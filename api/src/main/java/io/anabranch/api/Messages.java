@@ -51,13 +51,16 @@ public final class Messages {
    *
    * @param keepSeconds for how long after the swap it can be reverted; null for 30 minutes
    * @param id as in {@link Target}
+   * @param revision if given, the merge is applied only while it has the diff that showed this
    */
   public record Apply(
       boolean postponeSwap,
       @Nullable Long keepSeconds,
-      @JsonDeserialize(using = NamingNumber.class) @Nullable Long id) {
+      @JsonDeserialize(using = NamingNumber.class) @Nullable Long id,
+ @JsonDeserialize(using = NamingNumber.class) @Nullable Long revision) {
+
     public Apply(boolean postponeSwap, @Nullable Long keepSeconds) {
-      this(postponeSwap, keepSeconds, null);
+      this(postponeSwap, keepSeconds, null, null);
     }
 
     public Apply(boolean postponeSwap) {

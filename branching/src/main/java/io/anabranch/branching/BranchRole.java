@@ -78,6 +78,7 @@ public final class BranchRole implements ShardRole {
     clashes = new ClashWatch(shard.scheduler(), shard.loop(), shard::store, this::ledBranches);
     new BranchService(host, copier, clashes, this::leadership).register(handlers);
     new OwnWriteService(host).register(handlers);
+    new RankService(host).register(handlers);
     SeedWitness.register(handlers, shard, this::data);
   }
 

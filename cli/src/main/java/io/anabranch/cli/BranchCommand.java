@@ -1,14 +1,9 @@
 package io.anabranch.cli;
 
 import io.anabranch.api.ApiClient;
-import io.anabranch.api.ApiException;
 import io.anabranch.api.BranchState;
-import io.anabranch.model.schema.MigrationTables;
 import io.anabranch.api.Operation;
 import io.anabranch.api.Verification;
-import io.anabranch.cli.migrations.HistoryCopy;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -113,24 +108,7 @@ final class BranchCommand extends Subcommand {
   void rebase(@Parameters(paramLabel = "NAME") String name) {
     ApiClient client = tool.client();
     follow(client, client.rebaseBranch(name));
-    listHiddenRanks(client, name);
     printState(client, name);
-  }
-
-  /** The rebase is done by now, so a failure here does not fail the command. */
-  private void listHiddenRanks(ApiClient client, String name) {
-    if (!client.schema(name).sql().contains(MigrationTables.FLYWAY)) {
-      return;
-    }
-    try (Connection production = connectImpatiently(client.url("production").url());
-        Connection branch = connectImpatiently(client.url(name).url())) {
-      new HistoryCopy(production, branch, List.of(), () -> {}).listHiddenRanks();
-    } catch (ApiException | SQLException e) {
-      System.err.println(
-          Words.plain(
-              "If %s has run Flyway, its history may lack another branch's migration until a rebase with the roles developer and application adds it: %s"
-                  .formatted(name, e.getMessage())));
-    }
   }
 
   @Command(

@@ -18,13 +18,6 @@ abstract class Subcommand {
     return Database.of(Database.trusting(url, tool.authority()), List.of()).connect();
   }
 
-  /** Gives up on a login or an answer after 15 s. */
-  Connection connectImpatiently(String url) throws SQLException {
-    String trusted = Database.trusting(url, tool.authority());
-    String limits = (trusted.contains("?") ? "&" : "?") + "loginTimeout=15&socketTimeout=15";
-    return Database.of(trusted + limits, List.of()).connect();
-  }
-
   /** Waits for an operation to end, and shows its progress. */
   void follow(ApiClient client, Operation operation) {
     try (var progress = tool.progress()) {

@@ -114,6 +114,45 @@ class AccessControlTest {
     assertThat(example(bin, recording, "merge", "9")).isEqualTo(3);
   }
 
+  @Test
+  void anApproverSeesWhatMisfitsBreakAndNoneOfTheirValues() throws Exception {
+    String approver = addUser("blind", "approver");
+    cluster.execute(PRODUCTION, "CREATE TABLE cards (holder text PRIMARY KEY, number text, pin int)");
+    cluster.ok("branch", "create", "cards");
+    cluster.ok("branch", "create", "copied");
+    cluster.execute(
+        "cards",
+        "ALTER TABLE cards ALTER number TYPE bigint USING number::bigint, ALTER pin TYPE text, ADD vip boolean",
+        "UPDATE cards SET vip = true WHERE pin = 'secret pin'");
+    cluster.execute("copied", "INSERT INTO cards VALUES ('secret copy', 'secret digits')");
+    cluster.execute(PRODUCTION, "INSERT INTO cards VALUES ('secret holder', 'secret number')");
+    cluster.ok("branch", "wait", "cards");
+    cluster.run("merge", "request", "cards");
+    assertHidden(approver, "diff cards", "cards.vip");
+    assertHidden(approver, "merge approve cards", "cards.vip");
+
+    cluster.ok("merge", "request", "cards", "--without-rows");
+    for (String command : List.of("branch misfits", "merge status", "merge approve", "merge apply", "merge wait")) {
+      assertHidden(approver, command + " cards", "22P02");
+    }
+    assertThat(as(approver, "branch", "verify", "cards").errors()).contains("lacks the role");
+    assertThat(as(approver, "audit").errors()).contains("lacks the role");
+
+    cluster.execute(PRODUCTION, "UPDATE cards SET number = '1'");
+    cluster.ok("merge", "apply", "cards");
+    cluster.execute(PRODUCTION, "UPDATE cards SET pin = 'secret word'");
+    assertHidden(approver, "merge revert cards", "the revert is blocked");
+    assertHidden(approver, "branch rebase copied", "1 row in all");
+    assertThat(cluster.ok("audit").toString()).doesNotContain("secret");
+  }
+
+  private static void assertHidden(String token, String command, String shown) {
+    String[] words = (command + " --json").split(" ");
+    Outcome redacted = as(token, words);
+    assertThat(redacted.output() + redacted.errors()).as(command).contains(shown).doesNotContain("secret");
+    assertThat(CommandLine.run(cluster.environment(), List.of(words)).output()).as(command).contains("secret");
+  }
+
   private static int example(Path bin, String token, String... arguments) throws Exception {
     return example(bin, environment(token), arguments);
   }

@@ -88,6 +88,22 @@ final class Browser implements AutoCloseable {
         pathEnd);
   }
 
+  /** Fails every request to a path before it is sent, until {@link #reconnect}. */
+  void cutOff(String pathEnd) {
+    driver.executeScript(
+        """
+        const [send, pathEnd] = [window.fetch, arguments[0]];
+        window.reconnect = () => (window.fetch = send);
+        window.fetch = (url, options) =>
+          url.endsWith(pathEnd) ? Promise.reject(new TypeError("Failed to fetch")) : send(url, options);
+        """,
+        pathEnd);
+  }
+
+  void reconnect() {
+    driver.executeScript("window.reconnect();");
+  }
+
   int count(String selector) {
     return driver.findElements(By.cssSelector(selector)).size();
   }

@@ -251,6 +251,68 @@ class ConsoleTest {
   }
 
   @Test
+  void aMergeThatGrowsIsShownAsItIsEverywhereAndNotAppliedByAnOlderQuestion() throws Exception {
+    cluster.execute(PRODUCTION, "CREATE TABLE grown (id int PRIMARY KEY, lost int)");
+    cluster.ok("branch", "create", "g1");
+    cluster.ok("branch", "create", "g2");
+    cluster.execute("g1", "ALTER TABLE grown DROP lost");
+    cluster.execute("g2", "ALTER TABLE grown DROP lost, ADD y int");
+    cluster.merge("g1");
+    approve("g2");
+    browser.click("g2");
+    browser.click("Apply");
+    browser.see("dialog", "ADD COLUMN y");
+
+    cluster.ok("merge", "revert", "g1");
+    try (var other = new Browser()) {
+      other.open(cluster.ok("console").get("url").asText());
+      assertListed(other, "g2", "requested");
+      assertThat(other.text(rowOf("g2"))).contains("DROP COLUMN lost");
+    }
+    approve("g2");
+    browser.click("Confirm");
+
+    browser.see("#alert", "has changed since you saw it");
+    assertThat(state("g2")).isEqualTo("approved");
+    cluster.execute(PRODUCTION, "ALTER TABLE grown ADD y text");
+    browser.see("#merge .badge", "conflicts");
+    browser.click("Branches");
+    assertListed(browser, "g2", "conflicts");
+  }
+
+  private static void assertListed(Browser onBranches, String branch, String state) {
+    onBranches.see(rowOf(branch), state);
+    onBranches.click("Merges");
+    onBranches.see("#page h2", "Merges");
+    assertThat(onBranches.text(rowOf(branch) + " .badge")).isEqualTo(state);
+  }
+
+  private static String rowOf(String branch) {
+    return "#page tr:has(a[href$='/" + branch + "'])";
+  }
+
+  @Test
+  void aCommandEndsAtSignOutAndIsNotSentAsTheNextUser() throws Exception {
+    cluster.ok("branch", "create", "left");
+    cluster.execute("left", "CREATE TABLE leftover (id int PRIMARY KEY)");
+    cluster.ok("merge", "request", "left");
+    String next = cluster.ok("user", "add", "next", "--role", "approver").get("token").asText();
+    browser.click("left");
+    browser.cutOff("merge/approve");
+    browser.click("Approve");
+
+    browser.click("Sign out");
+    browser.type(next + "\n");
+    browser.see("#account", "next");
+    browser.reconnect();
+
+    // No button is enabled for as long as a command is being sent.
+    browser.see("button[name='Cancel merge']:enabled", "Cancel merge");
+    assertThat(state("left")).isEqualTo("requested");
+    assertThat(browser.text("#alert")).isEmpty();
+  }
+
+  @Test
   void aQuestionShowsItsSqlAndWhatItDestroysAndGoesWithItsPage() throws Exception {
     try (var _ = tableUnderWrites("asked")) {
       cluster.execute("asked", "ALTER TABLE asked DROP spare");

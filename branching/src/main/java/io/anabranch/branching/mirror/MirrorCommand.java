@@ -127,6 +127,10 @@ public sealed interface MirrorCommand {
   @WireTag(0x7a1e12)
   record NoteHistory(DatabaseId branch, OwnWriteRequests.HistoryWrite write) implements MirrorCommand {}
 
+  /** Inserts a row into a branch's history of Flyway, if its rank is free. */
+  @WireTag(0x7a1e13)
+  record Relist(DatabaseId branch, long schemaVersion, Bytes row) implements MirrorCommand {}
+
   /** Removes a branch for good. */
   @WireTag(0x7d0e23)
   record Drop(DatabaseId branch) implements MirrorCommand {}

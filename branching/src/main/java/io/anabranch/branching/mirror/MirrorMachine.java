@@ -14,6 +14,9 @@ import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.schema.MigrationTables;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
@@ -130,6 +133,7 @@ public final class MirrorMachine {
           ifStarted(id, branch -> data.written().updates(batch, id, branch, updates));
       case MirrorCommand.NoteHistory(DatabaseId id, var write) ->
           ifStarted(id, branch -> data.written().history(batch, id, branch, write, committingIn(id)));
+      case MirrorCommand.Relist relist -> ifStarted(relist.branch(), branch -> relist(batch, branch, relist));
       case MirrorCommand.Drop(DatabaseId id) -> reshape(batch, _ -> data.drop(batch, id));
     }
   }
@@ -158,6 +162,17 @@ public final class MirrorMachine {
       edit(batch, id, swap);
       data.written().swap(batch, id, before, data.started(id), plan, committingIn(id));
     });
+  }
+
+  private void relist(Batch batch, Branch branch, MirrorCommand.Relist relist) {
+    if (branch.schema().version() != relist.schemaVersion()) {
+      return;
+    }
+    Table table = branch.schema().table(MigrationTables.FLYWAY);
+    Bytes key = new RowCodec(table.layout()).key(relist.row());
+    if (branch.table(table.id(), data.store()).get(key) == null) {
+      commit(batch, relist.branch(), List.of(new RowChange(table.id(), key, null, relist.row())));
+    }
   }
 
   private void ifStarted(DatabaseId id, Consumer<Branch> action) {

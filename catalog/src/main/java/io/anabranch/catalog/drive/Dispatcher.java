@@ -181,6 +181,7 @@ public final class Dispatcher {
         case Task.Drop _ -> new BranchDriver(leader, cuts, task).drop();
         case Task.RunDdl ddl -> new SchemaDriver(leader, guard, task).ddl(ddl);
         case Task.Rebase _ -> new SchemaDriver(leader, guard, task).rebase();
+        case Task.Relist _ -> new RankDriver(leader, task).run();
         case Task.Follow _ -> new SchemaDriver(leader, guard, task).follow();
         case Task.Adopt adopt -> new SchemaDriver(leader, guard, task).adopt(adopt);
         case Task.CloseWindow close -> new RevertDriver(leader, guard, task, close).run();

@@ -5,6 +5,7 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.MisfitViews;
+import io.anabranch.catalog.state.Redaction;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.model.change.KeptMerge;
 import io.anabranch.model.change.SchemaChange;
@@ -172,11 +173,10 @@ final class LossRecovery {
         misfits.first().stream()
             .findFirst()
             .map(row ->
-                ", such as %s %s: %s"
+                Redaction.EXAMPLE + "%s %s: %s"
                     .formatted(row.table(), MisfitViews.text(row.key()), row.reason()))
             .orElse("");
-    return "%d of its rows do not fit%s. Mend them in the database %s_shard_%d; it tries again after a minute"
-        .formatted(misfits.count(), example, CatalogState.PRODUCTION_NAME, shard);
+    return "%d of its rows do not fit. Mend them in the database %s_shard_%d; it tries again after a minute.%s".formatted(misfits.count(), CatalogState.PRODUCTION_NAME, shard, example);
   }
 
   private boolean giveUp(int shard, long id, String reason) {

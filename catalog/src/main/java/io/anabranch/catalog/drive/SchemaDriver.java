@@ -120,6 +120,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     long version = state.production().current().version();
     if (branch.definition().baseVersion() == version) {
       draft.end(task.done());
+      RankDriver.enqueue(draft, branch);
       return;
     }
     MergeResult diff = state.diff(branch);
@@ -452,6 +453,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     draft.end(task.done(fromVersion + 1, change.notices()));
     if (isRebase) {
       draft.followMissedRewrites(database);
+      RankDriver.enqueue(draft, draft.state().branch(database));
     }
   }
 

@@ -21,6 +21,7 @@ import io.anabranch.catalog.moves.Layouts;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.Redaction;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.catalog.state.User;
 import io.anabranch.net.CallException;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -213,14 +215,20 @@ public final class ApiService {
   }
 
   private ApiCall.Answer run(CatalogState state, ApiCall call, Function<Caller, Object> answer) {
+    UnaryOperator<Object> shown = Redaction::of;
     try {
-      return write(call, answer.apply(authenticate(state, call)));
+      Caller caller = authenticate(state, call);
+      if (caller.user().may(Role.DEVELOPER) || caller.user().may(Role.APPLICATION)) {
+        shown = UnaryOperator.identity();
+      }
+      return write(call, shown.apply(answer.apply(caller)));
     } catch (RoomWanted wanted) {
       return wanted.answer();
     } catch (CallException.NotLeader deposed) {
       throw deposed;
     } catch (RuntimeException failure) {
-      return ApiCall.Answer.of(problemOf(call, failure));
+      Problem problem = problemOf(call, failure);
+      return new ApiCall.Answer(problem.kind().status(), Json.write(shown.apply(problem)));
     }
   }
 

@@ -8,6 +8,7 @@ import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.ProgressBoard;
+import io.anabranch.catalog.drive.RankDriver;
 import io.anabranch.catalog.drive.Shards;
 import io.anabranch.catalog.state.Act;
 import io.anabranch.catalog.state.Branch;
@@ -21,6 +22,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -166,8 +168,17 @@ final class BranchCommands {
   Operation follow(String id) {
     return view(
         term.awaitUntil(
-            state -> !state.tasks().containsKey(id), Duration.ofMillis(Shards.POLL_MILLIS)),
+            state -> !state.tasks().containsKey(id) && !awaitsHistory(state, id), Duration.ofMillis(Shards.POLL_MILLIS)),
         id);
+  }
+
+  /** A rebase is not over for its caller until the branch's history goes with its schema. */
+  private static boolean awaitsHistory(CatalogState state, String id) {
+    return Optional.ofNullable(state.results().get(id))
+        .filter(result -> result.failure() == null)
+        .flatMap(result -> state.findBranch(result.databaseName()))
+        .filter(branch -> RankDriver.isRunning(state, branch.id()))
+        .isPresent();
   }
 
   private Operation queue(
@@ -226,8 +237,7 @@ final class BranchCommands {
     }
     return new Operation(
         id,
-        result.databaseName(),
-        true,
+        result.databaseName(), !awaitsHistory(state, id),
         "ended",
         0,
         0,

@@ -85,18 +85,20 @@ final class BranchReports {
     List<BranchReport> reports = reportsOn(branch, shards);
     BranchState fed = stateOf(state, branch, reports);
     boolean complete = shards.size() == leader.branches().count() && !isLost(branch, shards);
+    Optional<Merge> latest = state.latestMerge(branch.id());
     return new BranchList.Entry(
         branch.name(),
         fed,
         branch.created().user(),
         branch.created().time().toString(),
         expiry(branch),
-        state.latestMerge(branch.id()).map(Merge::state).orElse(null),
+        latest.map(merge -> MergeReports.current(state, merge).state()).orElse(null),
         complete ? reports.stream().mapToLong(BranchReport::lagMillis).max().orElse(0) : null,
         complete && reports.stream().noneMatch(BranchReport::misfitsTrail)
             ? reports.stream().mapToLong(BranchReport::misfitRows).sum()
             : null,
-        outage != null ? outage : problem(state, branch, fed, shards, marks));
+        outage != null ? outage : problem(state, branch, fed, shards, marks),
+ latest.filter(merge -> MergeReports.conflicts(state, merge)).isPresent());
   }
 
   /** Returns why a shard does not answer, if one of its replicas knows. */
@@ -300,7 +302,7 @@ final class BranchReports {
     Predicate<CatalogState> ended =
         state ->
             state.queue(branch.id()).stream()
-                .noneMatch(task -> task.command() instanceof Task.Follow);
+                .map(Task::command).noneMatch(command -> command instanceof Task.Follow || command instanceof Task.Relist);
     return ended.test(term.awaitUntil(ended, Duration.ofMillis(Shards.POLL_MILLIS)));
   }
 

@@ -290,6 +290,11 @@ final class MergeCommands {
     boolean postponeSwap = request.postponeSwap();
     Merge merge = openMerge(draft.state(), branch);
     requireSteward(caller, branch, merge, "apply");
+    Long seen = request.revision();
+    if (seen != null && seen != Approvals.revision(MergeReports.current(draft.state(), merge))) {
+      throw Guards.refused(
+          "the merge of %s has changed since you saw it; look at it again".formatted(name));
+    }
     if (merge.state() == State.REQUESTED) {
       throw Guards.refused(
           "the merge of "

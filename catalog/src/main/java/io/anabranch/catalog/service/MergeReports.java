@@ -146,14 +146,14 @@ final class MergeReports {
    * Returns a merge with what it would do if it were applied now. It waits for approval again while
    * that is more than was approved.
    */
-  private static Merge current(CatalogState state, Merge merge) {
+  static Merge current(CatalogState state, Merge merge) {
     if (!merge.isUnderReview()) {
       return merge;
     }
     Branch branch = state.branch(merge.branch());
     MergeResult diff = state.diff(branch);
     if (!diff.isClean()) {
-      return merge;
+      return merge.with(merge.proposal().showing(MergePlanner.changesOf(diff), diff.warnings()));
     }
     return (Approvals.uncovered(state, merge, diff).isEmpty() ? merge : merge.unapproved())
         .with(
@@ -161,6 +161,11 @@ final class MergeReports {
                 .proposal()
                 .showing(MergePlanner.changesOf(diff), Approvals.warnings(state, branch, diff)))
         .with(Approvals.scope(state, branch, diff));
+  }
+
+  /** Returns whether a merge that has yet to be applied would be refused for a conflict. */
+  static boolean conflicts(CatalogState state, Merge merge) {
+    return merge.isUnderReview() && !state.diff(state.branch(merge.branch())).isClean();
   }
 
   /** Reports once the merge has settled, or after a short wait. */
@@ -175,6 +180,7 @@ final class MergeReports {
     CatalogState state = term.state();
     return new MergeHistory(
         state.merges().sequencedValues().reversed().stream()
+.map(stored -> current(state, stored))
             .map(merge -> {
               Merge.Signatures signed = merge.signatures();
               Instant ended = merge.standing().ended();
@@ -188,7 +194,7 @@ final class MergeReports {
                   signed.requested().time().toString(),
                   ended == null ? null : ended.toString(),
                   merge.proposal().changes(),
- revertibleUntil(state, merge), migrationTables(merge), merge.migrations().recordedAt() != null);
+ revertibleUntil(state, merge), migrationTables(merge), merge.migrations().recordedAt() != null, conflicts(state, merge));
             })
             .toList());
   }
@@ -293,7 +299,7 @@ final class MergeReports {
     if (adoption != null && adoption.failure() != null) {
       warnings.add(
           "production is merged, but the branch could not take its schema ("
-              + adoption.failure().message()
+              + adoption.failure().withPlainText().message()
               + "); record its migrations, fix or reset its rows, then rebase it");
     }
     return warnings;

@@ -5,6 +5,7 @@ import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Recordings;
 import io.anabranch.catalog.drive.Leader;
+import io.anabranch.catalog.drive.RankDriver;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Merge;
@@ -46,6 +47,12 @@ final class RecordingCommands {
                 Kind.NOT_FOUND, "branch %s has no merge %d".formatted(name, done.id()));
           }
           MigrationHistory.recorded(draft, merge, marks);
+          long version = draft.state().production().current().version();
+          for (Branch other : List.copyOf(draft.state().branches().values())) {
+            if (!other.id().equals(branch.id()) && other.definition().baseVersion() == version) {
+              RankDriver.enqueue(draft, other);
+            }
+          }
           return merge.id();
         });
     return Messages.Empty.EMPTY;

@@ -8,6 +8,7 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.LeftRows;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.MigrationHistory;
+import io.anabranch.catalog.state.Redaction;
 import io.anabranch.catalog.state.Review;
 import io.anabranch.model.change.KeptMerge;
 import io.anabranch.model.change.SchemaChange;
@@ -158,7 +159,7 @@ final class RowGuard {
               ? " No USING is known to give the same fill."
               : table.usings().stream()
                   .limit(NAMED_USINGS)
-                  .collect(Collectors.joining("; ", " The same fill as a USING: ", ";")));
+                  .collect(Collectors.joining("; ", Redaction.FILL, ";")));
     }
     return new LeftRows(table.table(), table.name(), reason.toString(), table.marks());
   }

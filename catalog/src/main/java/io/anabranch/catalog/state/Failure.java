@@ -97,9 +97,23 @@ public record Failure(
     return new SqlException(state, message, detail, hint);
   }
 
+  /** Returns this failure with the values of rows in its list of misfits alone, and in no text. */
+  public Failure withPlainText() {
+    if (misfits.isEmpty()) {
+      return this;
+    }
+    Misfit first = misfits.getFirst().misfit();
+    return new Failure(
+        kind,
+        state,
+        message.equals(first.reason()) ? MisfitViews.rule(first) : message,
+        detail == null ? null : detail.replace("Row " + MisfitViews.text(first.key()), "A row"),
+        hint, conflicts, misfits, waivers);
+  }
+
   public Problem toProblem() {
-    String text =
-        Stream.of(message, detail, hint).filter(Objects::nonNull).collect(Collectors.joining("\n"));
+    Failure plain = withPlainText();
+    String text = Stream.of(plain.message, plain.detail, hint).filter(Objects::nonNull).collect(Collectors.joining("\n"));
     return new Problem(
         kind, text, conflicts, misfits.stream().map(ShardMisfit::view).toList(), waivers);
   }

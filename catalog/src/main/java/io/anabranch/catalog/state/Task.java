@@ -84,6 +84,10 @@ public record Task(
   @WireTag(0xe7628a)
   public record Adopt(long productionVersion, SchemaChange change) implements SwitchCommand {}
 
+  /** Lists on a rebased branch the migrations of Flyway's that its own rows hide. */
+  @WireTag(0x7a1e21)
+  public record Relist() implements Command {}
+
   /** Applies a merge to production. */
   @WireTag(0x2af68f)
   public record RunMerge(long mergeId) implements SwitchCommand {}
@@ -118,7 +122,7 @@ public record Task(
               : new Failure(
                   failure.kind(),
                   failure.state(),
-                  Ascii.truncate(failure.message(), ABRIDGED_CHARACTERS, "..."));
+                  Ascii.truncate(failure.withPlainText().message(), ABRIDGED_CHARACTERS, "..."));
       return new Result(id, databaseName, schemaVersion, List.of(), brief);
     }
   }

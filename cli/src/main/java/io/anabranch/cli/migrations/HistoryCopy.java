@@ -4,10 +4,10 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Diff;
-import io.anabranch.model.schema.MigrationTables;
 import io.anabranch.api.Problem;
 import io.anabranch.api.Recordings.Mark;
 import io.anabranch.cli.migrations.HistoryTable.Step;
+import io.anabranch.model.schema.MigrationTables;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -153,18 +153,6 @@ public final class HistoryCopy {
           table.doubles(Objects.requireNonNull(recorded.get(entry.getKey())), table.read(branch)));
     }
     production.commit();
-  }
-
-  /** Lists on a rebased branch the migrations of Flyway's that its own rows hide. */
-  public void listHiddenRanks() throws SQLException {
-    execute(branch, List.of("SET lock_timeout = '10s'"));
-    for (HistoryTable table : tables.values()) {
-      if (table.isRanked()) {
-        execute(
-            branch,
-            new HiddenRanks(table, table.read(production), table.read(branch)).afterRebase());
-      }
-    }
   }
 
   private void lock() throws SQLException {

@@ -122,7 +122,7 @@ final class JoinedWrite implements Planned.Command {
     this.updates =
         assignments.isEmpty()
             ? List.of()
-            : List.of(KeylessUpdates.ofJoin(row, from.conditions(), assignments, slots));
+            : KeylessUpdates.ofJoin(row, from.conditions(), assignments, slots);
   }
 
   WritePlan plan(List<ResultColumn> columns) {

@@ -117,19 +117,13 @@ final class KeylessUpdates {
   }
 
   /** Describes an update whose values or rows come from a query, which no USING can stand for. */
-  static KeylessUpdate ofJoin(
+  static List<KeylessUpdate> ofJoin(
       StoredRow row, List<Expr> conditions, List<Assignment> assignments, Slots slots) {
     Table table = row.table();
     List<Expr> given =
         conditions.stream().map(row::stored).filter(slots::readsOnlyParameters).toList();
     return new Access(new AccessChooser(table, given).choose(List.of(), false)).isByFullKey()
-        ? byKey(table, assignments)
-        : new KeylessUpdate(
-            table.id(),
-            assignments.stream().map(Assignment::column).collect(toSet()),
-            null,
-            null,
-            null);
+        ? List.of() : List.of(new KeylessUpdate(table.id(), assignments.stream().map(Assignment::column).collect(toSet()), null));
   }
 
   /**
@@ -138,14 +132,10 @@ final class KeylessUpdates {
    */
   static void note(ShardStep step, Execution execution, List<KeylessUpdate> updates) {
     if (isOnBranch(execution) && !updates.isEmpty()) {
-      run(
-              step,
-              execution,
-              Map.of(
-                  Exchange.of(execution).session().database().shards().first(),
-                  step.arguments(execution).withKeys(List.of())),
-              updates)
-          .close();
+      int shard = Exchange.of(execution).session().database().shards().first();
+      Transaction transaction = Exchange.of(execution).session().work().transaction();
+      step.run(execution, Map.of(shard, step.arguments(execution).withKeys(List.of()))).close();
+      updates.forEach(update -> transaction.note(shard, update));
     }
   }
 }

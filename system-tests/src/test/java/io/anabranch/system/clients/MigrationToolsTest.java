@@ -7,6 +7,7 @@ import io.anabranch.api.ApiClient;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.system.edits.Control;
 import io.anabranch.testkit.Postgres;
+import io.anabranch.testkit.cluster.CommandLine;
 import io.anabranch.testkit.cluster.Outcome;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.net.URI;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The real migration tools drive branches from an empty database through two merges. */
 class MigrationToolsTest {
@@ -524,6 +527,43 @@ class MigrationToolsTest {
       assertThat(cluster.query(database, versions)).containsExactly("1", "2", "3", "4", "5");
       assertThat(Migrator.FLYWAY.migrate(cluster.url(database), project)).isZero();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"by an approver", "before the recording", "by a rewrite", "by its merge"})
+  void everyKindOfRebaseListsTheMigrationThatFlywaysRankHid(String how) throws Exception {
+    String listing = "INSERT INTO flyway_schema_history VALUES (1, '%1$s', '%1$s.sql')";
+    cluster.execute(
+        PRODUCTION,
+        INVOICES,
+        "CREATE TABLE rates (id int PRIMARY KEY, tax int)",
+        "CREATE TABLE flyway_schema_history (installed_rank int PRIMARY KEY, version text, script text)");
+    cluster.execute(branch("memo"), "ALTER TABLE invoices ADD memo int", listing.formatted("memo"));
+    cluster.execute(
+        branch("tax"),
+        "ALTER TABLE rates " + (how.equals("by a rewrite") ? "ALTER tax TYPE int USING tax / 2" : "ADD due int"),
+        listing.formatted("tax"));
+    merge("tax");
+    if (how.equals("before the recording")) {
+      api.await(api.rebaseBranch("memo"), _ -> {});
+    }
+    cluster.ok("record-migrations", "tax");
+
+    switch (how) {
+      case "by an approver" -> {
+        var approver = new HashMap<>(cluster.environment());
+        approver.put("ANABRANCH_TOKEN", cluster.ok("user", "add", "ann", "--role", "approver").get("token").asText());
+        assertThat(CommandLine.run(approver, List.of("branch", "rebase", "memo")).exitCode()).isZero();
+      }
+      case "by its merge" -> {
+        merge("memo");
+        api.waitForBranch("memo");
+      }
+      default -> api.waitForBranch("memo");
+    }
+
+    assertThat(cluster.query("memo", "SELECT installed_rank, version FROM flyway_schema_history ORDER BY 1"))
+        .containsExactly("1|memo", "2|tax");
   }
 
   private static void revise(String branch, String edit, String revision) throws Exception {

@@ -1,0 +1,59 @@
+package io.anabranch.catalog.state;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.anabranch.api.Json;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * Takes the values of rows out of an answer, for a user who may run no SQL. Every answer and error
+ * of the API passes here, so an endpoint may hold such values only in a field named {@code key}, in
+ * a {@code reason} beside a {@code rule}, or in a text after one of this class's phrases.
+ */
+public final class Redaction {
+
+  /** Comes before a row that a sentence gives as its example. */
+  public static final String EXAMPLE = " The first such row is ";
+
+  /** Comes before a branch's UPDATE, whose constants a program may have read from rows. */
+  public static final String FILL = " The same fill as a USING: ";
+
+  private static final Pattern QUOTING =
+      Pattern.compile("(" + Pattern.quote(EXAMPLE) + "|" + Pattern.quote(FILL) + ").*", Pattern.DOTALL);
+
+  private Redaction() {}
+
+  public static JsonNode of(Object answer) {
+    JsonNode tree = Json.tree(answer);
+    redact(tree);
+    return tree;
+  }
+
+  private static void redact(JsonNode node) {
+    if (node instanceof ObjectNode object) {
+      if (object.get("key") instanceof ObjectNode key) {
+        key.removeAll();
+      }
+      if (object.has("rule")) {
+        object.set("reason", object.get("rule"));
+      }
+      for (String field : List.of("message", "problem")) {
+        if (object.path(field).isTextual()) {
+          object.put(field, withoutQuote(object.get(field)));
+        }
+      }
+      if (object.get("warnings") instanceof ArrayNode warnings) {
+        for (int i = 0; i < warnings.size(); i++) {
+          warnings.set(i, withoutQuote(warnings.get(i)));
+        }
+      }
+    }
+    node.forEach(Redaction::redact);
+  }
+
+  private static String withoutQuote(JsonNode text) {
+    return QUOTING.matcher(text.asText()).replaceFirst("$1(shown only to users who may run SQL)");
+  }
+}
