@@ -13,4 +13,4 @@ That may be in any table, since a migration can move a column between two. Where
 
 **What stays.** Rows that a program reads and then inserts one by one cannot be told from a test's. They are only counted as staying behind.
 
-**Tests.** `MergeRequestTest`: `aFillRowByRowIsRefusedOnceTheMergeDestroysItsSource`, `rowsCopiedToAnotherTableAreRefusedOnceTheMergeDestroysTheirSource`.
+**Tests.** `MergeRequestTest`: `aFillRowByRowIsRefusedWhetherOrNotTheMergeDestroysItsSource`, `rowsCopiedToAnotherTableAreRefusedOnceTheMergeDestroysTheirSource`.

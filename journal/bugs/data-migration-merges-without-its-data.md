@@ -1,0 +1,17 @@
+# Data migrations merged without their data
+
+Found by independent model-run testing of a7eaf504. Three ordinary migrations were right on the branch, and merged with no override:
+
+| migration | production afterwards |
+| --- | --- |
+| fills a column that exists, and drops its source | NULL, and the source gone |
+| copies values to a new table with `INSERT ... VALUES`, and drops their source | no rows, and the source gone |
+| adds a column with a default, and sets it for some keys | the default everywhere |
+
+`record-migrations` then listed them as run, as it did migrations of rows alone.
+
+**Cause.** The guard knew three shapes of statement, and these are others. It also lost the notes of any transaction that held DDL.
+
+**Fix.** Shards record [what was written and when](../rows-that-stay-behind.md), and both the request and the recording go by that.
+
+**Tests.** `DataMigrationTest`; `MigrationToolsTest.aToolsDataMigrationIsNeitherMergedNorRecordedUnasked`, with Django and Alembic; `AccessControlTest`, with `examples/pull-request.sh`.
