@@ -93,6 +93,10 @@ class AccessControlTest {
         .anyMatch(entry ->
             entry.get("user").asText().equals("ci")
                 && entry.get("detail").asText().contains("ADD note"));
+
+    String rowsAlone = "psql \"$DATABASE_URL\" -c \"DELETE FROM t; INSERT INTO knex_migrations (name) VALUES ('rows')\"";
+    assertThat(example(bin, ci, "test", "9", "sh", "-c", rowsAlone)).isEqualTo(3);
+    assertThat(example(bin, ci, "merge", "9")).isEqualTo(3);
   }
 
   private static void aMigrationToolsHistoryFollowsItsMerge(Path bin, String ci, String reviewer)
@@ -108,10 +112,6 @@ class AccessControlTest {
     assertThat(example(bin, recording, "merge", "8")).isZero();
     assertThat(cluster.query(PRODUCTION, "SELECT * FROM knex_migrations"))
         .containsExactly("1|first");
-
-    String rowsAlone = "psql \"$DATABASE_URL\" -c \"DELETE FROM t; INSERT INTO knex_migrations (name) VALUES ('rows')\"";
-    assertThat(example(bin, ci, "test", "9", "sh", "-c", rowsAlone)).isEqualTo(3);
-    assertThat(example(bin, recording, "merge", "9")).isEqualTo(3);
   }
 
   @Test
