@@ -137,7 +137,8 @@ class Cluster:
             self.sql(name, *statements)
 
     def merge(self, name, *options):
-        self.must("merge", "request", name, "--without-rows")
+        if self.cli("merge", "request", name)[0] == 3:
+            self.must("merge", "request", name, "--without-rows")
         self.must("merge", "approve", name)
         return self.must("merge", "apply", name, *options)
 

@@ -342,6 +342,12 @@ final class MergeCommands {
         .filter(merge -> merge.state() == State.APPROVED)
         .ifPresent(merge -> {
           Merge refreshed = merge.with(reviewer.refresh(state, branch, merge.review()));
+          if (!merge.review().hasVerdict()
+              && !merge.review().waived().contains(Waiver.WITHOUT_ROWS)
+              && !refreshed.review().left().isEmpty()) {
+            throw Guards.refused(
+                "an earlier release opened the merge of %1$s, and it may leave a migration's rows behind; run: anabranch merge request %1$s".formatted(name));
+          }
           term.update(draft -> {
             if (merge.equals(draft.state().merges().get(merge.id())) && !merge.equals(refreshed)) {
               draft.put(refreshed);

@@ -22,7 +22,7 @@ final class Merge {
     this.commands = commands;
     this.history = history;
     // Many cycles rewrite the epoch in the same way, on purpose.
-    commands.insist("merge", "request", this.branch, "--repeat");
+    commands.insist("merge", "request", this.branch, "--repeat", "--without-rows");
     commands.insist("merge", "approve", this.branch);
   }
 

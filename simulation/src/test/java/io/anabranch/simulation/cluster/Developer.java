@@ -268,7 +268,7 @@ final class Developer {
   }
 
   private MergeStatus start() {
-    client.call(Endpoint.MERGE_REQUEST, CHANGED, Messages.RequestMerge.CHECKED);
+    client.call(Endpoint.MERGE_REQUEST, CHANGED, new Messages.RequestMerge(true, false));
     client.call(Endpoint.MERGE_APPROVE, CHANGED, new Messages.Approve(null));
     return apply();
   }

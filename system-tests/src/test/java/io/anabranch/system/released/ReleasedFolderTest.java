@@ -42,6 +42,8 @@ class ReleasedFolderTest {
       assertStates(cluster);
       assertUserLogsIn(cluster);
       assertRulesHold(cluster);
+      assertThat(cluster.run("merge", "request", "own").json().path("message").asText())
+          .contains("rows of accounts under a release that did not note", "--without-rows");
 
       cluster.ok("branch", "resume", "paused");
       cluster.ok("branch", "wait", "paused");

@@ -141,7 +141,9 @@ public final class TestCluster implements AutoCloseable {
 
   /** Requests, approves and applies the merge of a branch. */
   public JsonNode merge(String branch) {
-    ok("merge", "request", branch, "--without-rows");
+    if (run("merge", "request", branch).exitCode() == 3) {
+      ok("merge", "request", branch, "--without-rows");
+    }
     ok("merge", "approve", branch);
     return ok("merge", "apply", branch);
   }
