@@ -21,5 +21,6 @@ public record BranchList(List<Entry> branches) {
       MergeStatus.@Nullable State merge,
       @Nullable Long lagMs,
       @Nullable Long misfitRows,
-      @Nullable String problem, boolean mergeConflicts) {}
+      @Nullable String problem,
+      boolean mergeConflicts) {}
 }

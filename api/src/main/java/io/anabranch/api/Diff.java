@@ -13,7 +13,8 @@ public record Diff(
     List<Conflict> conflicts,
     List<String> warnings,
     List<TableSides> tables,
-    long revision, List<MergeStatus.OwnRows> ownRows) {
+    long revision,
+    List<MergeStatus.OwnRows> ownRows) {
   /** One statement that the merge amounts to. */
   public record Change(String object, String sql) {}
 

@@ -22,5 +22,8 @@ public record MergeHistory(List<Entry> merges) {
       String requestedAt,
       @Nullable String endedAt,
       List<Diff.Change> changes,
-      @Nullable String revertibleUntil, List<String> migrationTables, boolean recorded, boolean conflicts) {}
+      @Nullable String revertibleUntil,
+      List<String> migrationTables,
+      boolean recorded,
+      boolean conflicts) {}
 }

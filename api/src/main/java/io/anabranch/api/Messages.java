@@ -30,7 +30,8 @@ public final class Messages {
    *
    * @param historyTables a migration tool's own tables, if they have unusual names
    */
-  public record RequestMerge(boolean withoutRows, boolean repeat, @Nullable List<String> historyTables) {
+  public record RequestMerge(
+      boolean withoutRows, boolean repeat, @Nullable List<String> historyTables) {
     public static final RequestMerge CHECKED = new RequestMerge(false, false);
 
     public RequestMerge(boolean withoutRows, boolean repeat) {
@@ -57,7 +58,7 @@ public final class Messages {
       boolean postponeSwap,
       @Nullable Long keepSeconds,
       @JsonDeserialize(using = NamingNumber.class) @Nullable Long id,
- @JsonDeserialize(using = NamingNumber.class) @Nullable Long revision) {
+      @JsonDeserialize(using = NamingNumber.class) @Nullable Long revision) {
 
     public Apply(boolean postponeSwap, @Nullable Long keepSeconds) {
       this(postponeSwap, keepSeconds, null, null);

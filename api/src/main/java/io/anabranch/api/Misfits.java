@@ -10,5 +10,6 @@ public record Misfits(List<Misfit> misfits, long total) {
    *
    * @param rule what it breaks, with none of the values that the reason may quote
    */
-  public record Misfit(String table, int shard, Map<String, Object> key, String reason, String rule) {}
+  public record Misfit(
+      String table, int shard, Map<String, Object> key, String reason, String rule) {}
 }

@@ -22,7 +22,8 @@ public record Recordings(
     @Nullable Reverted reverted,
     Set<Long> unsharedRows,
     Set<String> lostTables,
-    Set<Long> rolledBack, List<LeftBehind> leftBehind) {
+    Set<Long> rolledBack,
+    List<LeftBehind> leftBehind) {
   /** A branch keeps this many. A rollback takes the newest migrations first. */
   public static final int MOST_MARKS = 256;
 

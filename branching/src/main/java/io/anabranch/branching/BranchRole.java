@@ -281,8 +281,12 @@ public final class BranchRole implements ShardRole {
   @Override
   public long swap(Batch batch, DatabaseId id, SwitchPlan plan, long epochMillis) {
     machine()
-        .swap(batch, id, plan, branch -> {
- branch.swap();
+        .swap(
+            batch,
+            id,
+            plan,
+            branch -> {
+              branch.swap();
               if (plan.resetTables() != null) {
                 branch.reset(plan.resetTables());
               } else if (plan.resets()) {

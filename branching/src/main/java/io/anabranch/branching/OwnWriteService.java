@@ -29,7 +29,9 @@ final class OwnWriteService {
 
   void register(Handlers handlers) {
     handlers.serveAsLeader(NoteUpdates.class, Set.of(NodeKind.BRANCH_GATEWAY), this::note);
-    handlers.serveAsLeader(NoteHistory.class, Set.of(NodeKind.BRANCH_GATEWAY),
+    handlers.serveAsLeader(
+        NoteHistory.class,
+        Set.of(NodeKind.BRANCH_GATEWAY),
         note -> log(new MirrorCommand.NoteHistory(note.branch(), note.write())));
     handlers.serveAsLeader(Summarize.class, Set.of(NodeKind.CATALOG), this::summarize);
   }

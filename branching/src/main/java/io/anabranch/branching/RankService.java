@@ -1,6 +1,7 @@
 package io.anabranch.branching;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.MigrationTables;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.branch.BaseTable;
@@ -10,7 +11,6 @@ import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.support.Handlers;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
-import io.anabranch.model.schema.MigrationTables;
 import io.anabranch.model.schema.Table;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeKind;
@@ -60,7 +60,9 @@ final class RankService {
     try (RowCursor cursor = table.scan(KeyRange.ALL, false)) {
       for (long bytes = 0; cursor.next(); bytes += rows.getLast().length()) {
         if (bytes > MOST_BYTES) {
-          throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the table is too large for a history of migrations");
+          throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "the table is too large for a history of migrations");
         }
         rows.add(cursor.value());
       }
@@ -69,7 +71,8 @@ final class RankService {
   }
 
   private CompletableFuture<Done> relist(Relist request) {
-    var command = new MirrorCommand.Relist(request.branch(), request.schemaVersion(), request.row());
+    var command =
+        new MirrorCommand.Relist(request.branch(), request.schemaVersion(), request.row());
     return host.shard().propose(command.encode()).thenApply(_ -> Done.DONE);
   }
 }

@@ -40,10 +40,12 @@ final class MergeCommand extends Subcommand {
       @Option(
               names = "--history-table",
               paramLabel = "TABLE",
-              description = "A migration tool's own table, if its name is unusual. May be repeated.")
+              description =
+                  "A migration tool's own table, if its name is unusual. May be repeated.")
           @Nullable List<String> historyTables) {
     MergeStatus merge =
-        tool.client().requestMerge(branch, new Messages.RequestMerge(withoutRows, repeat, historyTables));
+        tool.client()
+            .requestMerge(branch, new Messages.RequestMerge(withoutRows, repeat, historyTables));
     tool.print(merge, Reports::mergeRequest);
     return exitCode(merge);
   }
@@ -173,7 +175,10 @@ final class MergeCommand extends Subcommand {
     if (tool.json() && !history.isEmpty()) {
       System.err.println(history.strip());
     }
-    String words = outcome + history + merges.stream()
+    String words =
+        outcome
+            + history
+            + merges.stream()
                 .filter(merge -> merge.revertibleUntil() != null)
                 .map(merge ->
                     "\nIts merge %d can still be reverted or finished, with --id %d."

@@ -41,7 +41,9 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
   @Option(names = "--dry-run", description = "Print the statements, and do not run them.")
   boolean dryRun;
 
-  @Option(names = "--without-rows", description = "Even if a migration's rows stayed behind on the branch.")
+  @Option(
+      names = "--without-rows",
+      description = "Even if a migration's rows stayed behind on the branch.")
   boolean withoutRows;
 
   @Override
@@ -115,10 +117,13 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
     if (!withoutRows && !reasons.isEmpty() && !plan.statements().isEmpty()) {
       throw new ApiException(
           Problem.Kind.REFUSED,
-          String.join("\n",
+          String.join(
+              "\n",
               "a migration's rows stayed behind on " + branch + ", so nothing was recorded",
               String.join("\n", reasons),
-              "Make those changes on production, and then run: anabranch record-migrations " + branch + " --without-rows"));
+              "Make those changes on production, and then run: anabranch record-migrations "
+                  + branch
+                  + " --without-rows"));
     }
   }
 

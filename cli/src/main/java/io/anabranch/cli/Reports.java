@@ -100,7 +100,9 @@ final class Reports {
     return (diff.changes().isEmpty() && diff.conflicts().isEmpty() ? "-- No changes.\n" : "")
         + changes(diff.changes(), diff.warnings())
         + diff.ownRows().stream()
-            .map(own -> "-- Rows written to %s on the branch stay behind: %s\n".formatted(Words.plain(own.table()), Words.count(own.rows())))
+            .map(own ->
+                "-- Rows written to %s on the branch stay behind: %s\n"
+                    .formatted(Words.plain(own.table()), Words.count(own.rows())))
             .collect(Collectors.joining())
         + (diff.changes().isEmpty() ? "" : "-- Revision " + diff.revision() + "\n")
         + conflicts(diff.conflicts());
@@ -169,9 +171,12 @@ final class Reports {
       return "";
     }
     String tables =
-        merge.migrationTables().isEmpty() ? "" : " (" + Words.plain(String.join(", ", merge.migrationTables())) + ")";
+        merge.migrationTables().isEmpty()
+            ? ""
+            : " (" + Words.plain(String.join(", ", merge.migrationTables())) + ")";
     return (merge.recorded() ? "\nProduction's" : "\nIf they were recorded by hand, production's")
-        + " history" + tables
+        + " history"
+        + tables
         + " still lists this merge's migrations as run. Delete them there. To try them again, use a new branch.";
   }
 

@@ -46,7 +46,8 @@ public final class OwnWriteRequests {
    * @param rowsByTable the rows written or deleted, for each table that has any
    * @param unsettled the tables whose rows are still being committed, and may yet prove to be fills
    */
-  public record Summary(Map<String, Long> rowsByTable, List<TableWrites> writes, Set<TableId> unsettled) {
+  public record Summary(
+      Map<String, Long> rowsByTable, List<TableWrites> writes, Set<TableId> unsettled) {
     /** Adds up the rows of several shards, in the order of the tables' names. */
     public static Map<String, Long> rowsByTable(List<Summary> shards) {
       Map<String, Long> rows = new TreeMap<>();
@@ -78,7 +79,12 @@ public final class OwnWriteRequests {
    * @param usings the schema edits that fill them as its keyless updates did, where there are such
    */
   public record TableWrites(
-      TableId table, String name, Timing timing, Set<Long> marks, Set<String> filled, List<String> usings) {
+      TableId table,
+      String name,
+      Timing timing,
+      Set<Long> marks,
+      Set<String> filled,
+      List<String> usings) {
 
     /** The mark of all history that was written under a release that kept no order. */
     public static final long UNORDERED = 0;

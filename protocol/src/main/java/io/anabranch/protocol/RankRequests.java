@@ -18,6 +18,8 @@ public final class RankRequests {
   /** One shard's rows of that history, as the branch shows them and as it would without its own. */
   public record Ranks(long schemaVersion, List<Bytes> shown, List<Bytes> fed) {}
 
-  /** Inserts a row as the branch's own, unless its rank is taken or the schema is another by now. */
+  /**
+   * Inserts a row as the branch's own, unless its rank is taken or the schema is another by now.
+   */
   public record Relist(DatabaseId branch, long schemaVersion, Bytes row) implements Request<Done> {}
 }

@@ -94,7 +94,8 @@ class AccessControlTest {
             entry.get("user").asText().equals("ci")
                 && entry.get("detail").asText().contains("ADD note"));
 
-    String rowsAlone = "psql \"$DATABASE_URL\" -c \"DELETE FROM t; INSERT INTO knex_migrations (name) VALUES ('rows')\"";
+    String rowsAlone =
+        "psql \"$DATABASE_URL\" -c \"DELETE FROM t; INSERT INTO knex_migrations (name) VALUES ('rows')\"";
     assertThat(example(bin, ci, "test", "9", "sh", "-c", rowsAlone)).isEqualTo(3);
     assertThat(example(bin, ci, "merge", "9")).isEqualTo(3);
   }
@@ -117,7 +118,8 @@ class AccessControlTest {
   @Test
   void anApproverSeesWhatMisfitsBreakAndNoneOfTheirValues() throws Exception {
     String approver = addUser("blind", "approver");
-    cluster.execute(PRODUCTION, "CREATE TABLE cards (holder text PRIMARY KEY, number text, pin int)");
+    cluster.execute(
+        PRODUCTION, "CREATE TABLE cards (holder text PRIMARY KEY, number text, pin int)");
     cluster.ok("branch", "create", "cards");
     cluster.ok("branch", "create", "copied");
     cluster.execute(
@@ -132,7 +134,8 @@ class AccessControlTest {
     assertHidden(approver, "merge approve cards", "cards.vip");
 
     cluster.ok("merge", "request", "cards", "--without-rows");
-    for (String command : List.of("branch misfits", "merge status", "merge approve", "merge apply", "merge wait")) {
+    for (String command :
+        List.of("branch misfits", "merge status", "merge approve", "merge apply", "merge wait")) {
       assertHidden(approver, command + " cards", "22P02");
     }
     assertThat(as(approver, "branch", "verify", "cards").errors()).contains("lacks the role");
@@ -149,8 +152,13 @@ class AccessControlTest {
   private static void assertHidden(String token, String command, String shown) {
     String[] words = (command + " --json").split(" ");
     Outcome redacted = as(token, words);
-    assertThat(redacted.output() + redacted.errors()).as(command).contains(shown).doesNotContain("secret");
-    assertThat(CommandLine.run(cluster.environment(), List.of(words)).output()).as(command).contains("secret");
+    assertThat(redacted.output() + redacted.errors())
+        .as(command)
+        .contains(shown)
+        .doesNotContain("secret");
+    assertThat(CommandLine.run(cluster.environment(), List.of(words)).output())
+        .as(command)
+        .contains("secret");
   }
 
   private static int example(Path bin, String token, String... arguments) throws Exception {

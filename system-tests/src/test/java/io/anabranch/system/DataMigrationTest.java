@@ -57,7 +57,10 @@ class DataMigrationTest {
 
   @BeforeEach
   void branch() throws SQLException {
-    on(PRODUCTION, "CREATE TABLE @ (id int PRIMARY KEY, n int, old int)", "INSERT INTO @ SELECT g, g, g FROM generate_series(1, 9) g");
+    on(
+        PRODUCTION,
+        "CREATE TABLE @ (id int PRIMARY KEY, n int, old int)",
+        "INSERT INTO @ SELECT g, g, g FROM generate_series(1, 9) g");
     api.await(api.createBranch(name, false, null), _ -> {});
   }
 
@@ -67,31 +70,35 @@ class DataMigrationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    WRITE + "|" + ADD,
-    "DELETE FROM @ WHERE id = 2|CREATE INDEX ON @ (n)",
-    "TRUNCATE @|" + RAN,
-    "INSERT INTO migrations VALUES (1, 'stork')|" + ADD,
-    ADD + "|INSERT INTO plans VALUES (1)|" + RAN,
-    ADD + "|INSERT INTO plans VALUES (2)|" + RAN,
-    ADD + "|INSERT INTO plans VALUES (3)|" + RAN + "|ALTER TABLE plans RENAME TO offers",
-    "BEGIN|" + RAN + "|" + WRITE + "|COMMIT",
-    "BEGIN|" + ADD + "|INSERT INTO plans VALUES (1)|COMMIT",
-    "BEGIN|CREATE TABLE seeds (id int PRIMARY KEY)|INSERT INTO seeds VALUES (1)|COMMIT",
-    "BEGIN|" + RAN + "|INSERT INTO plans SELECT generate_series(1, 100000)|COMMIT",
-    ADD + "|UPDATE @ SET currency = 'EUR' WHERE id IN (1, 2)",
-    ADD + "|" + WRITE + "|UPDATE @ SET currency = 'EUR' WHERE id = 1",
-    ADD + "|DELETE FROM @ WHERE id = 1|INSERT INTO @ VALUES (1, 1, 1, 'EUR')",
-    ADD + "|INSERT INTO @ SELECT generate_series(1, 100000) ON CONFLICT (id) DO UPDATE SET currency = 'EUR'",
-    ADD + "|UPDATE @ SET currency = 'EUR' WHERE n < 0",
-    ADD + "|BEGIN|UPDATE @ SET currency = 'EUR' WHERE n < 0|CREATE INDEX ON plans (spare)|COMMIT",
-    ADD + ", DROP CONSTRAINT @_pkey, ADD PRIMARY KEY (id, currency)|UPDATE @ SET currency = 'EUR' WHERE id = 1 AND currency = 'USD'",
-    ADD + "|UPDATE @ SET currency = 'EUR' FROM plans WHERE plans.spare = @.n",
-    ADD + "|WITH u AS (UPDATE @ SET currency = 'EUR' WHERE n < 0 RETURNING id) SELECT * FROM u",
-    "ALTER TABLE @ ALTER n TYPE bigint|" + WRITE,
-    "ALTER TABLE @ DROP old|INSERT INTO plans VALUES (1)",
-    "DROP TABLE plans|" + WRITE
-  })
+  @ValueSource(
+      strings = {
+        WRITE + "|" + ADD,
+        "DELETE FROM @ WHERE id = 2|CREATE INDEX ON @ (n)",
+        "TRUNCATE @|" + RAN,
+        "INSERT INTO migrations VALUES (1, 'stork')|" + ADD,
+        ADD + "|INSERT INTO plans VALUES (1)|" + RAN,
+        ADD + "|INSERT INTO plans VALUES (2)|" + RAN,
+        ADD + "|INSERT INTO plans VALUES (3)|" + RAN + "|ALTER TABLE plans RENAME TO offers",
+        "BEGIN|" + RAN + "|" + WRITE + "|COMMIT",
+        "BEGIN|" + ADD + "|INSERT INTO plans VALUES (1)|COMMIT",
+        "BEGIN|CREATE TABLE seeds (id int PRIMARY KEY)|INSERT INTO seeds VALUES (1)|COMMIT",
+        "BEGIN|" + RAN + "|INSERT INTO plans SELECT generate_series(1, 100000)|COMMIT",
+        ADD + "|UPDATE @ SET currency = 'EUR' WHERE id IN (1, 2)",
+        ADD + "|" + WRITE + "|UPDATE @ SET currency = 'EUR' WHERE id = 1",
+        ADD + "|DELETE FROM @ WHERE id = 1|INSERT INTO @ VALUES (1, 1, 1, 'EUR')",
+        ADD
+            + "|INSERT INTO @ SELECT generate_series(1, 100000) ON CONFLICT (id) DO UPDATE SET currency = 'EUR'",
+        ADD + "|UPDATE @ SET currency = 'EUR' WHERE n < 0",
+        ADD
+            + "|BEGIN|UPDATE @ SET currency = 'EUR' WHERE n < 0|CREATE INDEX ON plans (spare)|COMMIT",
+        ADD
+            + ", DROP CONSTRAINT @_pkey, ADD PRIMARY KEY (id, currency)|UPDATE @ SET currency = 'EUR' WHERE id = 1 AND currency = 'USD'",
+        ADD + "|UPDATE @ SET currency = 'EUR' FROM plans WHERE plans.spare = @.n",
+        ADD + "|WITH u AS (UPDATE @ SET currency = 'EUR' WHERE n < 0 RETURNING id) SELECT * FROM u",
+        "ALTER TABLE @ ALTER n TYPE bigint|" + WRITE,
+        "ALTER TABLE @ DROP old|INSERT INTO plans VALUES (1)",
+        "DROP TABLE plans|" + WRITE
+      })
   void aMigrationsRowsAreRefusedAndShownInTheDiff(String statements) throws SQLException {
     run(statements.split("\\|"));
 
@@ -102,21 +109,29 @@ class DataMigrationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    ADD + "|" + RAN + "|" + WRITE + "|DELETE FROM @ WHERE id = 2|UPDATE @ SET old = 0",
-    "BEGIN|" + ADD + "|" + RAN + "|COMMIT|" + WRITE,
-    ADD + "|INSERT INTO @ VALUES (77, 1, 1, 'EUR')|UPDATE @ SET currency = 'CHF' WHERE id = 77",
-    ADD + "|UPDATE @ SET n = 5, currency = 'USD' WHERE id = 1",
-    "ALTER TABLE @ ADD doc jsonb DEFAULT '{}', ADD raw bytea DEFAULT 'x'|" + WRITE,
-    "ALTER TABLE @ ADD twice int GENERATED ALWAYS AS (n * 2) STORED|" + WRITE,
-    "BEGIN|" + WRITE + "|ROLLBACK|" + ADD,
-    "BEGIN|SAVEPOINT s|" + WRITE + "|ROLLBACK TO s|DELETE FROM @ WHERE n < 0|" + RAN + "|COMMIT",
-    "BEGIN|SELECT * FROM @ FOR UPDATE|CREATE INDEX ON plans (spare)|" + RAN + "|COMMIT",
-    ADD + "|" + WRITE + "|BEGIN|" + RAN + "|ROLLBACK",
-    "CREATE TABLE work (id int PRIMARY KEY)|INSERT INTO work VALUES (1)|DROP TABLE work|" + ADD,
-    "INSERT INTO django_content_type DEFAULT VALUES|INSERT INTO auth_permission DEFAULT VALUES|"
-        + "INSERT INTO knex_migrations_lock DEFAULT VALUES|" + RAN + "|ALTER TABLE @ DROP old|" + RAN
-  })
+  @ValueSource(
+      strings = {
+        ADD + "|" + RAN + "|" + WRITE + "|DELETE FROM @ WHERE id = 2|UPDATE @ SET old = 0",
+        "BEGIN|" + ADD + "|" + RAN + "|COMMIT|" + WRITE,
+        ADD + "|INSERT INTO @ VALUES (77, 1, 1, 'EUR')|UPDATE @ SET currency = 'CHF' WHERE id = 77",
+        ADD + "|UPDATE @ SET n = 5, currency = 'USD' WHERE id = 1",
+        "ALTER TABLE @ ADD doc jsonb DEFAULT '{}', ADD raw bytea DEFAULT 'x'|" + WRITE,
+        "ALTER TABLE @ ADD twice int GENERATED ALWAYS AS (n * 2) STORED|" + WRITE,
+        "BEGIN|" + WRITE + "|ROLLBACK|" + ADD,
+        "BEGIN|SAVEPOINT s|"
+            + WRITE
+            + "|ROLLBACK TO s|DELETE FROM @ WHERE n < 0|"
+            + RAN
+            + "|COMMIT",
+        "BEGIN|SELECT * FROM @ FOR UPDATE|CREATE INDEX ON plans (spare)|" + RAN + "|COMMIT",
+        ADD + "|" + WRITE + "|BEGIN|" + RAN + "|ROLLBACK",
+        "CREATE TABLE work (id int PRIMARY KEY)|INSERT INTO work VALUES (1)|DROP TABLE work|" + ADD,
+        "INSERT INTO django_content_type DEFAULT VALUES|INSERT INTO auth_permission DEFAULT VALUES|"
+            + "INSERT INTO knex_migrations_lock DEFAULT VALUES|"
+            + RAN
+            + "|ALTER TABLE @ DROP old|"
+            + RAN
+      })
   void otherRowsPass(String statements) throws SQLException {
     run(statements.split("\\|"));
 
@@ -156,9 +171,16 @@ class DataMigrationTest {
 
   @Test
   void theVerdictOutlivesARebaseAFailoverAndARestart() throws SQLException {
-    run("INSERT INTO plans VALUES (1)", RAN, "INSERT INTO migrations VALUES (1)", ADD, "UPDATE @ SET currency = 'EUR' WHERE id = 1");
+    run(
+        "INSERT INTO plans VALUES (1)",
+        RAN,
+        "INSERT INTO migrations VALUES (1)",
+        ADD,
+        "UPDATE @ SET currency = 'EUR' WHERE id = 1");
     String first = refusal();
-    assertThat(first).contains("plans before a migration", "migrations before its latest DDL", name + ".currency");
+    assertThat(first)
+        .contains(
+            "plans before a migration", "migrations before its latest DDL", name + ".currency");
 
     rebase();
     assertThat(refusal()).isEqualTo(first);
@@ -185,7 +207,9 @@ class DataMigrationTest {
     cluster.ok("branch", "reset", name, "--table", name);
     cluster.ok("branch", "reset", name, "--table", "migrations");
 
-    assertThat(refusal()).contains("rows of " + name, "rows of plans").doesNotContain("rows of migrations");
+    assertThat(refusal())
+        .contains("rows of " + name, "rows of plans")
+        .doesNotContain("rows of migrations");
   }
 
   @Test
@@ -201,7 +225,8 @@ class DataMigrationTest {
   void aWaivedMigrationIsShownToItsApproverAndRecordedOnlyWhenToldTo() throws SQLException {
     run(ADD, WRITE, RAN);
     cluster.ok("merge", "request", name, "--without-rows");
-    assertThat(api.approveMerge(name, null).warnings()).anyMatch(text -> text.contains("wrote rows of " + name));
+    assertThat(api.approveMerge(name, null).warnings())
+        .anyMatch(text -> text.contains("wrote rows of " + name));
     apply();
 
     assertNotRecorded();
@@ -211,7 +236,8 @@ class DataMigrationTest {
     assertPasses();
 
     drop();
-    assertThat(cluster.run("merge", "revert", name).errors()).contains("django_migrations", "still lists");
+    assertThat(cluster.run("merge", "revert", name).errors())
+        .contains("django_migrations", "still lists");
     api.await(api.createBranch(name, false, null), _ -> {});
   }
 
@@ -230,7 +256,10 @@ class DataMigrationTest {
     var naming = new Messages.RequestMerge(false, false, List.of("our_log"));
     run("INSERT INTO our_log VALUES ('1')", ADD, "INSERT INTO our_log VALUES ('2')");
     assertThat(refusal()).contains("rows of our_log");
-    assertThat(api.requestMerge(name, naming).warnings()).singleElement().asString().contains("names our_log");
+    assertThat(api.requestMerge(name, naming).warnings())
+        .singleElement()
+        .asString()
+        .contains("names our_log");
 
     run("CREATE INDEX ON @ (n)", WRITE, "INSERT INTO our_log VALUES ('3')");
 
@@ -240,7 +269,10 @@ class DataMigrationTest {
 
   private void copy(String target, String rows) throws Exception {
     try (Connection connection = cluster.connect(name)) {
-      connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + target + " FROM STDIN", new StringReader(rows));
+      connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn("COPY " + target + " FROM STDIN", new StringReader(rows));
     }
   }
 
@@ -262,18 +294,22 @@ class DataMigrationTest {
   private void assertNotRecorded() throws SQLException {
     var outcome = cluster.run("record-migrations", name);
     assertThat(outcome.exitCode()).isEqualTo(3);
-    assertThat(outcome.json().get("message").asText()).contains("rows of " + name, "--without-rows");
+    assertThat(outcome.json().get("message").asText())
+        .contains("rows of " + name, "--without-rows");
     assertThat(recorded()).isEmpty();
   }
 
   private List<String> recorded() throws SQLException {
-    return cluster.query(PRODUCTION, "SELECT id FROM django_migrations WHERE name = '" + name + "'");
+    return cluster.query(
+        PRODUCTION, "SELECT id FROM django_migrations WHERE name = '" + name + "'");
   }
 
   private String refusal() {
     ApiException refused = catchThrowableOfType(ApiException.class, () -> api.requestMerge(name));
     assertThat(refused).as("the refusal").isNotNull();
-    assertThat(refused.problem().waivers()).as(refused.getMessage()).containsExactly(Waiver.WITHOUT_ROWS);
+    assertThat(refused.problem().waivers())
+        .as(refused.getMessage())
+        .containsExactly(Waiver.WITHOUT_ROWS);
     return refused.problem().message();
   }
 
@@ -283,9 +319,9 @@ class DataMigrationTest {
 
   private void on(String database, String... statements) throws SQLException {
     try (Connection connection = TestCluster.connect(URI.create(api.url(database).url()));
- var sql = connection.createStatement()) {
+        var sql = connection.createStatement()) {
       for (String statement : statements) {
-        sql.execute( statement.replace("@", name));
+        sql.execute(statement.replace("@", name));
       }
     }
   }

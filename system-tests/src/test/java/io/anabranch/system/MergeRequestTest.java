@@ -79,7 +79,10 @@ class MergeRequestTest {
     assertThat(api.requestMerge("tests").ownRows())
         .containsExactly(new MergeStatus.OwnRows("fresh", 1), new MergeStatus.OwnRows("items", 2));
 
-    cluster.execute("tests", "ALTER TABLE fresh ADD m int", "UPDATE items SET tax = (SELECT max(price) FROM items) WHERE tax IS NULL");
+    cluster.execute(
+        "tests",
+        "ALTER TABLE fresh ADD m int",
+        "UPDATE items SET tax = (SELECT max(price) FROM items) WHERE tax IS NULL");
     assertThat(refusal("tests").message()).contains("items.tax", "No USING");
     api.await(api.resetBranch("tests"), _ -> {});
     assertThat(api.requestMerge("tests").ownRows()).isEmpty();
@@ -134,7 +137,9 @@ class MergeRequestTest {
         "ALTER TABLE sizes DROP doubled");
     assertThat(refusal("edits").message()).contains("sizes.copy");
     cluster.execute("edits", "ALTER TABLE sizes ALTER copy TYPE int USING size * 2");
-    assertThat(refusal("edits").message()).contains("before its latest DDL").doesNotContain("sizes.copy");
+    assertThat(refusal("edits").message())
+        .contains("before its latest DDL")
+        .doesNotContain("sizes.copy");
     api.await(api.resetBranch("edits"), _ -> {});
     assertThat(api.requestMerge("edits").warnings()).isEmpty();
 

@@ -146,10 +146,7 @@ public final class BranchDraft {
   public void swap() {
     Branch.Pending done = Objects.requireNonNull(pending, "no switch is under way");
     Base base = Objects.requireNonNull(done.base(), "the switch is not planned yet");
-    overlay =
-        done.overlay()
-            .promote(context.draft())
-            .withNotesOf(overlay);
+    overlay = done.overlay().promote(context.draft()).withNotesOf(overlay);
     anchor = done.anchor();
     fed = done.live() ? base : null;
     hold = done.live() ? null : Objects.requireNonNull(hold).withBase(base);

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The statements that 0.2.0 and 0.3.0 took for possible backfills, and kept with a branch's rows. */
+/**
+ * The statements that 0.2.0 and 0.3.0 took for possible backfills, and kept with a branch's rows.
+ */
 public record NotedUpdates(List<Update> updates) {
 
   /**

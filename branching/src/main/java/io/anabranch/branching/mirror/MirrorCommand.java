@@ -117,7 +117,8 @@ public sealed interface MirrorCommand {
 
   /** What the logs of 0.2.0 and 0.3.0 hold in place of {@link NoteKeyless}. */
   @WireTag(0x5c41b7)
-  record NoteUpdates(DatabaseId branch, List<NotedUpdates.Update> updates) implements MirrorCommand {}
+  record NoteUpdates(DatabaseId branch, List<NotedUpdates.Update> updates)
+      implements MirrorCommand {}
 
   /** Remembers keyless updates that are about to commit on a branch. */
   @WireTag(0x7a1e11)
@@ -125,7 +126,8 @@ public sealed interface MirrorCommand {
 
   /** Remembers that a row of a migration tool's history is about to commit, on whichever shard. */
   @WireTag(0x7a1e12)
-  record NoteHistory(DatabaseId branch, OwnWriteRequests.HistoryWrite write) implements MirrorCommand {}
+  record NoteHistory(DatabaseId branch, OwnWriteRequests.HistoryWrite write)
+      implements MirrorCommand {}
 
   /** Inserts a row into a branch's history of Flyway, if its rank is free. */
   @WireTag(0x7a1e13)

@@ -2,6 +2,7 @@ package io.anabranch.branching.mirror;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
+import io.anabranch.base.MigrationTables;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDraft;
 import io.anabranch.branching.branch.Rules;
@@ -15,7 +16,6 @@ import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.row.RowCodec;
-import io.anabranch.model.schema.MigrationTables;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
@@ -128,12 +128,17 @@ public final class MirrorMachine {
       case MirrorCommand.Reset(DatabaseId id, long step) ->
           step(batch, data.entry(id), step, null, BranchDraft::reset);
       case MirrorCommand.NoteUpdates note ->
-          apply(batch, new MirrorCommand.NoteKeyless(note.branch(), new NotedUpdates(note.updates()).keyless()));
+          apply(
+              batch,
+              new MirrorCommand.NoteKeyless(
+                  note.branch(), new NotedUpdates(note.updates()).keyless()));
       case MirrorCommand.NoteKeyless(DatabaseId id, var updates) ->
           ifStarted(id, branch -> data.written().updates(batch, id, branch, updates));
       case MirrorCommand.NoteHistory(DatabaseId id, var write) ->
-          ifStarted(id, branch -> data.written().history(batch, id, branch, write, committingIn(id)));
-      case MirrorCommand.Relist relist -> ifStarted(relist.branch(), branch -> relist(batch, branch, relist));
+          ifStarted(
+              id, branch -> data.written().history(batch, id, branch, write, committingIn(id)));
+      case MirrorCommand.Relist relist ->
+          ifStarted(relist.branch(), branch -> relist(batch, branch, relist));
       case MirrorCommand.Drop(DatabaseId id) -> reshape(batch, _ -> data.drop(batch, id));
     }
   }
@@ -147,7 +152,7 @@ public final class MirrorMachine {
     }
     if (data.rules() == Rules.BRANCH_KEYS) {
       data.written().commit(batch, id, branch, changes);
- branch.write(batch, changes);
+      branch.write(batch, changes);
       return;
     }
     Branch next = OldRules.write(batch, data.store(), branch, changes, data.history());
@@ -158,10 +163,12 @@ public final class MirrorMachine {
 
   /** Swaps a branch's pending switch, by the given edit. */
   public void swap(Batch batch, DatabaseId id, SwitchPlan plan, Consumer<BranchDraft> swap) {
-    ifStarted(id, before -> {
-      edit(batch, id, swap);
-      data.written().swap(batch, id, before, data.started(id), plan, committingIn(id));
-    });
+    ifStarted(
+        id,
+        before -> {
+          edit(batch, id, swap);
+          data.written().swap(batch, id, before, data.started(id), plan, committingIn(id));
+        });
   }
 
   private void relist(Batch batch, Branch branch, MirrorCommand.Relist relist) {

@@ -25,7 +25,11 @@ final class ChangedColumns {
    * that is deleted and inserted again is changed like one that is updated.
    */
   static Set<ColumnId> among(
-      Set<ColumnId> sought, Branch branch, Table table, List<RowChange> changes, StoreReader store) {
+      Set<ColumnId> sought,
+      Branch branch,
+      Table table,
+      List<RowChange> changes,
+      StoreReader store) {
     BaseTable base = branch.base().tables().get(table.id());
     List<ColumnId> columns =
         table.columns().stream()
@@ -44,7 +48,8 @@ final class ChangedColumns {
     }
     for (RowChange change : changes) {
       Bytes after = change.after();
-      Bytes fed = after == null || changed.size() == columns.size() ? null : production.get(change.key());
+      Bytes fed =
+          after == null || changed.size() == columns.size() ? null : production.get(change.key());
       if (after == null || fed == null) {
         continue;
       }
@@ -63,6 +68,7 @@ final class ChangedColumns {
   /** A change of a key comes as a delete and an insert. */
   private static boolean movesRow(List<RowChange> changes, PlacedReader production) {
     return changes.stream().anyMatch(change -> change.before() == null && change.after() != null)
-        && changes.stream().anyMatch(change -> change.after() == null && production.get(change.key()) != null);
+        && changes.stream()
+            .anyMatch(change -> change.after() == null && production.get(change.key()) != null);
   }
 }

@@ -24,7 +24,8 @@ import java.util.function.Predicate;
  *     reset nor a merge ends this, since the history would still say that the migration ran.
  * @param discarded the tables of which a reset took a migration's rows before any history listed it
  */
-record WriteOrder(Map<TableId, Timing> unlisted, Map<TableId, Long> listed, Set<TableId> discarded) {
+record WriteOrder(
+    Map<TableId, Timing> unlisted, Map<TableId, Long> listed, Set<TableId> discarded) {
 
   static final WriteOrder NONE = new WriteOrder(Map.of(), Map.of(), Set.of());
 
@@ -45,7 +46,8 @@ record WriteOrder(Map<TableId, Timing> unlisted, Map<TableId, Long> listed, Set<
   WriteOrder afterHistory(HistoryWrite write) {
     Map<TableId, Long> next = new HashMap<>(listed);
     for (TableId table :
-        Iterables.concat(unlisted.keySet(), write.tables(), write.withDdl() ? Set.<TableId>of() : discarded)) {
+        Iterables.concat(
+            unlisted.keySet(), write.tables(), write.withDdl() ? Set.<TableId>of() : discarded)) {
       next.put(table, write.mark());
     }
     return new WriteOrder(Map.of(), next, Set.of());
@@ -54,8 +56,11 @@ record WriteOrder(Map<TableId, Timing> unlisted, Map<TableId, Long> listed, Set<
   WriteOrder afterReset(Predicate<TableId> resets, Set<TableId> filled) {
     Set<TableId> lost = new HashSet<>(discarded);
     Sets.union(filled, Maps.filterValues(unlisted, timing -> timing != Timing.AFTER_DDL).keySet())
-        .stream().filter(resets).forEach(lost::add);
-    return new WriteOrder(Map.copyOf(Maps.filterKeys(unlisted, table -> !resets.test(table))), listed, lost);
+        .stream()
+        .filter(resets)
+        .forEach(lost::add);
+    return new WriteOrder(
+        Map.copyOf(Maps.filterKeys(unlisted, table -> !resets.test(table))), listed, lost);
   }
 
   /** Production has the edits that these rows went with. */

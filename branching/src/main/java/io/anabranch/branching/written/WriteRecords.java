@@ -9,10 +9,10 @@ import io.anabranch.branching.support.MetaKey;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.ColumnId;
-import io.anabranch.model.schema.MigrationTables;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.schema.TablePurpose;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.OwnWriteRequests.HistoryWrite;
@@ -62,7 +62,8 @@ public final class WriteRecords {
     for (var rows : byTable.entrySet()) {
       Table table = branch.schema().table(rows.getKey());
       Set<ColumnId> changed =
-          ChangedColumns.among(fills.unfilled(edits, table.id()), branch, table, rows.getValue(), store);
+          ChangedColumns.among(
+              fills.unfilled(edits, table.id()), branch, table, rows.getValue(), store);
       if (!changed.isEmpty()) {
         fills = fills.with(List.of(new KeylessUpdate(table.id(), changed, null)), edits);
       }
@@ -82,20 +83,31 @@ public final class WriteRecords {
   }
 
   public void history(
-      Batch batch, DatabaseId id, Branch branch, HistoryWrite write, Predicate<TableId> committing) {
+      Batch batch,
+      DatabaseId id,
+      Branch branch,
+      HistoryWrite write,
+      Predicate<TableId> committing) {
     Fills fills = of(id).fills();
     WriteOrder order =
-        order(id, branch, committing).afterRows(fills.tables(branch.anchor().edits()), Timing.AFTER_DDL);
+        order(id, branch, committing)
+            .afterRows(fills.tables(branch.anchor().edits()), Timing.AFTER_DDL);
     put(batch, id, order.afterHistory(write), fills);
   }
 
   /** Follows the swap of DDL, a rebase, a reset or a merged branch's adoption. */
   public void swap(
-      Batch batch, DatabaseId id, Branch before, Branch after, SwitchPlan plan, Predicate<TableId> committing) {
+      Batch batch,
+      DatabaseId id,
+      Branch before,
+      Branch after,
+      SwitchPlan plan,
+      Predicate<TableId> committing) {
     SchemaChange edits = before.anchor().edits();
     Written known = of(id);
     Predicate<TableId> resets = table -> plan.resetsAny(Set.of(table));
-    WriteOrder order = known.order().afterReset(resets, known.fills().tables(edits)).across(plan.change());
+    WriteOrder order =
+        known.order().afterReset(resets, known.fills().tables(edits)).across(plan.change());
     Fills fills = known.fills().without(resets).across(plan.change(), edits);
     boolean rebased = after.anchor().productionVersion() != before.anchor().productionVersion();
     if (rebased && !edits.isEmpty() && after.anchor().edits().isEmpty()) {
@@ -103,7 +115,11 @@ public final class WriteRecords {
     } else if (rebased || plan.change().isEmpty()) {
       put(batch, id, order, fills);
     } else {
-      put(batch, id, order.afterRows(tables(after, committing), Timing.AFTER_DDL).afterDdl(), fills);
+      put(
+          batch,
+          id,
+          order.afterRows(tables(after, committing), Timing.AFTER_DDL).afterDdl(),
+          fills);
     }
   }
 
@@ -111,16 +127,23 @@ public final class WriteRecords {
    * Starts the record of a branch that an earlier release wrote, from its rows alone. It replaces
    * whatever this replica gathered by replaying that release's log, which its peers may not have.
    */
-  public void startFromRows(Batch batch, DatabaseId id, Branch branch, Predicate<TableId> committing) {
+  public void startFromRows(
+      Batch batch, DatabaseId id, Branch branch, Predicate<TableId> committing) {
     Schema schema = branch.schema();
     SchemaChange edits = branch.anchor().edits();
     NotedUpdates noted = branch.overlay().noted();
     Fills fills = noted == null ? Fills.NONE : Fills.NONE.with(noted.keyless(), edits);
     Set<String> withRows = branch.ownRowsByTable(store).keySet();
-    Set<TableId> written = tables(branch, committing.or(table -> withRows.contains(schema.table(table).name())));
-    WriteOrder order = WriteOrder.NONE.afterRows(written, edits.isEmpty() ? Timing.AFTER_DDL : Timing.UNKNOWN);
-    if (written.stream().map(schema::table).anyMatch(MigrationTables::isHistory)) {
-      order = order.afterHistory(new HistoryWrite(TableWrites.UNORDERED, fills.tables(edits), false));
+    Set<TableId> written =
+        tables(branch, committing.or(table -> withRows.contains(schema.table(table).name())));
+    WriteOrder order =
+        WriteOrder.NONE.afterRows(written, edits.isEmpty() ? Timing.AFTER_DDL : Timing.UNKNOWN);
+    if (written.stream()
+        .map(schema::table)
+        .map(TablePurpose::of)
+        .anyMatch(TablePurpose.HISTORY::equals)) {
+      order =
+          order.afterHistory(new HistoryWrite(TableWrites.UNORDERED, fills.tables(edits), false));
     }
     put(batch, id, order, fills);
   }
@@ -141,7 +164,7 @@ public final class WriteRecords {
       Long mark = order.listed().get(table.id());
       List<KeylessUpdate> updates = fills.getOrDefault(table.id(), List.of());
       if ((timing != Timing.NEVER || mark != null || !updates.isEmpty())
-          && !MigrationTables.belongsToTool(table)) {
+          && TablePurpose.of(table) == TablePurpose.DATA) {
         report.add(
             new TableWrites(
                 table.id(),
@@ -161,7 +184,8 @@ public final class WriteRecords {
   /** Returns the tables in which a commit under way may yet prove to fill a column. */
   public Set<TableId> unsettled(DatabaseId id, Branch branch, Predicate<TableId> committing) {
     Fills fills = of(id).fills();
-    return tables(branch, committing.and(table -> !fills.unfilled(branch.anchor().edits(), table).isEmpty()));
+    return tables(
+        branch, committing.and(table -> !fills.unfilled(branch.anchor().edits(), table).isEmpty()));
   }
 
   private WriteOrder order(DatabaseId id, Branch branch, Predicate<TableId> committing) {

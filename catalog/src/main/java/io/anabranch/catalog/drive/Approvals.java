@@ -61,7 +61,9 @@ public final class Approvals {
     scope.effects().stream().sorted().forEach(effect -> hasher.putUnencodedChars(effect + "\n"));
     scope.supersedes().stream().sorted().forEach(hasher::putLong);
     review.waived().stream().sorted().forEach(waiver -> hasher.putUnencodedChars(waiver + "\n"));
-    review.historyTables().stream().sorted().forEach(table -> hasher.putUnencodedChars("history " + table + "\n"));
+    review.historyTables().stream()
+        .sorted()
+        .forEach(table -> hasher.putUnencodedChars("history " + table + "\n"));
     return hasher.hash().asLong() >>> (Long.SIZE - REVISION_BITS);
   }
 

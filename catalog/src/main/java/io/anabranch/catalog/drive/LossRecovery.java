@@ -173,10 +173,11 @@ final class LossRecovery {
         misfits.first().stream()
             .findFirst()
             .map(row ->
-                Redaction.EXAMPLE + "%s %s: %s"
-                    .formatted(row.table(), MisfitViews.text(row.key()), row.reason()))
+                Redaction.EXAMPLE
+                    + "%s %s: %s".formatted(row.table(), MisfitViews.text(row.key()), row.reason()))
             .orElse("");
-    return "%d of its rows do not fit. Mend them in the database %s_shard_%d; it tries again after a minute.%s".formatted(misfits.count(), CatalogState.PRODUCTION_NAME, shard, example);
+    return "%d of its rows do not fit. Mend them in the database %s_shard_%d; it tries again after a minute.%s"
+        .formatted(misfits.count(), CatalogState.PRODUCTION_NAME, shard, example);
   }
 
   private boolean giveUp(int shard, long id, String reason) {

@@ -1,6 +1,7 @@
 package io.anabranch.catalog.drive;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.MigrationTables;
 import io.anabranch.base.SqlException;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.Bystander;
@@ -10,7 +11,6 @@ import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.row.Sharding;
-import io.anabranch.model.schema.MigrationTables;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.BranchRequests;
@@ -55,7 +55,9 @@ public final class RankDriver {
   private record Row(Table table, List<@Nullable Object> values) {
 
     Optional<Object> get(String column) {
-      return table.findColumn(column).map(found -> values.get(RowCodec.fieldOf(table.layout(), found.id())));
+      return table
+          .findColumn(column)
+          .map(found -> values.get(RowCodec.fieldOf(table.layout(), found.id())));
     }
 
     long rank() {
@@ -86,8 +88,13 @@ public final class RankDriver {
     List<Task> queue = draft.state().queue(branch.id());
     boolean waitsAlready = queue.size() > 1 && queue.getLast().command() instanceof Task.Relist;
     boolean answers = branch.phase() == Branch.Phase.LIVE || branch.phase() == Branch.Phase.PAUSED;
-    if (answers && !waitsAlready && !branch.isForgotten() && history(draft.state(), branch.id()).isPresent()) {
-      draft.put(new Task("relist-" + draft.nextNumber(), branch, Bystander.SYSTEM_USER, new Task.Relist()));
+    if (answers
+        && !waitsAlready
+        && !branch.isForgotten()
+        && history(draft.state(), branch.id()).isPresent()) {
+      draft.put(
+          new Task(
+              "relist-" + draft.nextNumber(), branch, Bystander.SYSTEM_USER, new Task.Relist()));
     }
   }
 
@@ -101,7 +108,8 @@ public final class RankDriver {
     return state
         .schema(branch)
         .findTable(MigrationTables.FLYWAY)
-        .filter(table -> table.findColumn(VERSION).isPresent() && table.findColumn(SCRIPT).isPresent())
+        .filter(
+            table -> table.findColumn(VERSION).isPresent() && table.findColumn(SCRIPT).isPresent())
         .filter(table -> table.keyColumns().equals(table.findColumn(RANK).stream().toList()))
         .filter(table -> table.column(RANK).type().kind() == Type.Kind.INTEGER);
   }
@@ -129,13 +137,20 @@ public final class RankDriver {
   /** A shard of production that does not answer has no newer rows to give. */
   private void awaitFeed() {
     List<Long> positions =
-        leader.production().tryAll(new ShardRequests.ReadPosition(DatabaseId.PRODUCTION), Duration.ofSeconds(5)).stream()
+        leader
+            .production()
+            .tryAll(new ShardRequests.ReadPosition(DatabaseId.PRODUCTION), Duration.ofSeconds(5))
+            .stream()
             .map(position -> position.map(ShardRequests.Position::value).orElse(0L))
             .toList();
     for (int polls = 0; polls < MOST_POLLS; polls++) {
       leader.checkCancelled(task);
       var reports =
-          leader.branches().askEach(shard -> new BranchRequests.Await(task.database(), positions.get(shard), Shards.POLL_MILLIS));
+          leader
+              .branches()
+              .askEach(shard ->
+                  new BranchRequests.Await(
+                      task.database(), positions.get(shard), Shards.POLL_MILLIS));
       if (IntStream.range(0, reports.size())
           .allMatch(shard ->
               reports.get(shard).appliedPosition() >= positions.get(shard)
@@ -172,7 +187,9 @@ public final class RankDriver {
     return latest.values().stream()
         .filter(row -> {
           Row own = shown.get(row.rank());
-          return own != null && !own.get(SCRIPT).equals(row.get(SCRIPT)) && !listed.contains(row.name());
+          return own != null
+              && !own.get(SCRIPT).equals(row.get(SCRIPT))
+              && !listed.contains(row.name());
         })
         .sorted(Comparator.comparingLong(Row::rank))
         .toList();
@@ -181,7 +198,10 @@ public final class RankDriver {
   private static NavigableMap<Long, Row> byRank(Table table, Stream<List<Bytes>> shards) {
     var codec = new RowCodec(table.layout());
     NavigableMap<Long, Row> rows = new TreeMap<>();
-    shards.flatMap(List::stream).map(row -> new Row(table, codec.decode(row))).forEach(row -> rows.put(row.rank(), row));
+    shards
+        .flatMap(List::stream)
+        .map(row -> new Row(table, codec.decode(row)))
+        .forEach(row -> rows.put(row.rank(), row));
     return rows;
   }
 }

@@ -168,7 +168,8 @@ final class BranchCommands {
   Operation follow(String id) {
     return view(
         term.awaitUntil(
-            state -> !state.tasks().containsKey(id) && !awaitsHistory(state, id), Duration.ofMillis(Shards.POLL_MILLIS)),
+            state -> !state.tasks().containsKey(id) && !awaitsHistory(state, id),
+            Duration.ofMillis(Shards.POLL_MILLIS)),
         id);
   }
 
@@ -237,7 +238,8 @@ final class BranchCommands {
     }
     return new Operation(
         id,
-        result.databaseName(), !awaitsHistory(state, id),
+        result.databaseName(),
+        !awaitsHistory(state, id),
         "ended",
         0,
         0,

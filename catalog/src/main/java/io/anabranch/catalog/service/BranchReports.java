@@ -98,7 +98,7 @@ final class BranchReports {
             ? reports.stream().mapToLong(BranchReport::misfitRows).sum()
             : null,
         outage != null ? outage : problem(state, branch, fed, shards, marks),
- latest.filter(merge -> MergeReports.conflicts(state, merge)).isPresent());
+        latest.filter(merge -> MergeReports.conflicts(state, merge)).isPresent());
   }
 
   /** Returns why a shard does not answer, if one of its replicas knows. */
@@ -302,7 +302,9 @@ final class BranchReports {
     Predicate<CatalogState> ended =
         state ->
             state.queue(branch.id()).stream()
-                .map(Task::command).noneMatch(command -> command instanceof Task.Follow || command instanceof Task.Relist);
+                .map(Task::command)
+                .noneMatch(
+                    command -> command instanceof Task.Follow || command instanceof Task.Relist);
     return ended.test(term.awaitUntil(ended, Duration.ofMillis(Shards.POLL_MILLIS)));
   }
 

@@ -22,8 +22,8 @@ import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.merge.MergeResult;
-import io.anabranch.model.schema.MigrationTables;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TablePurpose;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -99,14 +99,17 @@ final class MergeCommands {
   }
 
   /** Returns those of the tables that a request names which are not known as a tool's anyway. */
-  private static Set<String> historyTables(CatalogState state, Branch branch, Messages.RequestMerge request) {
+  private static Set<String> historyTables(
+      CatalogState state, Branch branch, Messages.RequestMerge request) {
     Set<String> tables = new TreeSet<>();
     for (String name : Objects.requireNonNullElse(request.historyTables(), List.<String>of())) {
       Table table =
           Optional.ofNullable(name)
               .flatMap(state.schema(branch.id())::findTable)
-              .orElseThrow(() -> new ApiException(Kind.NOT_FOUND, "branch " + branch.name() + " has no table " + name));
-      if (!MigrationTables.belongsToTool(table)) {
+              .orElseThrow(() ->
+                  new ApiException(
+                      Kind.NOT_FOUND, "branch " + branch.name() + " has no table " + name));
+      if (TablePurpose.of(table) == TablePurpose.DATA) {
         tables.add(name);
       }
     }
@@ -346,7 +349,8 @@ final class MergeCommands {
               && !merge.review().waived().contains(Waiver.WITHOUT_ROWS)
               && !refreshed.review().left().isEmpty()) {
             throw Guards.refused(
-                "an earlier release opened the merge of %1$s, and it may leave a migration's rows behind; run: anabranch merge request %1$s".formatted(name));
+                "an earlier release opened the merge of %1$s, and it may leave a migration's rows behind; run: anabranch merge request %1$s"
+                    .formatted(name));
           }
           term.update(draft -> {
             if (merge.equals(draft.state().merges().get(merge.id())) && !merge.equals(refreshed)) {

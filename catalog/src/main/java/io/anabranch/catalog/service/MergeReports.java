@@ -6,6 +6,7 @@ import io.anabranch.api.MergeHistory;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Problem;
+import io.anabranch.base.MigrationTables;
 import io.anabranch.catalog.drive.Approvals;
 import io.anabranch.catalog.drive.Forecast;
 import io.anabranch.catalog.drive.Leader;
@@ -27,7 +28,6 @@ import io.anabranch.catalog.state.Term;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.change.TableChange;
-import io.anabranch.model.schema.MigrationTables;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -71,8 +71,16 @@ final class MergeReports {
             .map(id -> sideBySide(id, sides))
             .toList();
     Review review =
-        new Reviewer(leader).withWrites(state, branch, diff.forProduction(),
- state.latestMerge(branch.id()).filter(Merge::isOpen).map(Merge::review).orElse(Review.UNANSWERED));
+        new Reviewer(leader)
+            .withWrites(
+                state,
+                branch,
+                diff.forProduction(),
+                state
+                    .latestMerge(branch.id())
+                    .filter(Merge::isOpen)
+                    .map(Merge::review)
+                    .orElse(Review.UNANSWERED));
     return new Diff(
         MergePlanner.changesOf(diff),
         Refusals.conflictsOf(diff),
@@ -80,7 +88,7 @@ final class MergeReports {
             .toList(),
         tables,
         Approvals.revision(branch, Approvals.scope(state, branch, diff), review),
- Objects.requireNonNullElse(review.rows(), Review.Rows.NONE).own());
+        Objects.requireNonNullElse(review.rows(), Review.Rows.NONE).own());
   }
 
   private static Diff.TableSides sideBySide(TableId id, List<Schema> sides) {
@@ -180,7 +188,7 @@ final class MergeReports {
     CatalogState state = term.state();
     return new MergeHistory(
         state.merges().sequencedValues().reversed().stream()
-.map(stored -> current(state, stored))
+            .map(stored -> current(state, stored))
             .map(merge -> {
               Merge.Signatures signed = merge.signatures();
               Instant ended = merge.standing().ended();
@@ -194,7 +202,10 @@ final class MergeReports {
                   signed.requested().time().toString(),
                   ended == null ? null : ended.toString(),
                   merge.proposal().changes(),
- revertibleUntil(state, merge), migrationTables(merge), merge.migrations().recordedAt() != null, conflicts(state, merge));
+                  revertibleUntil(state, merge),
+                  migrationTables(merge),
+                  merge.migrations().recordedAt() != null,
+                  conflicts(state, merge));
             })
             .toList());
   }
@@ -261,7 +272,8 @@ final class MergeReports {
     return Stream.concat(
             rows.own().stream().map(MergeStatus.OwnRows::table),
             rows.tablesWithLostHistory().stream())
-        .filter(table -> MigrationTables.isKnown(table) || merge.review().historyTables().contains(table))
+        .filter(table ->
+            MigrationTables.isKnown(table) || merge.review().historyTables().contains(table))
         .toList();
   }
 

@@ -28,7 +28,9 @@ final class RecordingCommands {
   Recordings show(String name) {
     CatalogState state = term.state();
     Branch branch = Guards.startedBranch(state, name);
-    var guard = new RowGuard(state, branch, leader.branches().askAll(new OwnWriteRequests.Summarize(branch.id())));
+    var guard =
+        new RowGuard(
+            state, branch, leader.branches().askAll(new OwnWriteRequests.Summarize(branch.id())));
     return MigrationHistory.of(state, branch, guard.leftByRecording());
   }
 

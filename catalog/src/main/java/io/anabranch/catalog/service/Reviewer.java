@@ -4,6 +4,7 @@ import io.anabranch.api.ApiException;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Problem;
 import io.anabranch.api.Waiver;
+import io.anabranch.base.MigrationTables;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.catalog.drive.Leader;
@@ -18,7 +19,6 @@ import io.anabranch.catalog.state.Review;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableWork;
-import io.anabranch.model.schema.MigrationTables;
 import io.anabranch.net.CallException;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
@@ -57,22 +57,42 @@ final class Reviewer {
   }
 
   /** Returns the review, or throws {@link Stopped} with every cause that has not been waived. */
-  Review review(CatalogState state, Branch branch, MergeResult diff, Set<Waiver> waived, Set<String> historyTables) {
+  Review review(
+      CatalogState state,
+      Branch branch,
+      MergeResult diff,
+      Set<Waiver> waived,
+      Set<String> historyTables) {
     SchemaChange change = diff.forProduction();
     if (readsRows(change)) {
       catchUp(branch);
     }
-    var review = new Review(waived, Rewrites.repeated(state, diff), null, null, historyTables.isEmpty() ? null : historyTables);
+    var review =
+        new Review(
+            waived,
+            Rewrites.repeated(state, diff),
+            null,
+            null,
+            historyTables.isEmpty() ? null : historyTables);
     review =
         waived.contains(Waiver.WITHOUT_ROWS)
             ? refresh(state, branch, review)
-            : judged(state, branch, change, review, settledSummaries(branch), misfits(leader.branches(), branch, change));
+            : judged(
+                state,
+                branch,
+                change,
+                review,
+                settledSummaries(branch),
+                misfits(leader.branches(), branch, change));
 
     Set<Waiver> needed = EnumSet.noneOf(Waiver.class);
     List<String> lines = new ArrayList<>();
     if (!review.left().isEmpty() && !waived.contains(Waiver.WITHOUT_ROWS)) {
       needed.add(Waiver.WITHOUT_ROWS);
-      lines.add("branch " + branch.name() + " ran a backfill or wrote rows as a migration does, and a merge carries no rows");
+      lines.add(
+          "branch "
+              + branch.name()
+              + " ran a backfill or wrote rows as a migration does, and a merge carries no rows");
       lines.addAll(reasons(review.left()));
       lines.add(waysOut(branch, review));
     }
@@ -101,7 +121,10 @@ final class Reviewer {
                 .map(MergeStatus.OwnRows::table)
                 .anyMatch(MigrationTables::isKnown);
     return "On a new branch, fill columns with a USING, and leave other changes of rows to be run on production"
-        + (hasHistory ? "" : "; or, if tests wrote the rows, discard them: anabranch branch reset " + branch.name())
+        + (hasHistory
+            ? ""
+            : "; or, if tests wrote the rows, discard them: anabranch branch reset "
+                + branch.name())
         + "; or merge without them: anabranch merge request "
         + branch.name()
         + " --without-rows";
@@ -115,7 +138,8 @@ final class Reviewer {
     for (int tries = 0; !unsettled.stream().allMatch(Set::isEmpty); tries++) {
       if (tries == SETTLE_TRIES) {
         throw new ApiException(
-            Problem.Kind.UNAVAILABLE, "branch " + branch.name() + " is still committing a transaction");
+            Problem.Kind.UNAVAILABLE,
+            "branch " + branch.name() + " is still committing a transaction");
       }
       leader.scheduler().sleep(SETTLE_PAUSE);
       summaries = leader.branches().askAll(request);
@@ -137,10 +161,21 @@ final class Reviewer {
     return ifAnswered(state, branch, change, review, _ -> List.of());
   }
 
-  private Review ifAnswered(CatalogState state, Branch branch, SchemaChange change, Review review, Function<Shards, List<Misfit.Listing>> misfits) {
+  private Review ifAnswered(
+      CatalogState state,
+      Branch branch,
+      SchemaChange change,
+      Review review,
+      Function<Shards, List<Misfit.Listing>> misfits) {
     Shards shards = leader.branches().withPatience(BRIEF);
     try {
-      return judged(state, branch, change, review, shards.askAll(new Summarize(branch.id())), misfits.apply(shards));
+      return judged(
+          state,
+          branch,
+          change,
+          review,
+          shards.askAll(new Summarize(branch.id())),
+          misfits.apply(shards));
     } catch (CallException _) {
       return review;
     } catch (SqlException e) {
@@ -186,20 +221,27 @@ final class Reviewer {
   }
 
   private static Review judged(
-      CatalogState state, Branch branch, SchemaChange change, Review review, List<Summary> summaries, List<Misfit.Listing> misfits) {
+      CatalogState state,
+      Branch branch,
+      SchemaChange change,
+      Review review,
+      List<Summary> summaries,
+      List<Misfit.Listing> misfits) {
     Map<String, Long> own = Summary.rowsByTable(summaries);
     List<String> lostHistory = new ArrayList<>(branch.definition().historyThatWasReset());
     lostHistory.removeAll(own.keySet());
-    List<LeftRows> left = new RowGuard(state, branch, summaries).leftByMerging(change, review.historyTables());
-    return review.with(new Review.Rows(
-        own.entrySet().stream()
-            .map(table -> new MergeStatus.OwnRows(table.getKey(), table.getValue()))
-            .toList(),
-        reasons(left),
-        misfits.stream().mapToLong(Misfit.Listing::count).sum(),
-        Failure.ShardMisfit.first(misfits, NAMED_MISFITS),
-        lostHistory.isEmpty() ? null : lostHistory,
-        left));
+    List<LeftRows> left =
+        new RowGuard(state, branch, summaries).leftByMerging(change, review.historyTables());
+    return review.with(
+        new Review.Rows(
+            own.entrySet().stream()
+                .map(table -> new MergeStatus.OwnRows(table.getKey(), table.getValue()))
+                .toList(),
+            reasons(left),
+            misfits.stream().mapToLong(Misfit.Listing::count).sum(),
+            Failure.ShardMisfit.first(misfits, NAMED_MISFITS),
+            lostHistory.isEmpty() ? null : lostHistory,
+            left));
   }
 
   private static List<String> reasons(List<LeftRows> left) {

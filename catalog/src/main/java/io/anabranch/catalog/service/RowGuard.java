@@ -45,7 +45,8 @@ final class RowGuard {
     tables =
         shards.stream()
             .flatMap(shard -> shard.writes().stream())
-            .collect(Collectors.toMap(TableWrites::name, table -> table, TableWrites::and, TreeMap::new))
+            .collect(
+                Collectors.toMap(TableWrites::name, table -> table, TableWrites::and, TreeMap::new))
             .values();
   }
 
@@ -147,7 +148,8 @@ final class RowGuard {
   private static LeftRows describe(TableWrites table, String cause) {
     var reason =
         new StringBuilder(
-            "The branch wrote rows of %s %s. Production will not get them.".formatted(table.name(), cause));
+            "The branch wrote rows of %s %s. Production will not get them."
+                .formatted(table.name(), cause));
     if (!table.filled().isEmpty()) {
       reason.append(
           table.filled().stream()

@@ -108,12 +108,18 @@ public record Failure(
         state,
         message.equals(first.reason()) ? MisfitViews.rule(first) : message,
         detail == null ? null : detail.replace("Row " + MisfitViews.text(first.key()), "A row"),
-        hint, conflicts, misfits, waivers);
+        hint,
+        conflicts,
+        misfits,
+        waivers);
   }
 
   public Problem toProblem() {
     Failure plain = withPlainText();
-    String text = Stream.of(plain.message, plain.detail, hint).filter(Objects::nonNull).collect(Collectors.joining("\n"));
+    String text =
+        Stream.of(plain.message, plain.detail, hint)
+            .filter(Objects::nonNull)
+            .collect(Collectors.joining("\n"));
     return new Problem(
         kind, text, conflicts, misfits.stream().map(ShardMisfit::view).toList(), waivers);
   }

@@ -4,10 +4,10 @@ import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Recordings;
 import io.anabranch.api.Recordings.Mark;
+import io.anabranch.base.MigrationTables;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
-import io.anabranch.model.schema.MigrationTables;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Instant;
@@ -45,7 +45,8 @@ public final class MigrationHistory {
             .orElse(null),
         rowsIn(others.stream().filter(merge -> merge.migrations().isApart(branch.id()))),
         lostTables(own),
-        rolledBackSince(state, branch), left);
+        rolledBackSince(state, branch),
+        left);
   }
 
   /** A branch that is made between a rollback's merge and its recording has the old version too. */

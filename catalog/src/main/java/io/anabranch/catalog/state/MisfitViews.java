@@ -14,19 +14,27 @@ import java.util.stream.Collectors;
 /** Shows misfits and their keys to users. */
 public final class MisfitViews {
   private static final Set<SqlState> NAMING_A_RULE =
-      Set.of(SqlState.NOT_NULL_VIOLATION, SqlState.CHECK_VIOLATION, SqlState.UNIQUE_VIOLATION, Reversal.NEW_DATA);
+      Set.of(
+          SqlState.NOT_NULL_VIOLATION,
+          SqlState.CHECK_VIOLATION,
+          SqlState.UNIQUE_VIOLATION,
+          Reversal.NEW_DATA);
 
   private MisfitViews() {}
 
   public static Misfits.Misfit of(int shard, Misfit misfit) {
-    return new Misfits.Misfit(misfit.table(), shard, key(misfit.key()), misfit.reason(), rule(misfit));
+    return new Misfits.Misfit(
+        misfit.table(), shard, key(misfit.key()), misfit.reason(), rule(misfit));
   }
 
   /** Says what a row breaks. The message of an expression that failed may quote its values. */
   static String rule(Misfit misfit) {
-    return  NAMING_A_RULE.contains(misfit.state())
+    return NAMING_A_RULE.contains(misfit.state())
         ? misfit.reason()
-        : "%s (%s)".formatted(misfit.state().name().toLowerCase(Locale.ROOT).replace('_', ' '), misfit.state().code());
+        : "%s (%s)"
+            .formatted(
+                misfit.state().name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                misfit.state().code());
   }
 
   public static Map<String, Object> key(List<Misfit.KeyPart> parts) {

@@ -21,7 +21,8 @@ public final class Redaction {
   public static final String FILL = " The same fill as a USING: ";
 
   private static final Pattern QUOTING =
-      Pattern.compile("(" + Pattern.quote(EXAMPLE) + "|" + Pattern.quote(FILL) + ").*", Pattern.DOTALL);
+      Pattern.compile(
+          "(" + Pattern.quote(EXAMPLE) + "|" + Pattern.quote(FILL) + ").*", Pattern.DOTALL);
 
   private Redaction() {}
 

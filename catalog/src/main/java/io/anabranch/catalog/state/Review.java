@@ -17,13 +17,15 @@ import org.jspecify.annotations.Nullable;
  * @param repeats a sentence for each rewrite that an earlier merge made too
  * @param rows null if the branch cluster did not answer
  * @param waivingUsers whose requests added a waiver; null if there is none
- * @param namedHistory the tables that its request named as a migration tool's; null if there is none
+ * @param namedHistory the tables that its request named as a migration tool's; null if there is
+ *     none
  */
 public record Review(
     Set<Waiver> waived,
     List<String> repeats,
     @Nullable Rows rows,
-    @Nullable Set<String> waivingUsers, @Nullable Set<String> namedHistory) {
+    @Nullable Set<String> waivingUsers,
+    @Nullable Set<String> namedHistory) {
   /** Stands for the review of a merge that was refused, or requested by an older version. */
   public static final Review NONE = new Review(Set.of(), List.of(), Rows.NONE, null, null);
 
@@ -33,7 +35,8 @@ public record Review(
   /**
    * What the branch's shards last said of its rows.
    *
-   * @param backfills a sentence for each of the first tables in which a migration's rows stay behind
+   * @param backfills a sentence for each of the first tables in which a migration's rows stay
+   *     behind
    * @param misfits the first of them
    * @param lostHistory the tables that have had no own rows since a reset, of which any may be a
    *     migration tool's; null if there are none
@@ -44,7 +47,8 @@ public record Review(
       List<String> backfills,
       long misfitCount,
       List<Failure.ShardMisfit> misfits,
-      @Nullable List<String> lostHistory, @Nullable List<LeftRows> left) {
+      @Nullable List<String> lostHistory,
+      @Nullable List<LeftRows> left) {
     public static final Rows NONE = new Rows(List.of(), List.of(), 0, List.of(), null, null);
 
     /** Returns what is left after a reset that discarded own rows of these history tables. */
@@ -109,7 +113,9 @@ public record Review(
     List<String> warnings = new ArrayList<>(repeats);
     historyTables().stream()
         .sorted()
-        .map("The request names %s as a migration tool's table, so its rows are not checked."::formatted)
+        .map(
+            "The request names %s as a migration tool's table, so its rows are not checked."
+                ::formatted)
         .forEach(warnings::add);
     if (rows == null) {
       warnings.add("The branch cluster did not answer, so the branch's rows were not looked at.");

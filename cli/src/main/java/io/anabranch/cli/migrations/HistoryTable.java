@@ -9,7 +9,7 @@ import io.anabranch.api.ApiException;
 import io.anabranch.api.Json;
 import io.anabranch.api.Problem;
 import io.anabranch.api.Recordings.Mark;
-import io.anabranch.model.schema.MigrationTables;
+import io.anabranch.base.MigrationTables;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;

@@ -130,8 +130,7 @@ final class InsertPlanner {
             : execution -> insertion.atOnce(execution, rows.open(execution)));
   }
 
-  private record Insertion(
-      RowBatch.Target target, ShardStep step, @Nullable Mover mover) {
+  private record Insertion(RowBatch.Target target, ShardStep step, @Nullable Mover mover) {
     Outcome atOnce(Execution execution, RowSource rows) {
       RowBatch batch = new RowBatch(target, Exchange.of(execution).shardCount());
       rows.drain(row -> {

@@ -44,14 +44,16 @@ final class KeylessUpdates {
       ShardStep step,
       Execution execution,
       Map<Integer, Arguments> routed,
-      Table table, Access access, List<Assignment> assignments) {
-    if (!isOnBranch(execution)
-        || access.isByFullKey() || routed.isEmpty()) {
+      Table table,
+      Access access,
+      List<Assignment> assignments) {
+    if (!isOnBranch(execution) || access.isByFullKey() || routed.isEmpty()) {
       return step.run(execution, routed);
     }
     Transaction transaction = Exchange.of(execution).session().work().transaction();
     Result result = step.run(execution, routed);
-    transaction.note(Collections.min(routed.keySet()), describe(table, access, assignments, execution));
+    transaction.note(
+        Collections.min(routed.keySet()), describe(table, access, assignments, execution));
     return result;
   }
 
@@ -123,7 +125,10 @@ final class KeylessUpdates {
     List<Expr> given =
         conditions.stream().map(row::stored).filter(slots::readsOnlyParameters).toList();
     return new Access(new AccessChooser(table, given).choose(List.of(), false)).isByFullKey()
-        ? List.of() : List.of(new KeylessUpdate(table.id(), assignments.stream().map(Assignment::column).collect(toSet()), null));
+        ? List.of()
+        : List.of(
+            new KeylessUpdate(
+                table.id(), assignments.stream().map(Assignment::column).collect(toSet()), null));
   }
 
   /**

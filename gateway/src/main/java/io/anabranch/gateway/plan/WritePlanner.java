@@ -83,12 +83,7 @@ final class WritePlanner {
         List.of(),
         execution -> {
           Map<Integer, Arguments> routed = access.route(execution, step.arguments(execution));
-          Result result =
-              KeylessUpdates.run(
-                  step,
-                  execution,
-                  routed,
-                  table, access, assignments);
+          Result result = KeylessUpdates.run(step, execution, routed, table, access, assignments);
           RowSource rows = ShardStep.rows(execution, result, RowOrder.NONE);
           if (mover != null) {
             mover.move(execution, result.moved());

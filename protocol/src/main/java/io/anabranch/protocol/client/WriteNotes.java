@@ -3,9 +3,9 @@ package io.anabranch.protocol.client;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Wire;
-import io.anabranch.model.schema.MigrationTables;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.schema.TablePurpose;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.OwnWriteRequests.HistoryWrite;
@@ -56,7 +56,10 @@ final class WriteNotes {
   }
 
   private static boolean isHistory(Schema schema, TableId table) {
-    return schema.findTable(table).filter(MigrationTables::isHistory).isPresent();
+    return schema
+        .findTable(table)
+        .filter(found -> TablePurpose.of(found) == TablePurpose.HISTORY)
+        .isPresent();
   }
 
   /** Notes a locking statement that has met some rows. */
@@ -104,9 +107,13 @@ final class WriteNotes {
   private void sendHistory(Schema schema, Set<TableId> tables, boolean withDdl) {
     if (tables.stream().anyMatch(table -> isHistory(schema, table))) {
       long mark =
-          Hashing.sha256().hashBytes(Wire.encode(TransactionId.class, transaction).array()).asLong();
-      var request = new NoteHistory(database.id(), new HistoryWrite(mark, Set.copyOf(tables), withDdl));
-      var calls = database.shards().stream().map(shard -> cluster.router().call(shard, request)).toList();
+          Hashing.sha256()
+              .hashBytes(Wire.encode(TransactionId.class, transaction).array())
+              .asLong();
+      var request =
+          new NoteHistory(database.id(), new HistoryWrite(mark, Set.copyOf(tables), withDdl));
+      var calls =
+          database.shards().stream().map(shard -> cluster.router().call(shard, request)).toList();
       calls.forEach(cluster::await);
     }
   }

@@ -114,7 +114,8 @@ class MigrationToolsTest {
 
   @ParameterizedTest
   @CsvSource({"DJANGO, shop/migrations", "ALEMBIC, revisions/versions"})
-  void aToolsDataMigrationIsNeitherMergedNorRecordedUnasked(Migrator tool, String migrations) throws Exception {
+  void aToolsDataMigrationIsNeitherMergedNorRecordedUnasked(Migrator tool, String migrations)
+      throws Exception {
     Path project = folder.resolve("data-" + tool.label());
     tool.install(project, false);
     tool.migrate(cluster.url(branch("base")), project);
@@ -541,7 +542,8 @@ class MigrationToolsTest {
     cluster.execute(branch("memo"), "ALTER TABLE invoices ADD memo int", listing.formatted("memo"));
     cluster.execute(
         branch("tax"),
-        "ALTER TABLE rates " + (how.equals("by a rewrite") ? "ALTER tax TYPE int USING tax / 2" : "ADD due int"),
+        "ALTER TABLE rates "
+            + (how.equals("by a rewrite") ? "ALTER tax TYPE int USING tax / 2" : "ADD due int"),
         listing.formatted("tax"));
     merge("tax");
     if (how.equals("before the recording")) {
@@ -552,8 +554,11 @@ class MigrationToolsTest {
     switch (how) {
       case "by an approver" -> {
         var approver = new HashMap<>(cluster.environment());
-        approver.put("ANABRANCH_TOKEN", cluster.ok("user", "add", "ann", "--role", "approver").get("token").asText());
-        assertThat(CommandLine.run(approver, List.of("branch", "rebase", "memo")).exitCode()).isZero();
+        approver.put(
+            "ANABRANCH_TOKEN",
+            cluster.ok("user", "add", "ann", "--role", "approver").get("token").asText());
+        assertThat(CommandLine.run(approver, List.of("branch", "rebase", "memo")).exitCode())
+            .isZero();
       }
       case "by its merge" -> {
         merge("memo");
@@ -562,7 +567,9 @@ class MigrationToolsTest {
       default -> api.waitForBranch("memo");
     }
 
-    assertThat(cluster.query("memo", "SELECT installed_rank, version FROM flyway_schema_history ORDER BY 1"))
+    assertThat(
+            cluster.query(
+                "memo", "SELECT installed_rank, version FROM flyway_schema_history ORDER BY 1"))
         .containsExactly("1|memo", "2|tax");
   }
 

@@ -1,4 +1,4 @@
-package io.anabranch.model.schema;
+package io.anabranch.base;
 
 import java.util.List;
 import java.util.Locale;
@@ -39,8 +39,17 @@ public final class MigrationTables {
 
   /** Locks and logs, and what Django fills by itself in every database that it migrates. */
   private static final Set<String> BOOKKEEPING =
-      Set.of("_yoyo_log", "_yoyo_version", "adonis_schema_versions", "ar_internal_metadata", "auth_permission",
-          "databasechangeloglock", "django_content_type", "knex_migrations_lock", "kysely_migration_lock", "yoyo_lock");
+      Set.of(
+          "_yoyo_log",
+          "_yoyo_version",
+          "adonis_schema_versions",
+          "ar_internal_metadata",
+          "auth_permission",
+          "databasechangeloglock",
+          "django_content_type",
+          "knex_migrations_lock",
+          "kysely_migration_lock",
+          "yoyo_lock");
 
   /** The columns of "migrations" in TypeORM, Laravel and db-migrate. */
   private static final Set<Set<String>> GENERIC_LAYOUTS =
@@ -51,15 +60,8 @@ public final class MigrationTables {
 
   private MigrationTables() {}
 
-  /** Returns whether a tool lists its migrations in the table. */
-  public static boolean isHistory(Table table) {
-    return isKnown(table.name())
-        && !mayHoldOtherData(table.name(), table.columns().stream().map(Column::name).toList());
-  }
-
-  /** Returns whether the table is a tool's own, and so holds none of the application's data. */
-  public static boolean belongsToTool(Table table) {
-    return isHistory(table) || BOOKKEEPING.contains(table.name().toLowerCase(Locale.ROOT));
+  public static boolean isBookkeeping(String table) {
+    return BOOKKEEPING.contains(table.toLowerCase(Locale.ROOT));
   }
 
   /** Several tools call their table "migrations", and so may an application. */
