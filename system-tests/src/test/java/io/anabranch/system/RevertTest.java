@@ -231,6 +231,24 @@ class RevertTest {
   }
 
   @Test
+  void anOpenTransactionGoesOnWritingAfterTheRevertOfNewTypes() throws SQLException {
+    run(
+        PRODUCTION,
+        "CREATE TABLE @ (id int PRIMARY KEY, n int, code smallint)",
+        "INSERT INTO @ VALUES (1, 0, 0)");
+    merge(
+        "ALTER TABLE @ ALTER n TYPE bigint, ALTER code TYPE bigint",
+        "ALTER TABLE @ ALTER code TYPE text");
+    try (Connection open = cluster.connect(PRODUCTION);
+        var statement = open.createStatement()) {
+      statement.execute("BEGIN; UPDATE " + name + " SET n = 1, code = '2'");
+      cluster.ok("merge", "revert", name);
+      statement.execute("INSERT INTO " + name + " VALUES (2, 3, '4'); COMMIT");
+    }
+    assertThat(read("SELECT * FROM @ ORDER BY id")).containsExactly("1|1|2", "2|3|4");
+  }
+
+  @Test
   void theChanceEndsWithAFinishALaterMergeOrItsTime() throws SQLException {
     run(
         PRODUCTION,

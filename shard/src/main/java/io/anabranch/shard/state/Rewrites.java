@@ -96,7 +96,17 @@ public final class Rewrites {
 
   /** Returns whether the value is the column's own, as an assignment would convert it. */
   private static boolean isAssigned(Expr value, ColumnId column) {
-    return Conversions.isWidening(value instanceof Expr.Cast cast ? cast.operand() : value, column);
+    return isOwnOrFails(value instanceof Expr.Cast cast ? cast.operand() : value, column);
+  }
+
+  private static boolean isOwnOrFails(Expr value, ColumnId column) {
+    return switch (Conversions.unwidened(value)) {
+      case Expr.ColumnRef reference -> reference.column().equals(column);
+      case Expr.ExactCast cast -> isOwnOrFails(cast.operand(), column);
+      case Expr.Cast cast when cast.type().isInteger() && cast.operand().type().isInteger() ->
+          isOwnOrFails(cast.operand(), column);
+      default -> false;
+    };
   }
 
   private static boolean isDefault(Expr value, Column column) {

@@ -127,7 +127,7 @@ record Branch(
       Unmodelled.when(
           merge.edits().stream()
               .anyMatch(edit -> edit instanceof Edit.DropTable || edit instanceof Edit.DropColumn),
-          "a branch that should both stand still and get dropped values back");
+          "a paused branch that may lack dropped values");
       source =
           Unmodelled.ifNull(
               source

@@ -115,9 +115,7 @@ final class Merging {
     for (String other : state.branches().keySet()) {
       states = states.stream().flatMap(each -> each.feeding(other).stream()).toList();
     }
-    return states.stream()
-        .map(each -> Outcome.done(KnownIssues.afterRevertOf(merge, each)))
-        .toList();
+    return states.stream().map(Outcome::done).toList();
   }
 
   static Outcome finish(String name, State state) {
