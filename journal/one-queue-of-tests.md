@@ -29,12 +29,34 @@ Compiling everything without Error Prone took 17 s of wall time. Error Prone too
 ## What was chosen
 
 One quick build, and then every test class, script and module is a job in a queue, the longest first (`scripts/stages`). Error Prone runs beside them, into a folder
-of its own. The simulation runs three classes at a time at nice 19, since several have fewer seeds than the machine has cores.
+of its own. The simulation runs more than one class at a time at nice 19, since several have fewer seeds than the machine has cores.
 
 The tests' commands use the archive. Tests with little data run their nodes on the first tier, as the checker always has. Tests of limits, faults and times keep the
 product's own options, as do all regression scripts, since some of those measure memory that the compiler takes.
 
 The first `.ci/seconds` was a guess from the number of clusters that each class starts.
+
+## The first whole run
+
+One run of `07e079f6` on 32 cores, with 16 jobs in real time and three of the simulation, took **19.8 minutes**, against 27 before with fewer tests. The goal of 15 is **missed**.
+One other build and test ran beside its first 13 minutes.
+
+| stage | jobs | summed | longest |
+| --- | --- | --- | --- |
+| Build | 2 | 27 s | |
+| Static | 3 | 812 s | Error Prone, 703 s |
+| Simulation | 22 | 3,230 s | `ClusterSimulationTest`, 1,008 s |
+| Faults | 1 | 806 s | |
+| System | 80 | 13,920 s | `MigrationToolsTest`, 794 s |
+| Regressions | 42 | 1,571 s | 109 s |
+| Unit | 17 | 880 s | `catalog`, 286 s |
+
+We had guessed that idle tails were the cost. But the processors were under 2% idle whenever we looked, so no order of jobs can save five minutes. In the last nine minutes, samples of each JVM gave 7,900 s of processor time to
+760 nodes, 3,900 s to the simulation and 1,200 s to the tests' own JVMs. That is about 10 s for a node, and the table above has 5 to 7 s for a start alone. So the next thing to try is an archive of classes for nodes.
+
+The load reached 250, and two fault tests failed. Since a steady run matters more, the queue now has 12 places, as many as Maven had, and the simulation two.
+
+A second reading found two holes. A JVM that exits with status 0 in mid-run passed, where Surefire had noticed; a job now also needs its report. And an abstract class named `*Test` would have failed as a job with no tests.
 
 ## What was not
 
