@@ -158,7 +158,7 @@ class MisfitsTest {
     branch.execute(
         sql("UPDATE @ SET v = '0' WHERE v IS NULL"), sql("ALTER TABLE @ ALTER v SET NOT NULL"));
     assertThat(branch.rows(name)).contains("1|3|0");
-    cluster.ok("merge", "request", name);
+    cluster.ok("merge", "request", name, "--without-rows");
     cluster.ok("merge", "approve", name);
     assertThat(cluster.run("merge", "apply", name).exitCode()).isEqualTo(3);
     cluster.ok("merge", "cancel", name);
