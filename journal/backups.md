@@ -37,6 +37,15 @@ Expiry counts the time that the backup has run, on monotonic clocks. By the wall
 
 The trees' ids follow from the restore's id. With fixed ids, a replica could have taken trees that a failed restore to another time had left. A replica that lacks them at that entry asks for a snapshot.
 
+A replica that moves takes no staged trees along. When `config apply` moved the only replica between the rebuild and that entry, nobody had them, and the shard never answered again.
+The new cluster is empty, so a move has no hurry: each command now refuses while the other is under way.
+
+## Stopping
+
+At first `stop` ended the backup at once, without the last three seconds of writes. But people stop a backup just before they delete the cluster.
+A wait inside the request would not survive a failover, and a client gives a request up after three seconds. A wait in the command line would leave out users of the API.
+So `stopping` is a logged state, which the leader ends once it has saved a moment that holds the highest stamp of then. A broken backup must be stoppable too, so a lasting problem ends it as `cut_short`.
+
 ## What went wrong
 
 - An index's name first held only its earliest time. A clock that jumps back inside one index then hides that index's other moments from the search. Names now hold both ends.

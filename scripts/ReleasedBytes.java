@@ -25,7 +25,7 @@ class ReleasedBytes {
   static final String STORED =
       """
       model.change.SchemaChange net.Done net.files.FileManifest
-      node.DataFolder$Addresses node.DataFolder$Label
+      node.DataFolder$Addresses node.FolderLabel$Label node.LayoutFile$Saved
       raft.log.BallotFile$Slot raft.log.Segment$Header
       store.build.BulkLoad$Plan store.build.Product store.build.Verifier$Moment
       store.log.ChangeLog$Stored store.tree.Build store.tree.Effort store.tree.Freeze

@@ -17,7 +17,11 @@ public final class Backups {
     NONE,
     STARTING,
     RUNNING,
-    STOPPED
+    STOPPING,
+    STOPPED,
+
+    /** It has stopped without the latest writes, which could not be saved. */
+    CUT_SHORT
   }
 
   /** The times that can be restored, and what is wrong, if anything. */

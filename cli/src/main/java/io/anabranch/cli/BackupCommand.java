@@ -88,9 +88,24 @@ final class BackupCommand extends Subcommand {
     return sound ? ExitCode.DONE : ExitCode.DIFFERENT;
   }
 
-  @Command(name = "stop", description = "End the backup, and keep its files.")
-  void stop() {
-    tool.print(tool.client().stopBackup(), BackupCommand::describe);
+  @Command(
+      name = "stop",
+      description = "Save the latest writes, end the backup, and keep its files.")
+  int stop() {
+    ApiClient client = tool.client();
+    Backups.Status status = client.stopBackup();
+    try (var progress = tool.progress()) {
+      for (; status.state() == Backups.State.STOPPING; status = client.backupStatus()) {
+        progress.update(
+            Objects.requireNonNullElse(status.problem(), "saving the latest writes"),
+            0,
+            0,
+            Operation.Unit.BYTES);
+        Uninterruptibles.sleepUninterruptibly(POLL);
+      }
+    }
+    tool.print(status, BackupCommand::describe);
+    return status.state() == Backups.State.STOPPED ? ExitCode.DONE : ExitCode.FAILED;
   }
 
   /** A relative path means something only to a cluster on this machine. */
@@ -105,7 +120,11 @@ final class BackupCommand extends Subcommand {
       return "There is no backup.";
     }
     return "The backup to %s is %s.\n"
-            .formatted(status.location(), status.state().name().toLowerCase(Locale.ROOT))
+            .formatted(
+                status.location(),
+                status.state() == Backups.State.CUT_SHORT
+                    ? "stopped, but the latest writes could not be saved"
+                    : status.state().name().toLowerCase(Locale.ROOT))
         + (status.latest() == null
             ? "No time is known to be restorable."
             : "It can restore any time from %s to %s."

@@ -79,7 +79,7 @@ public final class Archive {
                         : "")));
   }
 
-  private Optional<Label> findLabel() {
+  public Optional<Label> findLabel() {
     Optional<Label> label = find(Names.LABEL).map(bytes -> Wire.decodeStart(Label.class, bytes));
     if (label.isPresent() && label.get().format() > Label.FORMAT) {
       throw unfit("the backup in " + location + " was made by a later version of Anabranch");

@@ -44,6 +44,11 @@ public final class Archiver {
   private static final Duration LONGEST_SILENT_DELAY = Duration.ofSeconds(30);
   private static final Duration AFTER_FAILED_SWEEP = Duration.ofSeconds(30);
 
+  /** It outlasts a failover. */
+  private static final Duration PATIENCE_AT_STOP = Duration.ofSeconds(15);
+
+  private static final Duration CHECK_AT_STOP = Duration.ofMillis(100);
+
   private final BackupId backup;
   private final long startNumber;
   private final Replicas replicas;
@@ -57,7 +62,7 @@ public final class Archiver {
   private volatile @Nullable String gap;
   private volatile @Nullable String sweepFailure;
   private volatile long savedAtNanos;
-  private boolean resumed;
+  private volatile boolean resumed;
   private @Nullable Run run;
   private Map<Bytes, Blob> lastRecords = Map.of();
   private List<IndexFile> swept = List.of();
@@ -111,6 +116,41 @@ public final class Archiver {
                     "nothing has been saved for %d s: the store is slow, or a large transaction is being committed"
                         .formatted(delay().toSeconds()))
                 : Optional.empty());
+  }
+
+  /**
+   * Waits until all that has been acknowledged is saved. Returns false instead if there is no base
+   * yet, or a problem that lasts.
+   */
+  public boolean catchUp() {
+    long asked = scheduler.nanos();
+    long soundAt = asked;
+    Optional<Long> stamp = Optional.empty();
+    while (host.isWanted()
+        && (!resumed || hasBegun())
+        && scheduler.nanos() - soundAt < PATIENCE_AT_STOP.toNanos()) {
+      stamp = stamp.or(this::highestStamp);
+      if (savedAtNanos > asked && stamp.filter(this::holds).isPresent()) {
+        return true;
+      }
+      if (resumed && stamp.isPresent() && problem().isEmpty()) {
+        soundAt = scheduler.nanos();
+      }
+      scheduler.sleep(CHECK_AT_STOP);
+    }
+    return false;
+  }
+
+  private boolean holds(long stamp) {
+    return coverage().filter(held -> held.newest().points().getLast().stamp() >= stamp).isPresent();
+  }
+
+  private Optional<Long> highestStamp() {
+    try {
+      return Optional.of(new MomentMaker(replicas.router(), scheduler).highestStamp());
+    } catch (SqlException | CallException _) {
+      return Optional.empty();
+    }
   }
 
   private void repeat(String name, Runnable step) {
@@ -178,6 +218,10 @@ public final class Archiver {
   private void resume(Archive archive) {
     Coverage held = Coverage.read(archive).orElse(null);
     coverage = held;
+    if (held != null) {
+      // A catalog that was put back from an older copy would name new files as these are named.
+      host.skipNumbersThrough(held.beginnings().getLast().generation());
+    }
     if (held != null && hasBegun()) {
       IndexFile last = held.newestFile();
       run =

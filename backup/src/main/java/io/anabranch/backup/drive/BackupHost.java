@@ -23,6 +23,9 @@ public interface BackupHost {
   /** Returns a number above all that any leader has given. */
   long nextNumber();
 
+  /** Makes every later number higher than this one. */
+  void skipNumbersThrough(long used);
+
   /**
    * Returns the records as they are now, unless production's schema has another version in them.
    */

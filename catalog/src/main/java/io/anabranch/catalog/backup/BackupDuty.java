@@ -12,6 +12,9 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.state.BackupState;
+import io.anabranch.catalog.state.BackupState.Stage;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.net.Done;
 import io.micrometer.core.instrument.Counter;
@@ -92,10 +95,19 @@ public final class BackupDuty {
     var archiver = new Archiver(backup.id(), backup.number(), replicasOf(leader), host, deletions);
     driven = new Driven(backup, archiver);
     archiver.start();
-    while (host.isWanted()) {
-      term.awaitUntil(state -> !host.isWanted(state), LONG_WAIT);
+    while (stopping(term.state()).isEmpty()) {
+      term.awaitUntil(state -> stopping(state).isPresent(), LONG_WAIT);
     }
+    Stage end = archiver.catchUp() ? Stage.STOPPED : Stage.CUT_SHORT;
+    term.update(draft -> {
+      BackupState.Backup ended = stopping(draft.state()).orElseThrow().with(end);
+      draft.add(new Edit.PutBackups(draft.state().backups().with(ended)));
+    });
     driven = null;
+  }
+
+  private static Optional<BackupState.Backup> stopping(CatalogState state) {
+    return state.backups().running().filter(backup -> backup.stage() == Stage.STOPPING);
   }
 
   public Backups.Status status() {
@@ -147,7 +159,12 @@ public final class BackupDuty {
     boolean begun = coverage.filter(held -> held.reaches(backup.number())).isPresent();
     Backups.State whileRunning = begun ? Backups.State.RUNNING : Backups.State.STARTING;
     return new Backups.Status(
-        backup.running() ? whileRunning : Backups.State.STOPPED,
+        switch (backup.stage()) {
+          case RUNNING -> whileRunning;
+          case STOPPING -> Backups.State.STOPPING;
+          case STOPPED -> Backups.State.STOPPED;
+          case CUT_SHORT -> Backups.State.CUT_SHORT;
+        },
         backup.id().location().toString(),
         coverage.map(held -> held.earliest().toString()).orElse(null),
         coverage.map(held -> held.latest().toString()).orElse(null),

@@ -79,6 +79,11 @@ final class CatalogHost implements BackupHost {
   }
 
   @Override
+  public void skipNumbersThrough(long used) {
+    term.skipNumbersThrough(used);
+  }
+
+  @Override
   public Optional<Records> records(long schemaVersion) {
     term.confirm();
     CatalogState state = term.state();

@@ -57,9 +57,7 @@ public final class MoveDriver {
         layouts.post(layout);
         postedEpoch = layout.epoch();
       }
-      boolean busy =
-          layout.shards().stream()
-              .anyMatch(shard -> shard.move() != null || !shard.arriving().isEmpty());
+      boolean busy = layout.shards().stream().anyMatch(ShardLayout::isMoving);
       if (busy) {
         Map<Integer, Membership> reached = askLeaders(layout);
         layouts.update(

@@ -21,6 +21,9 @@ import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Restore;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.layout.ClusterLayout;
+import io.anabranch.net.layout.ShardLayout;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
@@ -58,7 +61,15 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
     }
     var id = new BackupId(location, leader.term().decide(draft -> ownerFor(draft, location)));
     try {
-      Archive.at(location).claim(id.owner(), leader.production().count());
+      Archive archive = Archive.at(location);
+      // With a new label it would go on, and count on all that it had sent.
+      if (runningAt(leader.term().state(), location).isPresent() && archive.findLabel().isEmpty()) {
+        throw Guards.refused(
+            "the running backup's files are gone from "
+                + location
+                + "; bring them back, or first run: anabranch backup stop");
+      }
+      archive.claim(id.owner(), leader.production().count());
     } catch (SqlException e) {
       throw e.state() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
           ? Guards.refused(e.getMessage())
@@ -73,7 +84,7 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
                   running.map(Backup::number).orElseGet(draft::nextNumber),
                   id,
                   keep.or(() -> running.map(Backup::keep)).orElse(DEFAULT_KEEP),
-                  true);
+                  BackupState.Stage.RUNNING);
           draft.add(new Edit.PutBackups(draft.state().backups().with(backup)));
           audit(
               draft,
@@ -101,6 +112,9 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
   private static Optional<Backup> runningAt(CatalogState state, Location location) {
     Guards.requireNoRestore(state);
     Optional<Backup> running = state.backups().running();
+    if (running.isPresent() && running.get().stage() == BackupState.Stage.STOPPING) {
+      throw Guards.refused("the backup is being stopped; try again once it has");
+    }
     if (running.isPresent() && !running.get().id().location().equals(location)) {
       throw stillRunning(running.get());
     }
@@ -117,9 +131,9 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
         leader.term(),
         draft -> {
           Backup backup = last(draft.state());
-          if (backup.running()) {
-            var stopped = new Backup(backup.number(), backup.id(), backup.keep(), false);
-            draft.add(new Edit.PutBackups(draft.state().backups().with(stopped)));
+          if (backup.stage() == BackupState.Stage.RUNNING) {
+            Backup stopping = backup.with(BackupState.Stage.STOPPING);
+            draft.add(new Edit.PutBackups(draft.state().backups().with(stopping)));
             audit(draft, caller, "backup.stop", backup.id().location().toString());
           }
           return 0;
@@ -168,6 +182,7 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
             return same.get().id();
           }
           requireEmpty(draft.state());
+          requireNoMove(draft.state());
           var restore =
               new Restore(
                   draft.nextNumber(), caller.name(), location, wanted, new Restore.Choosing());
@@ -186,6 +201,15 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
     }
     if (state.backups().running().isPresent()) {
       throw stillRunning(state.backups().running().get());
+    }
+  }
+
+  /** A replica that moves leaves its rebuilt tables behind, so a shard could end up with none. */
+  private static void requireNoMove(CatalogState state) {
+    ClusterLayout layout = state.machines().layout();
+    if (layout != null
+        && layout.shardsOf(NodeKind.PRODUCTION_SHARD).stream().anyMatch(ShardLayout::isMoving)) {
+      throw Guards.refused("production's replicas are being moved; try again once they have been");
     }
   }
 

@@ -53,6 +53,7 @@ final class ConfigCommands {
     caller.once(
         term,
         draft -> {
+          Guards.requireNoRestore(draft.state());
           Set<String> before =
               new TreeSet<>(names(layouts.latest().machines().stream().map(Machine::id)));
           Set<String> after = new TreeSet<>(names(wanted.stream().map(Machine::id)));
@@ -74,7 +75,7 @@ final class ConfigCommands {
     var moves = new ArrayList<MoveList.Move>();
     for (int place = 0; place < layout.shards().size(); place++) {
       ShardLayout shard = layout.shards().get(place);
-      if (shard.move() != null || !shard.arriving().isEmpty()) {
+      if (shard.isMoving()) {
         moves.add(
             new MoveList.Move(
                 place < layout.shardCount() ? Cluster.PRODUCTION : Cluster.BRANCH,

@@ -1,6 +1,7 @@
 package io.anabranch.catalog.state;
 
 import io.anabranch.backup.archive.BackupId;
+import io.anabranch.base.WireTag;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
@@ -22,7 +23,32 @@ public record BackupState(
    *
    * @param number the catalog's when it was started
    */
-  public record Backup(long number, BackupId id, Duration keep, boolean running) {}
+  public record Backup(long number, BackupId id, Duration keep, Stage stage) {
+    public Backup with(Stage next) {
+      return new Backup(number, id, keep, next);
+    }
+
+    private boolean running() {
+      return stage == Stage.RUNNING || stage == Stage.STOPPING;
+    }
+  }
+
+  /** Where a backup is in its life. */
+  public enum Stage {
+    @WireTag(0xbac030)
+    RUNNING,
+
+    /** It runs until it has saved one more moment. */
+    @WireTag(0xbac031)
+    STOPPING,
+
+    @WireTag(0xbac032)
+    STOPPED,
+
+    /** It stopped without that moment. */
+    @WireTag(0xbac033)
+    CUT_SHORT
+  }
 
   public BackupState with(Backup next) {
     return new BackupState(owner, next, restore);

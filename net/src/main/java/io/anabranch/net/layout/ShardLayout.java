@@ -41,6 +41,11 @@ public record ShardLayout(Membership settled, List<NodeId> planned, @Nullable Mo
     return settled.voters().stream().filter(node -> !planned.contains(node)).toList();
   }
 
+  /** Returns whether a move is under way or planned. */
+  public boolean isMoving() {
+    return move != null || !arriving().isEmpty();
+  }
+
   public ShardLayout withPlan(List<NodeId> nodes) {
     return new ShardLayout(settled, List.copyOf(nodes), move);
   }
