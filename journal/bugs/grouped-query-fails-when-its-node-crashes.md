@@ -11,3 +11,5 @@
 **Test.** The script, which `./check` runs.
 
 **Left.** Groups that are read after the first row was sent, as in a later part of a `UNION ALL`, still give `40001`.
+
+**It came back** with the algebra, whose `DISTINCT` gave each row as it first came, so that a row had been sent before the crash. The script caught it. A `DISTINCT` that shards help with now reads them to the end first.

@@ -57,3 +57,14 @@ UPDATE wc SET v = wc.v + wa.id FROM wa WHERE wa.id = wc.v RETURNING *
 UPDATE wc SET id = wa.id FROM wa WHERE wa.id = wc.v RETURNING wc.*
 SELECT * FROM wc NATURAL JOIN wc d FOR UPDATE
 DELETE FROM wc USING wc d WHERE d.id = wc.v
+
+-- Such a table shows no row id in the transaction that creates it
+BEGIN
+CREATE TABLE wd (id int, v int)
+INSERT INTO wd VALUES (1, 2), (1, 2) RETURNING *
+INSERT INTO wd SELECT * FROM wd
+UPDATE wd SET v = 3 RETURNING wd.*
+SELECT DISTINCT * FROM wd
+SELECT count(*) FROM wd NATURAL JOIN wd other
+COMMIT
+SELECT * FROM wd

@@ -88,3 +88,7 @@ SELECT count(*), sum(b.other) FROM jwide a LEFT JOIN jwide b ON b.id = a.other
 SELECT count(*) FROM (SELECT filler FROM jwide UNION SELECT filler FROM jwide) u
 SELECT count(*) FROM jwide WHERE other || repeat('x', 2000) NOT IN (SELECT filler FROM jwide)
 SELECT sum(length(before)), max(total) FROM (SELECT lag(filler, 4000) OVER w AS before, sum(other) OVER w AS total FROM jwide WINDOW w AS (ORDER BY id)) s
+
+-- A condition over EXCEPT meets only the rows that remain
+SELECT * FROM (SELECT 1.0 AS n EXCEPT SELECT 1.00) s WHERE n::text = '1.0'
+SELECT * FROM (SELECT g FROM generate_series(0, 3) g EXCEPT SELECT 0) s WHERE 6 / g > 2

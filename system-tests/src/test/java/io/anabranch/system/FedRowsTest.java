@@ -86,6 +86,20 @@ class FedRowsTest {
     assertThat(rows("renumbered")).containsExactly("1|10|1", "3|30|1", "4|40|1", "7|20|1");
   }
 
+  @Test
+  void aLockingCursorSkipsOnlyTheRowsThatItsOwnTransactionChanged() throws Exception {
+    create("fetched", false);
+    try (Connection reader =
+            open("fetched", "DECLARE c CURSOR FOR SELECT id FROM fetched ORDER BY id FOR UPDATE");
+        Statement own = reader.createStatement()) {
+      own.execute("DELETE FROM fetched WHERE id = 2");
+      cluster.execute(
+          PRODUCTION, "DELETE FROM fetched WHERE id = 3", "UPDATE fetched SET id = 9 WHERE id = 4");
+      cluster.ok("branch", "wait", "fetched");
+      assertThat(ids(reader, "FETCH ALL c")).containsExactly(1, 3, 4);
+    }
+  }
+
   /** Makes a table, and a branch of the same name. */
   private static void create(String t, boolean ownKey) throws SQLException {
     cluster.execute(

@@ -151,6 +151,11 @@ public final class Exchange implements Execution.Host {
   }
 
   @Override
+  public long freeScratchBytes() {
+    return scratch().toFile().getUsableSpace();
+  }
+
+  @Override
   public long nanos() {
     return session.services().scheduler().nanos();
   }

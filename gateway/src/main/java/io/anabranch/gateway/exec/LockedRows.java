@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a FOR UPDATE. As in PostgreSQL, a cursor skips those that its own transaction has
- * changed before they are read.
+ * changed before they are read. A row may be gone without that: no lock holds up a branch's feed.
  */
 public final class LockedRows implements RowSource {
   private static final int MOST_ROWS_AHEAD = 512;
@@ -41,7 +41,7 @@ public final class LockedRows implements RowSource {
   private final int mostRowsAhead;
 
   private final Deque<List<Object>> ahead = new ArrayDeque<>();
-  private final Set<Bytes> unchanged = new HashSet<>();
+  private final Set<Bytes> changed = new HashSet<>();
   private int checkedRows;
   private int checkedAt;
   private int nextCheckRows;
@@ -96,7 +96,7 @@ public final class LockedRows implements RowSource {
       }
       List<Object> row = ahead.isEmpty() ? rows.next() : ahead.poll();
       checkedRows--;
-      if (row == null || !mayBeChanged || unchanged.contains(encode(keyOf(row)))) {
+      if (row == null || !mayBeChanged || !changed.contains(encode(keyOf(row)))) {
         return row;
       }
     }
@@ -120,14 +120,14 @@ public final class LockedRows implements RowSource {
       bytes += RowSizes.of(row);
     }
     checkedRows = Math.min(ahead.size(), nextCheckRows);
-    unchanged.clear();
+    changed.clear();
     ShardStep.byShard(execution, table, ahead.stream().limit(checkedRows).map(this::keyOf).toList())
-        .forEach(this::findUnchanged);
+        .forEach(this::findChanged);
     checkedAt = work.mark();
   }
 
   /** It is planned anew, since a swap that keeps the keys may have come since the query began. */
-  private void findUnchanged(int shard, List<Bytes> keys) {
+  private void findChanged(int shard, List<Bytes> keys) {
     while (true) {
       Schema schema = Exchange.of(execution).session().database().schema();
       Table now = schema.findTable(table.id()).orElseThrow(StatementRequests::transactionLost);
@@ -146,7 +146,7 @@ public final class LockedRows implements RowSource {
       try (Result result = work.execute(step.plan(), Map.of(shard, arguments), null)) {
         KeyCodec codec = KeyCodec.forKey(now.layout());
         RowSource found = result.streams().getFirst()::next;
-        found.drain(key -> unchanged.add(codec.encode(key)));
+        found.drain(key -> changed.add(codec.encode(key)));
         return;
       } catch (StaleSchemaException _) {
         execution.checkCancelled();

@@ -90,7 +90,8 @@ final class JoinedWrite implements Planned.Command {
     this.carried = read.stream().filter(variable -> !row.variables().contains(variable)).toList();
     List<Expr> sent =
         Node.concat(row.key(), assignments.stream().map(Operation.Assignment::value).toList());
-    Node rows = lockedOnce(from, row).projected(Node.concat(sent, carried), slots);
+    LockMode mode = assignments.isEmpty() ? LockMode.UPDATE : LockMode.NO_KEY_UPDATE;
+    Node rows = lockedOnce(from, row, mode).projected(Node.concat(sent, carried), slots);
     this.query = planning.placer().plan(rows);
     this.changes = new Input(query, rows.columns());
     // The shard's answers are matched with the query's rows by their keys, unless those may change.
@@ -169,7 +170,7 @@ final class JoinedWrite implements Planned.Command {
    * Statements that lock in the order of the key do not deadlock. Of several matches, a row takes
    * the first.
    */
-  private static Node lockedOnce(FromClause from, StoredRow row) {
+  private static Node lockedOnce(FromClause from, StoredRow row, LockMode mode) {
     Node sorted =
         new Node.Sort(
             from.rows(),
@@ -178,8 +179,7 @@ final class JoinedWrite implements Planned.Command {
         from.lock(
             sorted,
             List.of(row),
-            new Node.Locking(
-                new Query.Locking(LockMode.NO_KEY_UPDATE, Query.Locking.Patience.WAIT), false)),
+            new Node.Locking(new Query.Locking(mode, Query.Locking.Patience.WAIT), false)),
         row.key());
   }
 

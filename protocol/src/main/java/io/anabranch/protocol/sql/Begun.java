@@ -20,8 +20,8 @@ public sealed interface Begun {
   record ByQuery(long stamp) implements Begun, InPast {}
 
   /**
-   * Its transaction had locked its keys by this step. Its rows are those that the transaction has
-   * not written since.
+   * Its transaction had locked its keys by this step. It reads no row, and answers with those of
+   * the keys that the transaction has written since.
    */
   @WireTag(4)
   record LockedBy(int step) implements Begun {}

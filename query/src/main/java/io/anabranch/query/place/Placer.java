@@ -132,11 +132,7 @@ public final class Placer {
             "Limit",
             input -> execution -> paging.page(execution).of(input.loading(execution)));
       }
-      case Node.Distinct(Node input) -> {
-        Step rows = fragments.fewerDuplicates(input).orElseGet(() -> place(input));
-        yield rows.under(
-            "Distinct", execution -> RowSets.distinct(execution, rows.open(execution), types));
-      }
+      case Node.Distinct(Node input) -> distinct(input, types);
       case Node.FirstOfEach first -> {
         RowOrder keys = equality(first.keys(), first.input());
         yield over(
@@ -188,6 +184,21 @@ public final class Placer {
                   Sorter.sort(
                       execution, input.rows().open(execution), input.types(), order, page.end()));
             });
+  }
+
+  private Step distinct(Node input, List<Type> types) {
+    Optional<Step> grouped = fragments.fewerDuplicates(input);
+    Step all = grouped.orElseGet(() -> place(input));
+    return all.under(
+        "Distinct",
+        execution -> {
+          RowSource rows = RowSets.distinct(execution, all.open(execution), types);
+          // A scan that groups cannot go on at another replica, so it must end while the statement
+          // can still start again: before the first row.
+          return grouped.isEmpty()
+              ? rows
+              : Sorter.sort(execution, rows, types, RowOrder.NONE, Paging.ALL);
+        });
   }
 
   private Step group(Node.Group group) {

@@ -10,6 +10,7 @@ import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.Variables;
 import io.anabranch.query.run.JoinKind;
 import io.anabranch.query.run.Slots;
+import io.anabranch.sql.syntax.Query;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -60,7 +61,8 @@ public final class Rewriter {
       case Node.Window window -> through(window, passed(window.partition()), conditions);
       case Node.Group group when group.sets().size() == 1 && !group.keys().isEmpty() ->
           through(group, group.keys(), conditions);
-      case Node.SetOp set -> {
+      // A condition may fail on the rows that EXCEPT takes away, or tell equal ones apart.
+      case Node.SetOp set when set.kind() != Query.SetKind.EXCEPT -> {
         var split = Split.of(conditions, condition -> slots.isPortable(condition, set.columns()));
         yield set.mapInputs(part ->
                 push(

@@ -31,6 +31,7 @@ public final class Execution implements AutoCloseable {
   private final Environment environment;
   private final MemoryBudget.Account memory;
   private final Frame frame;
+  private final LongValues longValues = new LongValues();
   private @Nullable Map<Object, Object> remembered;
   private @Nullable Set<Runnable> cleanups;
   private long longestRow = SHORT_ROW_BYTES;
@@ -49,6 +50,8 @@ public final class Execution implements AutoCloseable {
 
     /** Returns the folder for temporary files. */
     Path scratch();
+
+    long freeScratchBytes();
 
     long nanos();
 
@@ -147,8 +150,17 @@ public final class Execution implements AutoCloseable {
 
   public void load(List<Expr.Parameter> registers, List<Object> row) {
     for (int i = 0; i < registers.size(); i++) {
-      values[registers.get(i).index()] = row.get(i);
+      int slot = registers.get(i).index();
+      longValues.remove(values[slot]);
+      values[slot] = keep(row.get(i));
     }
+  }
+
+  /** Counts a value that outlasts its row, as a register's or a subquery's does, and returns it. */
+  @Nullable Object keep(@Nullable Object value) {
+    longValues.add(value);
+    makeRoomForRow(longValues.bytes() / COPIES_OF_A_ROW);
+    return value;
   }
 
   /** Counts a row that stays in memory until the statement ends. */

@@ -10,6 +10,9 @@ public final class QueryLimits {
   /** What one sort may spill. */
   public static final long SORT_DISK_BYTES = 16L << 30;
 
+  /** What spills leave free: more than a shard on the same disk needs to take writes. */
+  public static final long FREE_DISK_BYTES = 512L << 20;
+
   /** What one statement may hold for groups, distinct values or returned rows. */
   public static final long STATEMENT_MEMORY_BYTES = 256L << 20;
 

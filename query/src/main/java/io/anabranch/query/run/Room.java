@@ -18,7 +18,11 @@ public final class Room implements AutoCloseable {
 
   /** Counts a row, or fails with 53200. */
   public void hold(List<Object> row, String purpose) {
-    memory.reserve(RowSizes.of(row), purpose);
+    hold(RowSizes.of(row), purpose);
+  }
+
+  void hold(long bytes, String purpose) {
+    memory.reserve(bytes, purpose);
   }
 
   /** Counts a row, and returns false if it is time to spill. */

@@ -106,6 +106,10 @@ final class RowStore implements AutoCloseable {
       while (cachedBytes > execution.bufferBytes()) {
         cachedBytes -= cache.pollFirstEntry().getKey().heapBytes();
       }
+      room.clear();
+      if (block.heapBytes() > execution.bufferBytes()) {
+        room.hold(block.heapBytes(), "long rows");
+      }
       rows = Objects.requireNonNull(file).read(block.offset(), block.length(), block.count());
       cache.put(block, rows);
       cachedBytes += block.heapBytes();

@@ -12,6 +12,9 @@ public final class Sorter {
   /** Bounds the open files and read buffers of one sort. */
   private static final int MOST_RUNS = 64;
 
+  /** A sort of ordinary rows must be able to finish while others hold all the memory. */
+  private static final int UNCOUNTED_HEAD_BYTES = 4 << 20;
+
   private final Execution execution;
   private final List<Type> types;
   private final RowOrder order;
@@ -57,7 +60,7 @@ public final class Sorter {
   }
 
   public RowSource finish() {
-    List<RowSource> sources = new ArrayList<>(runs.stream().map(SpillFile::read).toList());
+    List<RowSource> sources = new ArrayList<>(readRuns());
     sources.add(sortHeld());
     return cleanup.feeding(RowSource.merge(sources, order));
   }
@@ -76,11 +79,20 @@ public final class Sorter {
   }
 
   private void mergeRuns() {
-    SpillFile merged =
-        write(RowSource.merge(runs.stream().map(SpillFile::read).toList(), order).slice(0, limit));
+    SpillFile merged = write(RowSource.merge(readRuns(), order).slice(0, limit));
     runs.forEach(SpillFile::close);
     runs.clear();
     runs.add(merged);
+    room.clear();
+  }
+
+  /** A merge by keys holds a row of each run. */
+  private List<RowSource> readRuns() {
+    long heads = order.keys().isEmpty() ? 0 : runs.stream().mapToLong(SpillFile::longestRow).sum();
+    if (heads > UNCOUNTED_HEAD_BYTES) {
+      room.hold(heads, "a sort of long rows");
+    }
+    return runs.stream().map(SpillFile::read).toList();
   }
 
   private SpillFile write(RowSource sorted) {

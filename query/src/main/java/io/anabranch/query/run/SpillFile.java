@@ -25,11 +25,14 @@ import org.jspecify.annotations.Nullable;
 /** Rows in a temporary file, which any number of readers can go through at their own pace. */
 final class SpillFile implements AutoCloseable {
   private static final int READ_BUFFER_BYTES = 32 * 1024;
+  private static final int BYTES_PER_DISK_CHECK = 1 << 20;
 
   private final FileChannel file;
   private final List<Type> types;
   private long rows;
   private long bytes;
+  private long longestRow;
+  private long diskCheckedThrough;
 
   private SpillFile(FileChannel file, List<Type> types) {
     this.file = file;
@@ -74,6 +77,10 @@ final class SpillFile implements AutoCloseable {
 
   long bytes() {
     return bytes;
+  }
+
+  long longestRow() {
+    return longestRow;
   }
 
   void append(Execution execution, List<List<Object>> more) {
@@ -124,11 +131,29 @@ final class SpillFile implements AutoCloseable {
     var output = new DataOutputStream(counted);
     for (List<Object> row = source.next(); row != null; row = source.next(), rows++) {
       execution.checkCancelled();
-      requireRoomFor(bytes + counted.getCount());
+      long start = bytes + counted.getCount();
+      if (start >= diskCheckedThrough) {
+        requireRoomFor(start);
+        requireFreeDisk(execution);
+        diskCheckedThrough = start + BYTES_PER_DISK_CHECK;
+      }
       writeRow(row, output);
+      longestRow = Math.max(longestRow, bytes + counted.getCount() - start);
     }
     output.flush();
     bytes += counted.getCount();
+  }
+
+  private static void requireFreeDisk(Execution execution) {
+    if (execution.host().freeScratchBytes() < QueryLimits.FREE_DISK_BYTES) {
+      throw new SqlException(
+          SqlState.DISK_FULL,
+          "a query needs temporary files, and the gateway's disk has under "
+              + (QueryLimits.FREE_DISK_BYTES >> 20)
+              + " MB free",
+          null,
+          "Work on fewer rows at a time, or free some disk.");
+    }
   }
 
   private void writeRow(List<Object> row, DataOutputStream output) throws IOException {

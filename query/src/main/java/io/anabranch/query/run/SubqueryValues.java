@@ -20,7 +20,7 @@ public final class SubqueryValues {
           Attempt.class,
           () -> {
             try {
-              return new Attempt(computation.compute(execution), null);
+              return new Attempt(execution.keep(computation.compute(execution)), null);
             } catch (SqlException e) {
               if (!e.state().blamesValues()) {
                 throw e;

@@ -6,10 +6,10 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.expr.Steps;
+import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.LockMode;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.protocol.sql.Arguments;
-import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Operation.Locking;
 import io.anabranch.protocol.sql.Operation.OnConflict;
@@ -117,6 +117,18 @@ final class RowWork {
     return affected;
   }
 
+  /** Answers with the values of those of its keys that the transaction wrote after a step. */
+  void listWrittenAfter(int step) {
+    table.refresh();
+    KeyCodec codec = KeyCodec.forKey(rules.table().layout());
+    for (Bytes key : arguments.keys()) {
+      if (table.writtenAfter(step, key)) {
+        answer(Tuple.of(plan.operation().resultTypes(), codec.decode(key)));
+        count++;
+      }
+    }
+  }
+
   /** Counts rows that were inserted in another way. */
   void inserted(int rows) {
     count += rows;
@@ -168,9 +180,6 @@ final class RowWork {
     }
     Bytes row = table.current(key);
     if (row == null || table.writtenInThisStep(key) || !inIndexRanges(key, row)) {
-      return false;
-    }
-    if (arguments.begun() instanceof Begun.LockedBy(int step) && table.writtenAfter(step, key)) {
       return false;
     }
     if (plan.hasVolatileCondition()) {
@@ -286,10 +295,13 @@ final class RowWork {
 
   private void output(Bytes row) {
     if (returns) {
-      Tuple tuple = plan.output(frame.row(row));
-      weigh(tuple.weight());
-      results.add(tuple);
+      answer(plan.output(frame.row(row)));
     }
+  }
+
+  private void answer(Tuple tuple) {
+    weigh(tuple.weight());
+    results.add(tuple);
   }
 
   private void weigh(int bytes) {

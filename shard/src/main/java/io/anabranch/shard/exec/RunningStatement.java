@@ -194,7 +194,10 @@ final class RunningStatement implements ShardTransaction.Running {
       return;
     }
     Operation.Source source = compiled.plan().source();
-    if (arguments.begun() instanceof Begun.InPast past) {
+    if (arguments.begun() instanceof Begun.LockedBy(int step)) {
+      work.listWrittenAfter(step);
+      finish(work.result(misfits));
+    } else if (arguments.begun() instanceof Begun.InPast past) {
       var at = new ReadAt(past.stamp(), false);
       after(term.stamps().fence(at.stamp()), _ -> findInPast(compiled, at));
     } else if (namesOneRow(compiled)) {

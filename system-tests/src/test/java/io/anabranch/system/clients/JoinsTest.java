@@ -5,6 +5,7 @@ import static io.anabranch.system.clients.Sql.execute;
 import static io.anabranch.system.clients.Sql.query;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.testkit.cluster.TestCluster;
 import java.sql.Connection;
@@ -17,6 +18,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -113,6 +116,7 @@ class JoinsTest {
   @ValueSource(
       strings = {
         "SELECT count(*) FROM big a, big b GROUP BY a.filler || b.filler",
+        "SELECT count(t) FROM (SELECT repeat('x', 12000000 + g) AS t FROM generate_series(1, 100) g ORDER BY 1) s",
         "SELECT jsonb_agg(a.filler || b.id) FROM big a, big b",
         "WITH RECURSIVE r (n, t) AS (SELECT 1, '' UNION SELECT n + 1, repeat('x', 9000) FROM r) SELECT count(*) FROM r"
       })
@@ -121,6 +125,39 @@ class JoinsTest {
       assertFails("53200", "out of memory", () -> query(connection, sql));
       assertThat(query(connection, "SELECT count(*) FROM big a JOIN big b USING (id) GROUP BY id"))
           .hasSize(30_000);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'a' IN (SELECT t FROM %s)",
+        "'a' = (SELECT t FROM %s LIMIT 1)",
+        "0 = (SELECT min(length(t)) FROM %s)"
+      })
+  void theLongValuesThatManySubqueriesKeepAreCounted(String condition) {
+    String rows = "(SELECT repeat('x', 4000000 + g) AS t FROM generate_series(1, 5) g) s";
+    String sql = "SELECT " + String.join(", ", Collections.nCopies(150, condition.formatted(rows)));
+    assertFails("53200", "out of memory", () -> cluster.query(PRODUCTION, sql));
+  }
+
+  @Test
+  void aJoinedDeleteWaitsAtOnceForAKeyThatIsShared() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE shared (id int PRIMARY KEY, v int)",
+        "INSERT INTO shared VALUES (1, 0)");
+    String delete = "DELETE FROM shared s USING heads h WHERE h.k = s.id RETURNING v";
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+        Connection sharer = cluster.connect(PRODUCTION)) {
+      sharer.setAutoCommit(false);
+      query(sharer, "SELECT * FROM shared FOR KEY SHARE");
+      Future<List<String>> deleted = threads.submit(() -> cluster.query(PRODUCTION, delete));
+      assertThatThrownBy(() -> deleted.get(500, TimeUnit.MILLISECONDS))
+          .isInstanceOf(TimeoutException.class);
+      execute(sharer, "UPDATE shared SET v = 7");
+      sharer.commit();
+      assertThat(deleted.get()).containsExactly("7");
     }
   }
 
