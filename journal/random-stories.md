@@ -59,13 +59,32 @@ A first attempt at 48 seeds had missed `6e5913ac`, and we made cursors and long 
 | `6e5913ac` | Locking cursors, among others | A fetch of a row that should be skipped (29) |
 | `94a7950e` | A branch's key on a dropped column | `live` for `needs_rebase` (51) |
 
-The reasons for the misses are judged from the titles, and were not traced:
+The titles were a poor guide. Read afterwards, the first two bug files of each commit give these reasons for the misses; none was traced in a run.
 
-| commits | likely reason |
+| commits | what the bug needs, and those stories lacked |
 | --- | --- |
-| `578a887b`, `c3aa40cd`, `3986740c`, `f00f1c0b`, `acc86e4f` | They need a change of key under own writes, or their fix follows the old rule too |
-| `2fb03aa7`, `aaceb34a`, `1e07fc5c` | A writer that waits while others act, or a large transaction at a swap. Both are rare in stories |
-| `4f01561a`, `c56a63ef`, `6d1c55d4`, `7ec07c7e`, `2f4b33fa` | Forms that stories lack: text values, names that pass on, subqueries, `LIMIT`, DDL beside rows |
-| `20ee21d6`, `217d4971`, `0083f9f3` | Within reach, but a rare order of several steps or a fault |
+| `578a887b`, `c3aa40cd`, `3986740c`, `f00f1c0b`, `acc86e4f` | The old rule, by which a branch knew a row by production's key. The model has today's |
+| `2fb03aa7`, `1e07fc5c` | Advisory locks, cancels, `COPY`, or a cursor outside a block |
+| `aaceb34a` | Production moves a row while a branch's write waits. Stories keep the feed still under a statement |
+| `4f01561a`, `c56a63ef`, `6d1c55d4`, `7ec07c7e`, `2f4b33fa` | Other types, `UNION`, `WITH`, `LIMIT`, subqueries, or DDL beside rows. Tests against PostgreSQL suit most of these better |
+| `20ee21d6`, `217d4971` | A rare order of several merges, a revert and a rebase. These are within reach |
+| `0083f9f3` | A gateway and a leader that are cut off together. Stories cut off one node |
 
-So stories should next gain writers that wait across other steps, and more forms of statements. Long runs of many seeds matter more than CI's few.
+## Waits, and more forms
+
+A blocked connection that outlives any number of steps needs a model of queues, and of the locks that a half-done statement holds. So a wait is one event: the write blocks, one command or fault happens, and the holder ends.
+By the manual the write's rows are those of one instant, so the model tries the three that there are, and for a whole key only the last.
+
+Lists, ranges, subqueries, joins of a table with itself, `COPY` and single tables needed no new rule: each says what a plain statement says, and runs other code.
+
+A second reading also found the model too kind. A refusal of DDL could have almost any SQLSTATE, a syntax error too, and a doomed transaction could get `40003` without a fault. It now names the codes.
+
+The first 600 wider stories, and 64 of 400 events, had about 1,000 waits. They showed the cursor's bug again, and the revert's `40001` on a build without its fix, but no new bug. Their other failures were of three kinds:
+
+| whose | failures |
+| --- | --- |
+| The manual's, now mended | A paused branch cannot take a constraint that its old rows break. Rows that collide already do not stop a new key. A row that one transaction inserts and deletes hides nothing |
+| The model's | Which of two refusals comes first. A subquery keeps its value across a wait. Two updates at READ COMMITTED need have no order. A write that was rolled back to a savepoint still counts at a change of key. Values that only a type on the way cannot hold |
+| The player's | It waited for the feed of a branch that only one of its states had as live |
+
+Long stories failed in 6 of 64, and short ones in about one of 100 once the refusals were right. So a change to the menus, which deals new stories, needs a run of all CI's seeds.

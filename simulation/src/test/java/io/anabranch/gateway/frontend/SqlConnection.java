@@ -78,6 +78,13 @@ public final class SqlConnection {
     return exchange('Q');
   }
 
+  public Result copy(String sql, String data) {
+    output.begin('Q').string(sql).end();
+    output.begin('d').bytes(data.getBytes(StandardCharsets.UTF_8)).end();
+    output.begin('c').end();
+    return exchange('Q');
+  }
+
   /** Parses a statement, and returns the names of its columns. */
   public List<String> prepare(String statement, String sql) {
     output.begin('C').int8('S').string(statement).end();

@@ -5,6 +5,7 @@ import io.anabranch.simulation.story.model.Answer;
 import io.anabranch.simulation.story.model.Command;
 import io.anabranch.simulation.story.model.Connection;
 import io.anabranch.simulation.story.model.Control;
+import io.anabranch.simulation.story.model.Copy;
 import io.anabranch.simulation.story.model.Cursors;
 import io.anabranch.simulation.story.model.Ddl;
 import io.anabranch.simulation.story.model.Prepared;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a story up as it is played. A new kind of step joins by a line in one of its menus. */
@@ -39,6 +41,7 @@ final class Author {
   private final Dice.Menu<String, Step> commands;
   private final double faults;
   private final double races;
+  private final double waits;
 
   Author(Dice dice, Player player) {
     this.dice = dice;
@@ -48,10 +51,12 @@ final class Author {
     branches = BRANCHES.subList(0, 2 + dice.below(2));
     faults = dice.pick(List.of(0.0, 0.0, 0.01, 0.04));
     races = dice.pick(List.of(0.0, 0.1, 0.3));
+    waits = dice.pick(List.of(0.0, 0.1, 0.5));
     clients =
         dice.new Menu<Connection, Step>()
             .always(10, on -> new Query(on, statements.write(table(on))))
             .always(5, on -> new Query(on, statements.select(table(on))))
+            .sometimes(1, on -> new Copy(on, statements.insert(table(on), false)))
             .sometimes(4, on -> new Control(on, Control.Kind.BEGIN))
             .sometimes(
                 1,
@@ -89,6 +94,7 @@ final class Author {
             .always(2, oneOf(Action.Verb.REBASE))
             .always(1, oneOf(Action.Verb.DROP, Action.Verb.VERIFY))
             .sometimes(3, oneOf(Action.Verb.MISFITS))
+            .sometimes(2, oneOf(Action.Verb.REQUEST))
             .sometimes(1, oneOf(Action.Verb.REBASE))
             .sometimes(1, oneOf(Action.Verb.RESET))
             .sometimes(1, name -> new Reset(name, table(new Connection(name, 0)).id()))
@@ -129,8 +135,28 @@ final class Author {
     if (dice.chance(0.002)) {
       return player.play(new Event.Sleep(millis()));
     }
+    if (dice.chance(waits) && IntStream.range(0, 20).anyMatch(_ -> playAWait())) {
+      return true;
+    }
     boolean command = dice.chance(0.4);
     return draw(command).filter(step -> play(step, dice.below(command ? 12 : 3))).isPresent();
+  }
+
+  private boolean playAWait() {
+    try {
+      Connection holder = dice.pick(player.state().open().keySet());
+      var on = new Connection(holder.database(), (holder.number() + 1) % CONNECTIONS);
+      var write = new Query(on, statements.write(table(on)));
+      var release =
+          new Control(holder, dice.chance(0.8) ? Control.Kind.COMMIT : Control.Kind.ROLLBACK);
+      Optional<Event> meanwhile =
+          dice.chance(faults * 3)
+              ? Optional.of(fault(dice.pick(player.nodes())))
+              : draw(true).map(Event.Take::new);
+      return meanwhile.isPresent() && player.play(new Event.Wait(write, meanwhile.get(), release));
+    } catch (Unmodelled e) {
+      return false;
+    }
   }
 
   private boolean play(Step step, int cue) {

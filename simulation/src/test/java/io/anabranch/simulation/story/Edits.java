@@ -68,7 +68,8 @@ final class Edits {
         Table.of(
             ++lastId,
             Stream.generate(this::column).limit(3L + dice.below(2)).toList(),
-            dice.chance(0.75) ? 2 : 1));
+            dice.chance(0.75) ? 2 : 1),
+        dice.chance(0.2));
   }
 
   /** Two branches often run the same migration. */

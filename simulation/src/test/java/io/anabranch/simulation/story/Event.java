@@ -1,5 +1,7 @@
 package io.anabranch.simulation.story;
 
+import io.anabranch.simulation.story.model.Control;
+import io.anabranch.simulation.story.model.Query;
 import io.anabranch.simulation.story.model.Step;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +17,9 @@ sealed interface Event {
    * @param cue how many different failpoints the cluster reaches before that
    */
   record Race(Step step, int cue, Event rival) implements Event {}
+
+  /** A write waits for a lock, something else happens, and then the lock's holder ends. */
+  record Wait(Query write, Event meanwhile, Control release) implements Event {}
 
   /** Without a node, it strikes the one that reaches the cue of its race. */
   record Fault(Kind kind, @Nullable String node, int millis) implements Event {

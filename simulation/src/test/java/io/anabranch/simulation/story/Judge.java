@@ -37,6 +37,10 @@ final class Judge {
     return states.getFirst();
   }
 
+  boolean isSure() {
+    return states.size() == 1;
+  }
+
   void update(UnaryOperator<State> change) {
     states = states.stream().map(change).distinct().toList();
   }

@@ -91,7 +91,7 @@ final class Operator {
     }
   }
 
-  private Reply settle(String branch) {
+  Reply settle(String branch) {
     String refusal = "";
     try {
       awaitFeed(branch);

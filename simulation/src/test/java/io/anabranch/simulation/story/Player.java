@@ -12,6 +12,7 @@ import io.anabranch.simulation.story.model.Command;
 import io.anabranch.simulation.story.model.Races;
 import io.anabranch.simulation.story.model.State;
 import io.anabranch.simulation.story.model.Step;
+import io.anabranch.simulation.story.model.Waiting;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -85,6 +86,7 @@ final class Player {
         switch (event) {
           case Event.Take take -> take(take.step());
           case Event.Race race -> race(race);
+          case Event.Wait wait -> waitThrough(wait);
           case Event.Sleep sleep -> {
             note("wait " + sleep.millis() + " ms");
             director.sleep(Duration.ofMillis(sleep.millis()));
@@ -115,7 +117,9 @@ final class Player {
     shaken.removeIf(database -> !faultIsDue && !saboteur.disturbs(database));
     judge.update(state -> state.shaking(shaken));
     Optional<Judge.Plan> plan = judge.plan(steps);
-    plan.ifPresent(each -> each.reads().forEach(operator::awaitFeed));
+    // A branch that is fed in one of several states may be held in the true one.
+    Consumer<String> await = judge.isSure() ? operator::awaitFeed : operator::settle;
+    plan.ifPresent(each -> each.reads().forEach(await));
     return plan;
   }
 
@@ -170,6 +174,34 @@ final class Player {
     cue.complete(true);
     rivals.forEach(rival -> answers.add(director.await(rival)));
     return answers;
+  }
+
+  private boolean waitThrough(Event.Wait wait) {
+    Optional<Step> meanwhile =
+        wait.meanwhile() instanceof Event.Take take ? Optional.of(take.step()) : Optional.empty();
+    Optional<Judge.Plan> planned =
+        prepare(List.of(new Waiting.Start(wait.write(), meanwhile, wait.release())), false);
+    if (planned.isEmpty() || !judge.isSure()) {
+      return false;
+    }
+    Action write = planned.get().actions().getFirst();
+    note("begins to wait: " + write);
+    var answer = director.spawn("waiter", () -> act(write));
+    director.sleep(Duration.ofSeconds(1));
+    conclude(planned.get(), List.of(answer.getNow(Waiting.WAITS)));
+    world.count("wait");
+    State start = state();
+    meanwhile.ifPresent(this::take);
+    if (wait.meanwhile() instanceof Event.Fault fault) {
+      strike(fault, null);
+    }
+    State middle = state();
+    wait.write().reads(middle).ifPresent(operator::awaitFeed);
+    take(wait.release());
+    Answer last = director.await(answer);
+    var end = new Waiting.End(wait.write(), start, middle);
+    conclude(prepare(List.of(end), meanwhile.isEmpty()).orElseThrow(), List.of(last));
+    return true;
   }
 
   private Answer act(Action action) {

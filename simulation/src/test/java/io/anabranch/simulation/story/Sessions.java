@@ -21,6 +21,7 @@ import java.util.regex.Pattern;
 /** The story's connections. Each stays with one gateway, and ends with it. */
 final class Sessions {
   private static final Pattern LITERAL = Pattern.compile("'(-?\\d+)'");
+  private static final String SET_TIMEOUT = "SET lock_timeout = '300ms'";
   private static final Duration RETRY = Duration.ofMillis(100);
 
   private final Cluster cluster;
@@ -63,7 +64,7 @@ final class Sessions {
       open.put(action.connection(), session);
     }
     Reply reply = session.send(action);
-    if (reply.answer() == Answer.Plain.UNKNOWN) {
+    if (reply.answer() == Answer.Plain.UNKNOWN && open.containsKey(action.connection())) {
       close(action.connection());
     }
     return reply;
@@ -98,7 +99,7 @@ final class Sessions {
     SqlConnection sql() {
       if (connected == null) {
         connected = gateway.connect(database);
-        connected.run("SET lock_timeout = '300ms'");
+        connected.run(SET_TIMEOUT);
       }
       return connected;
     }
@@ -129,6 +130,19 @@ final class Sessions {
           SqlConnection.Result result = sql().query(action.text());
           yield read(result, result.columns());
         }
+        case PATIENTLY -> {
+          sql().run("SET lock_timeout = 0");
+          try {
+            SqlConnection.Result result = sql().query(action.text());
+            yield read(result, result.columns());
+          } finally {
+            sql().run(SET_TIMEOUT);
+          }
+        }
+        case COPY -> {
+          String[] parts = action.text().split("; ");
+          yield read(sql().copy(parts[0], parts[1].replace(' ', '\n')), List.of());
+        }
         case PREPARE -> {
           parameters = LITERAL.matcher(action.text()).results().map(each -> each.group(1)).toList();
           var number = new AtomicInteger();
@@ -155,7 +169,7 @@ final class Sessions {
     if (!columns.isEmpty()) {
       return new Answer.Rows(result.rows().stream().map(row -> named(row, columns)).toList());
     }
-    return result.tag().matches("(INSERT 0|UPDATE|DELETE) \\d+")
+    return result.tag().matches("(INSERT 0|UPDATE|DELETE|COPY) \\d+")
         ? new Answer.Count(Integer.parseInt(result.tag().replaceFirst(".* ", "")))
         : Answer.Plain.DONE;
   }

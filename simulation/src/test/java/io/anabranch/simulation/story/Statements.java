@@ -24,12 +24,14 @@ final class Statements {
   private final Dice dice;
   private final double nulls;
   private final double larges;
+  private final double oddForms;
   private final Dice.Menu<Table, Dml> writes;
 
   Statements(Dice dice) {
     this.dice = dice;
     nulls = dice.pick(List.of(0.0, 0.0, 0.1));
     larges = dice.pick(List.of(0.0, 0.0, 0.06));
+    oddForms = dice.pick(List.of(0.0, 0.2, 0.8));
     writes =
         dice.new Menu<Table, Dml>()
             .always(3, table -> insert(table, false))
@@ -48,7 +50,8 @@ final class Statements {
   }
 
   Dml.Select cursor(Table table) {
-    return new Dml.Select(filter(table, 0.8), dice.chance(0.5));
+    Filter filter = filter(table, 0.8);
+    return new Dml.Select(filter, !filter.form().readsTwice() && dice.chance(0.5));
   }
 
   /** Inserts about half of the keys that a new table can have. */
@@ -71,13 +74,14 @@ final class Statements {
                 table.id(),
                 rule.kind() == Rule.Kind.INDEX
                     ? Map.of(rule.column(), value)
-                    : Map.of(rule.column(), value, table.key().getFirst(), small())));
+                    : Map.of(rule.column(), value, table.key().getFirst(), small()),
+                form()));
       }
     }
     return filters.stream().<Dml>map(filter -> new Dml.Select(filter, false)).toList();
   }
 
-  private Dml insert(Table table, boolean upserts) {
+  Dml.Insert insert(Table table, boolean upserts) {
     var columns =
         table.columns().keySet().stream()
             .filter(id -> table.key().contains(id) || dice.chance(0.95))
@@ -102,7 +106,11 @@ final class Statements {
       (dice.chance(0.4) ? table.key() : List.of(dice.pick(table.columns().keySet())))
           .forEach(id -> values.put(id, small()));
     }
-    return new Filter(table.id(), values);
+    return new Filter(table.id(), values, form());
+  }
+
+  private Filter.Form form() {
+    return dice.chance(oddForms) ? dice.pick(List.of(Filter.Form.values())) : Filter.Form.EQUAL;
   }
 
   private List<@Nullable Long> row(Table table, List<Integer> columns) {

@@ -21,6 +21,7 @@ class StorySimulationTest {
         "RESUME DONE",
         "40001",
         "55P03",
+        "wait",
         "race",
         "fault");
   }

@@ -8,6 +8,10 @@ public sealed interface Action {
   /** How a statement is sent. A connection has one prepared statement and one cursor. */
   enum Way {
     QUERY,
+    /** Without a {@code lock_timeout}. */
+    PATIENTLY,
+    /** Its rows follow the semicolon, with spaces between them. */
+    COPY,
     /** Its quoted values become parameters. */
     PREPARE,
     EXECUTE,

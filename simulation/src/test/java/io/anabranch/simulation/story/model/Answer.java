@@ -27,14 +27,15 @@ public sealed interface Answer {
   /** What the model says where the manual leaves the details open. */
   enum Any implements Answer {
     ANSWER,
-    /** Any but an internal error, or one that blames a fault. */
+    /** An error of its values, its names or a lock. */
     REFUSAL;
 
     @Override
     public boolean admits(Answer actual) {
       return this == ANSWER
-          ? !(actual instanceof Failed)
-          : actual instanceof Failed failed && !failed.state().matches("(XX|40|57|08).*");
+          ? !(actual instanceof Failed) && actual != Plain.UNKNOWN
+          : actual instanceof Failed failed
+              && failed.state().matches("22003|23...|42703|42P01|0A000|55P03|72000");
     }
   }
 

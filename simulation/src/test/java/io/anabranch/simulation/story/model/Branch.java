@@ -180,15 +180,19 @@ record Branch(
     Consent consent = Consent.YES;
     for (int id : swap.tables()) {
       if (own.touches(id) && swap.to().has(id) && base.schema().has(id) && !swap.keepsKeyOf(id)) {
-        Table table = swap.from().table(id);
-        if (!swap.narrowsKeyOf(id)
-            && fed(id, production).stream().map(table::keyOf).anyMatch(own.byKey()::containsKey)) {
+        if (!swap.narrowsKeyOf(id) && hidesRows(id, production)) {
           return Consent.NO;
         }
         consent = own.replacing().contains(id) || swap.narrowsKeyOf(id) ? Consent.PERHAPS : consent;
       }
     }
     return consent;
+  }
+
+  boolean hidesRows(int id, Snapshot production) {
+    return fed(id, production).stream()
+        .map(schema().table(id)::keyOf)
+        .anyMatch(own.byKey()::containsKey);
   }
 
   /** Takes the own rows through a swap, if they fit. */

@@ -42,11 +42,14 @@ public record Control(Connection connection, Kind kind) implements Statement {
       case ROLLBACK_TO ->
           goOn(
               state,
-              transaction.having(Unmodelled.ifNull(transaction.savepoint(), "no savepoint")));
+              transaction.having(
+                  transaction
+                      .work()
+                      .backTo(Unmodelled.ifNull(transaction.savepoint(), "no savepoint"))));
       case ROLLBACK -> List.of(Outcome.done(state.ended(connection)));
       case COMMIT -> {
         State after =
-            state.ended(connection).commit(connection.database(), transaction.work().writes());
+            state.ended(connection).commit(connection.database(), transaction.work().net());
         boolean valid =
             after.production().schema().tables().values().stream()
                 .allMatch(table -> table.violations(after.production().rows(table.id())).isEmpty());

@@ -21,7 +21,7 @@ public final class Cursors {
   }
 
   public record Open(Connection connection, Dml.Select select) implements Statement {
-    private Query query() {
+    Query query() {
       return new Query(connection, select);
     }
 

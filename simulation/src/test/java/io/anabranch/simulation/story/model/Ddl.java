@@ -29,16 +29,16 @@ public record Ddl(Connection connection, Edit edit) implements Step {
     Merging.requireFreeTables(merge, state);
     return state.production().rows(edit.table()).isEmpty()
         ? Merging.swap(merge, state).stream().map(Outcome::done).toList()
-        : List.of(new Outcome(Answer.Any.REFUSAL, state));
+        : List.of(new Outcome(new Answer.Failed("0A000"), state));
   }
 
   private List<Outcome> onBranch(State state) {
     String name = connection.database();
     Branch branch = state.branch(name);
     Swap swap = Swap.by(List.of(edit), branch.schema());
-    var refusal = new Outcome(Answer.Any.REFUSAL, state);
+    var refusal = new Outcome(new Answer.Failed(branch.merging() ? "55006" : "55000"), state);
     Branch.Consent consent = branch.consentTo(swap, state.production());
-    if (branch.merging() || consent == Branch.Consent.NO) {
+    if (branch.merging()) {
       return List.of(refusal);
     }
     Unmodelled.when(
@@ -54,13 +54,13 @@ public record Ddl(Connection connection, Edit edit) implements Step {
       List<Row> rows = state.committed(name, id);
       Table table = swap.to().table(id);
       var violations = table.violations(rows.stream().map(edit::convert).toList());
+      Unmodelled.when(
+          !swap.keepsKeyOf(id) && !Feed.unfollowed(state.production().schema(), edited).isEmpty(),
+          "a key of a dropped column");
       if (!swap.keepsKeyOf(id)
           && violations.stream()
               .noneMatch(violation ->
                   violation.of() == Key.PRIMARY || table.key().contains(violation.of()))) {
-        Unmodelled.when(
-            !Feed.unfollowed(state.production().schema(), edited).isEmpty(),
-            "a key of a dropped column");
         violations.addAll(collisions(table, edited, state));
       }
       violations.forEach(
@@ -68,13 +68,10 @@ public record Ddl(Connection connection, Edit edit) implements Step {
       // A misfit that was there before need not stop it, unless the key would hold NULL.
       Table old = swap.from().table(id);
       fits =
-          Sets.union(
-                      old.violations(rows),
-                      edit instanceof Edit.Rekey ? Set.of() : collisions(old, branch, state))
-                  .containsAll(violations)
+          Sets.union(old.violations(rows), collisions(old, branch, state)).containsAll(violations)
               && violations.stream().noneMatch(violation -> table.key().contains(violation.of()));
     }
-    if (fits) {
+    if (fits && consent != Branch.Consent.NO) {
       edited
           .guarded(guard -> guard.withMigrated(swap.to().tables().keySet(), branch.own()))
           .across(swap)

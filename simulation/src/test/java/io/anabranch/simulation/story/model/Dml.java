@@ -28,12 +28,15 @@ public sealed interface Dml {
   record Select(Filter filter, boolean locks) implements Dml {
     @Override
     public String sql(Table table) {
-      return "SELECT * FROM "
+      return "SELECT %s* FROM "
+              .formatted(filter.form() == Filter.Form.JOIN ? table.name() + "." : "")
           + table.name()
-          + filter.sql(table)
+          + filter.sql(table, "CROSS JOIN")
           + " ORDER BY "
           + table.names(table.key())
-          + (locks ? " FOR UPDATE" : "");
+          + (locks
+              ? " FOR UPDATE" + (filter.form() == Filter.Form.JOIN ? " OF " + table.name() : "")
+              : "");
     }
 
     @Override
@@ -50,7 +53,7 @@ public sealed interface Dml {
   record Delete(Filter filter) implements Dml {
     @Override
     public String sql(Table table) {
-      return "DELETE FROM " + table.name() + filter.sql(table);
+      return "DELETE FROM " + table.name() + filter.sql(table, "USING");
     }
 
     @Override
@@ -75,7 +78,7 @@ public sealed interface Dml {
               table.name(),
               name,
               adds ? name + " + " + value : Row.literal(value),
-              filter.sql(table));
+              filter.sql(table, "FROM"));
     }
 
     @Override

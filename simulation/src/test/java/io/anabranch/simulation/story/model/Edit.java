@@ -1,5 +1,6 @@
 package io.anabranch.simulation.story.model;
 
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -45,17 +46,21 @@ public sealed interface Edit {
     var overflowed = new HashSet<Integer>();
     for (Edit edit : of(table, edits)) {
       Unmodelled.when(
-          (edit.destroys() || edit instanceof Retype) && overflowed.containsAll(edit.columns()),
+          (edit.destroys() || edit.changesMeaning() || edit instanceof Retype)
+              && !Collections.disjoint(overflowed, edit.columns()),
           "a value that only a type on the way cannot hold");
       if (edit instanceof Retype retype && !retype.to.holds(row.get(retype.column))) {
         overflowed.add(retype.column);
       }
       row = edit.convert(row);
+      if (edit instanceof AddColumn add && !add.added.type().holds(row.get(add.added.id()))) {
+        overflowed.add(add.added.id());
+      }
     }
     return row;
   }
 
-  record CreateTable(Table created) implements Edit {
+  record CreateTable(Table created, boolean single) implements Edit {
     @Override
     public int table() {
       return created.id();
@@ -63,14 +68,15 @@ public sealed interface Edit {
 
     @Override
     public String sql(Schema schema) {
-      return "CREATE TABLE %s (%s, CONSTRAINT %s PRIMARY KEY (%s))"
+      return "CREATE TABLE %s (%s, CONSTRAINT %s PRIMARY KEY (%s))%s"
           .formatted(
               created.name(),
               created.columns().values().stream()
                   .map(Column::sql)
                   .collect(Collectors.joining(", ")),
               created.keyName(),
-              created.names(created.key()));
+              created.names(created.key()),
+              single ? " WITH (placement = 'single')" : "");
     }
 
     @Override

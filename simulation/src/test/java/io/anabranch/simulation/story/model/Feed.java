@@ -25,6 +25,15 @@ final class Feed {
     Table stored = source.schema().table(table);
     Table start = ahead.isEmpty() ? base.schema().table(table) : stored;
     var steps = TreePVector.from(ahead).plusAll(Edit.of(table, edits));
+    for (Edit step : steps) {
+      Unmodelled.when(
+          step instanceof Edit.Retype retype
+              && retype.from().widensTo(retype.to())
+              && source.rows(table).stream()
+                  .anyMatch(row -> !retype.from().holds(row.get(retype.column())))
+              && stored.column(retype.column()).type() == Type.TEXT,
+          "a text that comes back through a narrower type");
+    }
     return source.rows(table).stream()
         .flatMap(row -> convert(start, start.read(row, stored), steps).stream())
         .toList();

@@ -15,6 +15,16 @@ record Key(int table, int index, List<Long> values) {
     return new Key(table, -2, List.of());
   }
 
+  /** Among a transaction's locks, says that its first write of this key was an insert. */
+  Key unused() {
+    return new Key(table, -4, values);
+  }
+
+  /** Among a transaction's locks, says that it deleted a row of the table, or changed its key. */
+  static Key removerOf(int table) {
+    return new Key(table, -3, List.of());
+  }
+
   /**
    * Among a transaction's locks, says that a swap has left its unique values in a table unknown.
    */

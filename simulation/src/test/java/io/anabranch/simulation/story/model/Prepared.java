@@ -1,15 +1,38 @@
 package io.anabranch.simulation.story.model;
 
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Prepared statements and merges (clients.md). */
 public final class Prepared {
   private Prepared() {}
 
   /** A statement, and its table as it was described to the client. */
-  record Parsed(Dml dml, Table described) {}
+  record Parsed(Dml dml, Table described) {
+    /** Returns the SQLSTATE that its text now gets for a name that is gone. */
+    Optional<String> errorIn(@Nullable Table now) {
+      boolean goesByKey =
+          dml.filter().form().readsTwice()
+              || (dml instanceof Dml.Insert insert && insert.upserts());
+      if (now == null || !now.name().equals(described.name())) {
+        return Optional.of("42P01");
+      }
+      if (Sets.union(dml.names(described), goesByKey ? Set.copyOf(described.key()) : Set.of())
+          .stream()
+          .anyMatch(id ->
+              !now.columns().containsKey(id)
+                  || !now.column(id).name().equals(described.column(id).name()))) {
+        return Optional.of("42703");
+      }
+      Unmodelled.when(
+          goesByKey && !now.key().equals(described.key()), "an upsert or a join by an old key");
+      return Optional.empty();
+    }
+  }
 
   public record Prepare(Connection connection, Dml dml) implements Step {
     @Override
@@ -46,20 +69,10 @@ public final class Prepared {
       Table described = state.prepared().get(connection).described();
       var query = new Query(connection, dml);
       Table now = query.schema(state).tables().get(described.id());
-      if (now == null || !now.name().equals(described.name())) {
-        return List.of(failure("42P01", state));
+      Optional<String> error = state.prepared().get(connection).errorIn(now);
+      if (error.isPresent()) {
+        return List.of(failure(error.get(), state));
       }
-      if (dml.names(described).stream()
-          .anyMatch(id ->
-              !now.columns().containsKey(id)
-                  || !now.column(id).name().equals(described.column(id).name()))) {
-        return List.of(failure("42703", state));
-      }
-      Unmodelled.when(
-          dml instanceof Dml.Insert insert
-              && insert.upserts()
-              && !now.key().equals(described.key()),
-          "an upsert by an old key");
       if (!(dml instanceof Dml.Select)) {
         return query.run(state);
       }

@@ -3,6 +3,9 @@ package io.anabranch.simulation.story.model;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Sends a statement on rows as text. */
 public record Query(Connection connection, Dml dml) implements Statement {
@@ -42,12 +45,23 @@ public record Query(Connection connection, Dml dml) implements Statement {
         .over(table, seen(state).committed(connection.database(), table.id()));
   }
 
+  Set<Key> matches(State state) {
+    return dml.filter().among(visible(state)).stream()
+        .map(table(state)::keyOf)
+        .collect(Collectors.toSet());
+  }
+
   @Override
   public List<Outcome> run(State state) {
+    return run(state, _ -> true);
+  }
+
+  /** A statement that has waited means only the rows that it found at its instant. */
+  List<Outcome> run(State state, Predicate<Row> meant) {
     Table table = table(state);
     Transaction transaction = transaction(state);
     List<Row> visible = visible(state);
-    Dml.Effect effect = dml.on(table, visible);
+    Dml.Effect effect = dml.on(table, visible.stream().filter(meant).toList());
     Answer answer =
         dml instanceof Dml.Select
             ? new Answer.Rows(effect.found().stream().map(table::show).toList())

@@ -2,6 +2,7 @@ package io.anabranch.simulation.story.model;
 
 import com.google.common.collect.Sets;
 import java.util.List;
+import java.util.Set;
 
 /** Where the manual promises no single moment at which a step happens. */
 public final class Races {
@@ -17,10 +18,40 @@ public final class Races {
         && first.connection().equals(second.connection())) {
       return false;
     }
-    return !movesFeedOf(one, other, state)
-        && !movesFeedOf(other, one, state)
-        && !splitsMerge(one, other, state)
-        && !splitsMerge(other, one, state);
+    try {
+      return !movesFeedOf(one, other, state)
+          && !movesFeedOf(other, one, state)
+          && !changesRowsOf(one, other, state)
+          && !changesRowsOf(other, one, state)
+          && !splitsMerge(one, other, state)
+          && !splitsMerge(other, one, state);
+    } catch (Unmodelled e) {
+      return false;
+    }
+  }
+
+  /** A statement that locks may find its rows before the other step, and test them after it. */
+  private static boolean changesRowsOf(Step changer, Step locker, State state) {
+    Query query =
+        switch (locker) {
+          case Query plain -> plain;
+          case Cursors.Open open -> open.query();
+          case Prepared.Execute(Connection on) -> new Query(on, state.prepared().get(on).dml());
+          default -> null;
+        };
+    if (query == null
+        || !(changer instanceof Statement)
+        || (query.dml() instanceof Dml.Select select && !select.locks())
+        || Waiting.looksLast(query, query.table(state))) {
+      return false;
+    }
+    Set<Key> before = query.matches(state);
+    return changer.outcomes(state).stream()
+        .map(outcome -> query.matches(outcome.state()))
+        .anyMatch(after ->
+            query.dml().filter().form().readsTwice()
+                ? !before.equals(after)
+                : !before.containsAll(after));
   }
 
   /** A merge takes several commands, and meanwhile refuses those of its branch and its tables. */

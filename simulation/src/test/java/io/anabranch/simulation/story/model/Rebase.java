@@ -26,8 +26,14 @@ final class Rebase {
         swap.tables().stream()
             .anyMatch(id ->
                 carried.get().own().touches(id)
-                    && !swap.to().table(id).violations(after.committed(name, id)).isEmpty());
-    return consent == Branch.Consent.YES && !clashes
+                    && (!swap.to().table(id).violations(after.committed(name, id)).isEmpty()
+                        || (!swap.keepsKeyOf(id)
+                            && after.branch(name).hidesRows(id, after.production()))));
+    boolean outdated =
+        branch.paused()
+            && !swap.tables().isEmpty()
+            && after.branch(name).hasMisfits(after.production());
+    return consent == Branch.Consent.YES && !clashes && !outdated
         ? List.of(Outcome.done(after))
         : List.of(Outcome.done(after), Outcome.refused(state));
   }

@@ -41,6 +41,21 @@ record Transaction(
       return locks.stream().anyMatch(lock -> lock.table() == table && lock.index() == Key.PRIMARY);
     }
 
+    /** A table still counts as written after a rollback to a savepoint. */
+    Work backTo(Work saved) {
+      var tables = locks.stream().filter(lock -> lock.equals(Key.writerOf(lock.table()))).toList();
+      return new Work(saved.writes, saved.locks.plusAll(tables));
+    }
+
+    /** Leaves out the rows that it inserted and deleted again. */
+    Writes net() {
+      var undone =
+          writes.byKey().keySet().stream()
+              .filter(key -> writes.byKey().get(key).isEmpty() && locks.contains(key.unused()))
+              .toList();
+      return new Writes(writes.byKey().minusAll(undone), writes.replacing());
+    }
+
     /** Returns nothing if it cannot go on in the new schema. */
     Optional<Work> across(Swap swap) {
       Writes carried = writes;

@@ -22,6 +22,7 @@ final class Write {
   private final State before;
   private final Set<Key> locks = new LinkedHashSet<>();
   private final Set<Key> taken = new LinkedHashSet<>();
+  private final Set<Key> marks = new LinkedHashSet<>();
   private final Set<String> errors = new TreeSet<>();
   private Writes writes = Writes.NONE;
   private boolean mustFail;
@@ -64,9 +65,16 @@ final class Write {
   private void collectWrites() {
     effect.found().forEach(row -> writes = writes.delete(table.keyOf(row)));
     effect.written().forEach(row -> writes = writes.put(table, row));
+    writes.byKey().keySet().stream()
+        .filter(
+            key -> !locks.contains(key) && !transaction.work().writes().byKey().containsKey(key))
+        .forEach(key -> marks.add(key.unused()));
     for (int i = 0; i < Math.max(effect.found().size(), effect.written().size()); i++) {
       Set<Key> old = claims(effect.found(), i);
       Set<Key> now = claims(effect.written(), i);
+      if (Sets.difference(old, now).stream().anyMatch(key -> key.index() == Key.PRIMARY)) {
+        marks.add(Key.removerOf(table.id()));
+      }
       taken.addAll(Sets.difference(now, old));
       locks.addAll(Sets.symmetricDifference(now, old));
     }
@@ -156,7 +164,7 @@ final class Write {
             .having(
                 new Transaction.Work(
                     work.writes().plus(writes),
-                    work.locks().plusAll(locks).plus(Key.writerOf(table.id()))))
+                    work.locks().plusAll(locks).plusAll(marks).plus(Key.writerOf(table.id()))))
             .reading(null, cursor)
             .atLeast(
                 !misled
