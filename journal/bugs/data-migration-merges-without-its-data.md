@@ -15,3 +15,6 @@ Found by independent model-run testing of a7eaf504. Three ordinary migrations we
 **Fix.** Shards record [what was written and when](../rows-that-stay-behind.md), and both the request and the recording go by that.
 
 **Tests.** `DataMigrationTest`; `MigrationToolsTest.aToolsDataMigrationIsNeitherMergedNorRecordedUnasked`, with Django and Alembic; `AccessControlTest`, with `examples/pull-request.sh`.
+
+**A second form.** `UPDATE t SET id = 50, currency = 'EUR' WHERE id = 1` still passed. A shard sees a delete, and perhaps another shard an insert, so neither finds a
+changed row of production's. The gateway now notes such a statement, as it does one that fixes no key.

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param rolledBack the versions of golang-migrate that other branches have rolled back since it
  *     was created
  * @param leftBehind where the rows of migrations that it has yet to record did not reach production
+ * @param unordered groups of tables that it wrote in an unknown order, and that no request named as
+ *     a history
  */
 public record Recordings(
     List<Mark> marks,
@@ -23,7 +25,8 @@ public record Recordings(
     Set<Long> unsharedRows,
     Set<String> lostTables,
     Set<Long> rolledBack,
-    List<LeftBehind> leftBehind) {
+    List<LeftBehind> leftBehind,
+    List<Set<String>> unordered) {
   /** A branch keeps this many. A rollback takes the newest migrations first. */
   public static final int MOST_MARKS = 256;
 

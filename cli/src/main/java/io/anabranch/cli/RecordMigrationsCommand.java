@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -113,7 +114,17 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
         past.leftBehind().stream()
             .filter(left -> !plan.tables().contains(left.table()))
             .map(Recordings.LeftBehind::reason)
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    past.unordered().stream()
+        .filter(group -> !Collections.disjoint(group, plan.tables()))
+        .flatMap(Set::stream)
+        .filter(table -> !plan.tables().contains(table))
+        .distinct()
+        .sorted()
+        .map(
+            "The branch wrote rows of %s beside a history that no merge was checked with, so perhaps as part of a migration."
+                ::formatted)
+        .forEach(reasons::add);
     if (!withoutRows && !reasons.isEmpty() && !plan.statements().isEmpty()) {
       throw new ApiException(
           Problem.Kind.REFUSED,

@@ -74,6 +74,7 @@ public final class OwnWriteRequests {
   /**
    * What a branch has written to one of the application's tables.
    *
+   * @param reset whether rows were discarded that a history of another name may list
    * @param marks of the latest {@link HistoryWrite} that came after some of its rows, or with them
    * @param filled the columns that the branch adds or rewrites, and has set in production's rows
    * @param usings the schema edits that fill them as its keyless updates did, where there are such
@@ -82,6 +83,7 @@ public final class OwnWriteRequests {
       TableId table,
       String name,
       Timing timing,
+      boolean reset,
       Set<Long> marks,
       Set<String> filled,
       List<String> usings) {
@@ -95,6 +97,7 @@ public final class OwnWriteRequests {
           table,
           name,
           Comparators.max(timing, other.timing),
+          reset || other.reset,
           Set.copyOf(Sets.union(marks, other.marks)),
           Set.copyOf(Sets.union(filled, other.filled)),
           Stream.concat(usings.stream(), other.usings.stream()).distinct().toList());

@@ -31,6 +31,7 @@ class DataMigrationTest {
 
   private static final String ADD = "ALTER TABLE @ ADD currency text NOT NULL DEFAULT 'USD'";
   private static final String RAN = "INSERT INTO django_migrations (name) VALUES ('@')";
+  private static final String LOGGED = "INSERT INTO our_log VALUES (gen_random_uuid()::text)";
   private static final String WRITE = "UPDATE @ SET n = n + 1 WHERE id = 1";
 
   @AutoClose private static final TestCluster cluster = TestCluster.start(3, 3);
@@ -89,6 +90,7 @@ class DataMigrationTest {
         ADD
             + "|INSERT INTO @ SELECT generate_series(1, 100000) ON CONFLICT (id) DO UPDATE SET currency = 'EUR'",
         ADD + "|UPDATE @ SET currency = 'EUR' WHERE n < 0",
+        ADD + "|UPDATE @ SET id = 50, currency = 'EUR' WHERE id = 1",
         ADD
             + "|BEGIN|UPDATE @ SET currency = 'EUR' WHERE n < 0|CREATE INDEX ON plans (spare)|COMMIT",
         ADD
@@ -267,6 +269,49 @@ class DataMigrationTest {
         .hasMessageContaining("rows of " + name);
   }
 
+  @Test
+  void aHistoryOfAnotherNameIsNotRecordedBesideRowsThatNoRequestJudged() throws SQLException {
+    run(WRITE, LOGGED);
+    assertLeavesRows("record-migrations", name, "--table", "our_log");
+
+    cluster.ok("branch", "reset", name);
+    run(ADD, WRITE, LOGGED);
+    assertPasses();
+    apply();
+    assertLeavesRows("record-migrations", name, "--table", "our_log");
+    cluster.ok("record-migrations", name, "--table", "our_log", "--without-rows");
+  }
+
+  @Test
+  void aResetThatKeepsAHistoryOfAnotherNameForgetsNoRows() throws SQLException {
+    run(ADD, WRITE, LOGGED);
+    cluster.ok("branch", "reset", name, "--table", name);
+    assertLeavesRows("merge", "request", name, "--history-table", "our_log");
+
+    cluster.ok("branch", "reset", name);
+    run("CREATE INDEX ON @ (n)", LOGGED);
+    cluster.ok("merge", "request", name, "--history-table", "our_log");
+  }
+
+  @Test
+  void rowsAfterTheRequestCountOnceAHistoryOfAnotherNameGrows() throws SQLException {
+    run(ADD, LOGGED);
+    cluster.ok("merge", "request", name, "--history-table", "our_log");
+    run(WRITE);
+    cluster.ok("merge", "request", name, "--history-table", "our_log");
+
+    run(LOGGED);
+
+    assertLeavesRows("merge", "request", name, "--history-table", "our_log");
+  }
+
+  private void assertLeavesRows(String... command) {
+    var outcome = cluster.run(command);
+    assertThat(outcome.exitCode()).isEqualTo(3);
+    assertThat(outcome.json().get("message").asText())
+        .contains("rows of " + name, "--without-rows");
+  }
+
   private void copy(String target, String rows) throws Exception {
     try (Connection connection = cluster.connect(name)) {
       connection
@@ -292,10 +337,7 @@ class DataMigrationTest {
   }
 
   private void assertNotRecorded() throws SQLException {
-    var outcome = cluster.run("record-migrations", name);
-    assertThat(outcome.exitCode()).isEqualTo(3);
-    assertThat(outcome.json().get("message").asText())
-        .contains("rows of " + name, "--without-rows");
+    assertLeavesRows("record-migrations", name);
     assertThat(recorded()).isEmpty();
   }
 

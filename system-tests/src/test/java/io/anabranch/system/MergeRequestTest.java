@@ -224,12 +224,12 @@ class MergeRequestTest {
           "INSERT INTO flyway_schema_history VALUES (1, '" + name + "')",
           "TRUNCATE schema_migrations; INSERT INTO schema_migrations VALUES (%s, false)"
               .formatted(name.substring(1)),
-          "INSERT INTO \"My log\" VALUES ('" + name + "')",
-          "INSERT INTO migrations VALUES (1, 'stork')");
+          "INSERT INTO \"My log\" VALUES ('" + name + "')");
     }
     assertThat(cluster.run("record-migrations", "h2").exitCode()).isEqualTo(3);
     for (String name : List.of("h2", "h3")) {
-      api.requestMerge(name);
+      cluster.ok("merge", "request", name, "--history-table", "My log");
+      cluster.execute(name, "INSERT INTO migrations VALUES (1, 'stork')");
       api.approveMerge(name, null);
       assertThat(cluster.run("merge", "apply", name).errors())
           .contains("anabranch record-migrations " + name);

@@ -23,11 +23,16 @@ import java.util.function.Predicate;
  * @param listed the tables whose rows a row of history followed, with the mark of that. Neither a
  *     reset nor a merge ends this, since the history would still say that the migration ran.
  * @param discarded the tables of which a reset took a migration's rows before any history listed it
+ * @param resetAlone the tables whose rows a reset took while it kept those of others, of which any
+ *     may be a history that only a request will name
  */
 record WriteOrder(
-    Map<TableId, Timing> unlisted, Map<TableId, Long> listed, Set<TableId> discarded) {
+    Map<TableId, Timing> unlisted,
+    Map<TableId, Long> listed,
+    Set<TableId> discarded,
+    Set<TableId> resetAlone) {
 
-  static final WriteOrder NONE = new WriteOrder(Map.of(), Map.of(), Set.of());
+  static final WriteOrder NONE = new WriteOrder(Map.of(), Map.of(), Set.of(), Set.of());
 
   WriteOrder afterRows(Set<TableId> tables, Timing timing) {
     if (unlisted.keySet().containsAll(tables)) {
@@ -35,12 +40,13 @@ record WriteOrder(
     }
     Map<TableId, Timing> next = new HashMap<>(unlisted);
     tables.forEach(table -> next.putIfAbsent(table, timing));
-    return new WriteOrder(next, listed, discarded);
+    return new WriteOrder(next, listed, discarded, resetAlone);
   }
 
   /** Whatever history comes next is that of this DDL, and not of rows that were discarded. */
   WriteOrder afterDdl() {
-    return new WriteOrder(Maps.toMap(unlisted.keySet(), _ -> Timing.BEFORE_DDL), listed, Set.of());
+    return new WriteOrder(
+        Maps.toMap(unlisted.keySet(), _ -> Timing.BEFORE_DDL), listed, Set.of(), resetAlone);
   }
 
   WriteOrder afterHistory(HistoryWrite write) {
@@ -50,22 +56,27 @@ record WriteOrder(
             unlisted.keySet(), write.tables(), write.withDdl() ? Set.<TableId>of() : discarded)) {
       next.put(table, write.mark());
     }
-    return new WriteOrder(Map.of(), next, Set.of());
+    return new WriteOrder(Map.of(), next, Set.of(), resetAlone);
   }
 
-  WriteOrder afterReset(Predicate<TableId> resets, Set<TableId> filled) {
+  WriteOrder afterReset(Predicate<TableId> resets, boolean whole, Set<TableId> filled) {
     Set<TableId> lost = new HashSet<>(discarded);
     Sets.union(filled, Maps.filterValues(unlisted, timing -> timing != Timing.AFTER_DDL).keySet())
         .stream()
         .filter(resets)
         .forEach(lost::add);
+    Set<TableId> alone = new HashSet<>(resetAlone);
+    Sets.union(filled, unlisted.keySet()).stream().filter(resets).forEach(alone::add);
     return new WriteOrder(
-        Map.copyOf(Maps.filterKeys(unlisted, table -> !resets.test(table))), listed, lost);
+        Map.copyOf(Maps.filterKeys(unlisted, table -> !resets.test(table))),
+        listed,
+        lost,
+        whole ? Set.of() : alone);
   }
 
   /** Production has the edits that these rows went with. */
   WriteOrder afterMerge() {
-    return new WriteOrder(Map.of(), listed, Set.of());
+    return new WriteOrder(Map.of(), listed, Set.of(), Set.of());
   }
 
   /** Follows tables to the ids that a rebase gives them, and forgets those that are dropped. */
@@ -73,7 +84,16 @@ record WriteOrder(
     return new WriteOrder(
         across(change, unlisted),
         across(change, listed),
-        Set.copyOf(across(change, Maps.toMap(discarded, _ -> true)).keySet()));
+        across(change, discarded),
+        across(change, resetAlone));
+  }
+
+  boolean wasReset(TableId table) {
+    return discarded.contains(table) || resetAlone.contains(table);
+  }
+
+  private static Set<TableId> across(SchemaChange change, Set<TableId> tables) {
+    return Set.copyOf(across(change, Maps.toMap(tables, _ -> true)).keySet());
   }
 
   private static <V> Map<TableId, V> across(SchemaChange change, Map<TableId, V> byTable) {

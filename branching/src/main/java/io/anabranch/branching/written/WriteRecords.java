@@ -106,8 +106,9 @@ public final class WriteRecords {
     SchemaChange edits = before.anchor().edits();
     Written known = of(id);
     Predicate<TableId> resets = table -> plan.resetsAny(Set.of(table));
+    boolean whole = before.schema().tables().stream().map(Table::id).allMatch(resets);
     WriteOrder order =
-        known.order().afterReset(resets, known.fills().tables(edits)).across(plan.change());
+        known.order().afterReset(resets, whole, known.fills().tables(edits)).across(plan.change());
     Fills fills = known.fills().without(resets).across(plan.change(), edits);
     boolean rebased = after.anchor().productionVersion() != before.anchor().productionVersion();
     if (rebased && !edits.isEmpty() && after.anchor().edits().isEmpty()) {
@@ -163,13 +164,15 @@ public final class WriteRecords {
       Timing timing = order.unlisted().getOrDefault(table.id(), Timing.NEVER);
       Long mark = order.listed().get(table.id());
       List<KeylessUpdate> updates = fills.getOrDefault(table.id(), List.of());
-      if ((timing != Timing.NEVER || mark != null || !updates.isEmpty())
+      boolean reset = order.wasReset(table.id());
+      if ((timing != Timing.NEVER || reset || mark != null || !updates.isEmpty())
           && TablePurpose.of(table) == TablePurpose.DATA) {
         report.add(
             new TableWrites(
                 table.id(),
                 table.name(),
                 timing,
+                reset,
                 mark == null ? Set.of() : Set.of(mark),
                 updates.stream()
                     .flatMap(update -> update.columns().stream())

@@ -31,7 +31,7 @@ final class RecordingCommands {
     var guard =
         new RowGuard(
             state, branch, leader.branches().askAll(new OwnWriteRequests.Summarize(branch.id())));
-    return MigrationHistory.of(state, branch, guard.leftByRecording());
+    return MigrationHistory.of(state, branch, guard.leftByRecording(), guard.unordered());
   }
 
   Messages.Empty recorded(Caller caller, String name, Recordings.Done done) {

@@ -12,16 +12,21 @@ import io.anabranch.catalog.state.Redaction;
 import io.anabranch.catalog.state.Review;
 import io.anabranch.model.change.KeptMerge;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.schema.TablePurpose;
 import io.anabranch.protocol.OwnWriteRequests.Summary;
 import io.anabranch.protocol.OwnWriteRequests.TableWrites;
 import io.anabranch.protocol.OwnWriteRequests.Timing;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -35,12 +40,16 @@ final class RowGuard {
 
   private static final int NAMED_USINGS = 5;
 
+  private final CatalogState state;
   private final List<Merge> merges;
   private final Branch branch;
   private final Collection<TableWrites> tables;
+  private final Map<String, Long> ownRows;
 
   RowGuard(CatalogState state, Branch branch, List<Summary> shards) {
+    this.state = state;
     this.branch = branch;
+    ownRows = Summary.rowsByTable(shards);
     merges = MigrationHistory.mergesOf(state, branch.id());
     tables =
         shards.stream()
@@ -57,9 +66,13 @@ final class RowGuard {
    */
   List<LeftRows> leftByMerging(SchemaChange change, Set<String> namedHistory) {
     Set<Long> merged = mergedMarks();
-    Optional<Set<TableId>> atRequest = earlierVerdict();
+    Optional<Set<TableId>> atRequest = earlierVerdict(namedHistory);
     boolean destroys = KeptMerge.destroysValues(change);
-    boolean unordered = tables.stream().anyMatch(table -> namedHistory.contains(table.name()));
+    boolean unordered =
+        tables.stream()
+            .anyMatch(table ->
+                namedHistory.contains(table.name())
+                    && (table.timing() != Timing.NEVER || !table.marks().isEmpty()));
     List<LeftRows> left = new ArrayList<>();
     for (TableWrites table : tables) {
       Optional<String> cause = beforeHistory(table, merged).or(() -> beforeDdl(table));
@@ -79,9 +92,7 @@ final class RowGuard {
    */
   List<Recordings.LeftBehind> leftByRecording() {
     List<LeftRows> left = new ArrayList<>();
-    merges.stream()
-        .filter(merge -> merge.state() == State.MERGED && merge.migrations().recordedAt() == null)
-        .forEach(merge -> left.addAll(merge.review().left()));
+    unrecorded().forEach(review -> left.addAll(review.left()));
     Set<Long> merged = mergedMarks();
     for (TableWrites table : tables) {
       beforeHistory(table, merged).ifPresent(cause -> left.add(describe(table, cause)));
@@ -93,14 +104,64 @@ final class RowGuard {
         .toList();
   }
 
-  /** Returns the tables found when the same edits were last requested. Later writes are tests'. */
-  private Optional<Set<TableId>> earlierVerdict() {
+  /**
+   * Returns the groups of tables that were written side by side, and of which no request has judged
+   * any as a history. If one proves to be a history, it may list the rows of the others.
+   */
+  List<Set<String>> unordered() {
+    Set<String> ofTools =
+        state.production().current().tables().stream()
+            .filter(table -> TablePurpose.of(table) != TablePurpose.DATA)
+            .map(Table::name)
+            .collect(Collectors.toSet());
+    List<Set<String>> groups = new ArrayList<>();
+    for (Review review : unrecorded()) {
+      Review.Rows rows = Objects.requireNonNullElse(review.rows(), Review.Rows.NONE);
+      Set<String> written = new TreeSet<>(rows.tablesWithLostHistory());
+      rows.own().forEach(own -> written.add(own.table()));
+      written.removeAll(ofTools);
+      written.removeAll(review.historyTables());
+      groups.add(written);
+    }
+    groups.add(
+        tables.stream()
+            .filter(table -> table.timing() != Timing.NEVER || table.reset())
+            .map(TableWrites::name)
+            .filter(name -> !wasMergedAsHistory(name))
+            .collect(Collectors.toCollection(TreeSet::new)));
+    return groups.stream().filter(group -> group.size() > 1).distinct().toList();
+  }
+
+  private List<Review> unrecorded() {
+    return merges.stream()
+        .filter(merge -> merge.state() == State.MERGED && merge.migrations().recordedAt() == null)
+        .map(Merge::review)
+        .toList();
+  }
+
+  private boolean wasMergedAsHistory(String table) {
+    return merges.stream()
+        .filter(merge -> merge.state() == State.MERGED)
+        .map(Merge::review)
+        .anyMatch(review -> review.historyTables().contains(table) && !grewSince(review, table));
+  }
+
+  private boolean grewSince(Review review, String table) {
+    return ownRows.getOrDefault(table, 0L) > review.ownRows(table);
+  }
+
+  /**
+   * Returns the tables found when the same edits were last requested. Later writes are tests',
+   * unless a history lists another migration.
+   */
+  private Optional<Set<TableId>> earlierVerdict(Set<String> namedHistory) {
     return merges.reversed().stream()
         .filter(merge -> merge.revision() == branch.definition().revision())
         .takeWhile(merge -> merge.state() != State.MERGED)
         .map(Merge::review)
         .filter(Review::hasVerdict)
         .findFirst()
+        .filter(review -> namedHistory.stream().noneMatch(table -> grewSince(review, table)))
         .map(Review::leftTables);
   }
 
@@ -135,6 +196,9 @@ final class RowGuard {
   private static Optional<String> byEffect(TableWrites table, boolean destroys, boolean unordered) {
     if (!table.filled().isEmpty()) {
       return Optional.of("in a column that the merge adds or rewrites");
+    }
+    if (unordered && table.reset()) {
+      return Optional.of("that a reset discarded, though its history may list them as migrated");
     }
     if (table.timing() == Timing.NEVER || !(destroys || unordered)) {
       return Optional.empty();

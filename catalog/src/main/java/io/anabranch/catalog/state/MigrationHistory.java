@@ -27,7 +27,11 @@ import java.util.stream.Stream;
 public final class MigrationHistory {
   private MigrationHistory() {}
 
-  public static Recordings of(CatalogState state, Branch branch, List<Recordings.LeftBehind> left) {
+  public static Recordings of(
+      CatalogState state,
+      Branch branch,
+      List<Recordings.LeftBehind> left,
+      List<Set<String>> unordered) {
     List<Merge> own = mergesOf(state, branch.id());
     List<Merge> others =
         state.merges().values().stream()
@@ -46,7 +50,8 @@ public final class MigrationHistory {
         rowsIn(others.stream().filter(merge -> merge.migrations().isApart(branch.id()))),
         lostTables(own),
         rolledBackSince(state, branch),
-        left);
+        left,
+        unordered);
   }
 
   /** A branch that is made between a rollback's merge and its recording has the old version too. */

@@ -104,6 +104,15 @@ public record Review(
     return left().stream().map(LeftRows::table).collect(Collectors.toSet());
   }
 
+  /** Returns how many rows of a table the branch had written. */
+  public long ownRows(String table) {
+    return (rows == null ? Rows.NONE : rows)
+        .own().stream()
+            .filter(own -> own.table().equals(table))
+            .mapToLong(MergeStatus.OwnRows::rows)
+            .sum();
+  }
+
   public Set<String> waivedBy() {
     return waivingUsers == null ? Set.of() : waivingUsers;
   }

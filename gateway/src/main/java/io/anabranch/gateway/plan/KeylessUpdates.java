@@ -47,7 +47,7 @@ final class KeylessUpdates {
       Table table,
       Access access,
       List<Assignment> assignments) {
-    if (!isOnBranch(execution) || access.isByFullKey() || routed.isEmpty()) {
+    if (!isOnBranch(execution) || showsInRows(table, access, assignments) || routed.isEmpty()) {
       return step.run(execution, routed);
     }
     Transaction transaction = Exchange.of(execution).session().work().transaction();
@@ -55,6 +55,16 @@ final class KeylessUpdates {
     transaction.note(
         Collections.min(routed.keySet()), describe(table, access, assignments, execution));
     return result;
+  }
+
+  /** A row with a new key reaches its shard as an insert, which hides what else has changed. */
+  private static boolean showsInRows(Table table, Access access, List<Assignment> assignments) {
+    long inKey =
+        assignments.stream()
+            .map(Assignment::column)
+            .filter(table.primaryKey().columns()::contains)
+            .count();
+    return access.isByFullKey() && (inKey == 0 || inKey == assignments.size());
   }
 
   private static boolean isOnBranch(Execution execution) {
@@ -67,10 +77,12 @@ final class KeylessUpdates {
     return new KeylessUpdate(
         table.id(),
         assignments.stream().map(Assignment::column).collect(toSet()),
-        asUsing(
-            table,
-            assignments.stream().map(assignment -> where(filter, assignment, table)).toList(),
-            execution));
+        access.isByFullKey()
+            ? null
+            : asUsing(
+                table,
+                assignments.stream().map(assignment -> where(filter, assignment, table)).toList(),
+                execution));
   }
 
   private static Assignment where(@Nullable Expr filter, Assignment assignment, Table table) {
@@ -124,7 +136,8 @@ final class KeylessUpdates {
     Table table = row.table();
     List<Expr> given =
         conditions.stream().map(row::stored).filter(slots::readsOnlyParameters).toList();
-    return new Access(new AccessChooser(table, given).choose(List.of(), false)).isByFullKey()
+    var access = new Access(new AccessChooser(table, given).choose(List.of(), false));
+    return showsInRows(table, access, assignments)
         ? List.of()
         : List.of(
             new KeylessUpdate(
