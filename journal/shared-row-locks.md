@@ -27,4 +27,17 @@ A writer that passes its row on early keeps the keys until its commit is propose
 
 ## The cost
 
-A delete holds two locks for each row, and a large one stages two entries. They count as one toward the limits. The time that this takes is not measured.
+A delete holds two locks for each row in memory, which count as one toward the limits. At first a large one also staged two entries, and a prepared one listed its keys' locks.
+Now the logged delete stands for that lock. A write that makes the row again stages the lock, so a rollback to any savepoint finds one of the two.
+
+A `DELETE` of 400,000 rows before its commit, on one node of 768MB, three times after a warm-up. The host was overloaded, so each build ran at the same time as 0.3.0, on the same cores.
+
+| | the node's processor seconds | 0.3.0's | MB written | 0.3.0's |
+| --- | --- | --- | --- | --- |
+| Two entries | 7.1, 5.8, 6.1 | 4.8, 4.8, 4.1 | 88 to 96 | 63 |
+| One entry | 5.3, 5.7, 6.2 | 4.3, 4.6, 4.8 | 63 | 63 |
+
+The peak of resident memory was within 2% of 0.3.0's in both. A delete then still asked for its locks twice; what ending that gains is not measured.
+The rest of the gap is presumably the second lock in memory.
+
+A `DELETE ... USING` first took only the row, and then waited for its keys: the very deadlock of the table above. It now takes both at once.

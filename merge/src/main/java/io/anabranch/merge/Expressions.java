@@ -3,11 +3,14 @@ package io.anabranch.merge;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Retyping;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Compares what expressions say, apart from when they were first run. */
@@ -43,6 +46,29 @@ final class Expressions {
    */
   static boolean sameValues(Expr first, Expr second) {
     return alike(first, second) && zonesOverColumns(first).equals(zonesOverColumns(second));
+  }
+
+  /**
+   * Returns the seeds and the instants that a value was drawn with, which {@link #alike} ignores.
+   */
+  static Set<Long> draws(Expr expr) {
+    return Exprs.walk(expr)
+        .flatMap(node ->
+            switch (node) {
+              case Expr.Seeded seeded -> Stream.of(seeded.seed());
+              case Expr.Pinned pinned when readsTime(pinned) ->
+                  Stream.of(pinned.environment().now());
+              default -> Stream.empty();
+            })
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean readsTime(Expr expr) {
+    return Exprs.walk(expr)
+        .anyMatch(node ->
+            node instanceof Expr.Call call
+                && call.arguments().isEmpty()
+                && Exprs.volatility(call) != Volatility.IMMUTABLE);
   }
 
   /** Returns whether two columns are defined alike, however their defaults were written. */

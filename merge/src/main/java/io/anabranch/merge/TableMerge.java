@@ -110,6 +110,15 @@ final class TableMerge {
               .formatted((production.rekeys() ? production : branch).label()),
           Clash.START_AGAIN);
     }
+    if (ours.columns().stream()
+        .anyMatch(id ->
+            !Expressions.draws(production.value(id)).equals(Expressions.draws(branch.value(id))))) {
+      throw new Clash(
+          production.table().hasPrimaryKey()
+              ? "Production and the branch each filled its primary key with their own random values or time, so they know its rows by different keys."
+              : "Production and the branch each dropped its primary key, so they know its rows by different ids.",
+          Clash.START_AGAIN);
+    }
     return new Table.PrimaryKey(
         ours.id(),
         Clash.pick(

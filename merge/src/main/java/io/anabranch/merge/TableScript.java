@@ -97,7 +97,7 @@ final class TableScript {
                 ? List.of("ADD " + SqlPrinter.primaryKey(after))
                 : List.of());
     new ColumnScript(change, keys, (object, action) -> add(object, alter(action))).write();
-    if (rekeys() && keys.isEmpty()) {
+    if (keys.isEmpty() && !before.rowId().equals(after.rowId())) {
       add(
           "table " + after.name(),
           "/* A primary key was added and dropped, so the rows get new ids. */");

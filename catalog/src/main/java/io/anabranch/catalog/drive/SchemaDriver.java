@@ -17,6 +17,7 @@ import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.merge.MergeResult;
+import io.anabranch.merge.RandomFills;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
@@ -84,7 +85,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
         planOnProduction(result);
       } else {
         Branch.Definition now = term.state().branch(database).definition();
-        SchemaChange edits = now.edits().then(result.change());
+        SchemaChange edits = RandomFills.withDistinctKeys(now.edits().then(result.change()));
         refuseNewCounters(edits);
         SchemaLimit.requireSmallFills(edits);
         SchemaLimit.requireBoundedConversions(now.edits(), edits);

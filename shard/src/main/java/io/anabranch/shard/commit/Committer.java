@@ -117,7 +117,8 @@ public final class Committer {
         rider == null,
         changes -> {
           List<LockKey> otherLocks =
-              transaction.locks().stream()
+              transaction
+                  .locksToLog()
                   .map(SavedTransaction.HeldLock::key)
                   .filter(key ->
                       key.kind() == LockKey.Kind.ROW

@@ -41,8 +41,8 @@ public final class Piece {
 
   /** Adds a lock, unless the transaction has held it since an earlier piece. */
   public void lock(int step, Section section, Bytes key) {
-    if (!stored.locks(section, key)) {
-      versions.put(section.stored(key), new RowVersion(origin(step), false, null));
+    if (stored.latest(section, key) == null) {
+      versions.putIfAbsent(section.stored(key), new RowVersion(origin(step), false, null));
       extend(section, key);
     }
   }
@@ -58,6 +58,10 @@ public final class Piece {
     Bytes before = first == null ? change.before() : first.before();
     Bytes source = first == null ? change.source() : first.source();
     Bytes after = change.after();
+    if (after != null && first != null && first.isDelete()) {
+      // The delete stood for this lock, and stands for it again if this step is undone.
+      lock(step, new Section(Section.Kind.ROW_KEYS, section.object()), key);
+    }
     versions.put(
         storedKey,
         new RowVersion(

@@ -27,6 +27,10 @@ public record RowVersion(
   /** The step that made a version, and the piece that brought it to the scratch. */
   public record Origin(int step, int piece) {}
 
+  boolean isDelete() {
+    return written && after == null;
+  }
+
   Bytes encode() {
     return Wire.encode(RowVersion.class, this);
   }

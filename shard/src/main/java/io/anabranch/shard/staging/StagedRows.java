@@ -39,9 +39,16 @@ public final class StagedRows {
     this.scratch = store.scratch(staged.scratch());
   }
 
-  /** Returns whether the transaction holds the key's lock. */
+  /** Returns whether the transaction holds the key's lock. A delete locks the keys of its row. */
   public boolean locks(Section section, Bytes key) {
-    return latest(section, key) != null;
+    if (latest(section, key) != null) {
+      return true;
+    }
+    RowVersion row =
+        section.kind() == Section.Kind.ROW_KEYS
+            ? latest(Section.rows(new TableId(section.object())), key)
+            : null;
+    return row != null && row.isDelete();
   }
 
   /** Returns the transaction's write of a row, or null if it has made none. */

@@ -121,7 +121,11 @@ public final class Carryover {
     for (RowChange change : record.changes()) {
       transaction.writes().restore(change);
       transaction.use(change.table());
-      seize(transaction, LockKey.row(record.database(), change.table(), change.key()));
+      LockKey row = LockKey.row(record.database(), change.table(), change.key());
+      seize(transaction, row);
+      if (change.after() == null) {
+        seize(transaction, row.as(LockKey.Kind.ROW_KEYS));
+      }
       TableRules rules =
           transactions.compiler().rules(record.database(), database.schema(), change.table());
       // A value that it gives up is locked too, or an insert would fail where it should wait.

@@ -7,6 +7,7 @@ import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.staging.StagedWrites;
+import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.SavedTransaction;
 import io.anabranch.shard.state.Translation;
@@ -16,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,6 +133,17 @@ public final class ShardTransaction {
   /** Returns whether it holds any lock, in memory or staged. */
   public boolean holdsLocks() {
     return !locks.isEmpty() || staging.writes() != null;
+  }
+
+  /** Returns its locks in memory, less those of a row's keys that the row's delete stands for. */
+  public Stream<SavedTransaction.HeldLock> locksToLog() {
+    return locks.stream()
+        .filter(held -> held.key().kind() != LockKey.Kind.ROW_KEYS || !deletedAt(held));
+  }
+
+  private boolean deletedAt(SavedTransaction.HeldLock held) {
+    WriteSet.Write write = writes.find(new TableId(held.key().object()), held.key().value());
+    return write != null && write.step() == held.step() && write.change().after() == null;
   }
 
   public boolean hasWrites() {

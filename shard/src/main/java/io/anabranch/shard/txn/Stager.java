@@ -212,7 +212,8 @@ public final class Stager {
   private Piece pieceOf(ShardTransaction transaction, StagedWrites earlier) {
     Schema schema = term.database(transaction.database()).schema();
     var piece = new Piece(earlier, transaction.staging().rows(earlier, term.shard().store()));
-    transaction.locks().stream()
+    transaction
+        .locksToLog()
         .forEach(
             held -> piece.lock(held.step(), StagedLocks.sectionOf(held.key()), held.key().value()));
     TableRules rules = null;

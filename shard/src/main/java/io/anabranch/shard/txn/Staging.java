@@ -136,7 +136,8 @@ public final class Staging {
         return true;
       }
     }
-    return writes.mayHold(section, key) && new StagedRows(writes, store.get()).locks(section, key);
+    return (writes.mayHold(section, key) || section.kind() == Section.Kind.ROW_KEYS)
+        && new StagedRows(writes, store.get()).locks(section, key);
   }
 
   void dropFilter() {

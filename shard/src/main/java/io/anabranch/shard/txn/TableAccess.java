@@ -239,12 +239,13 @@ public final class TableAccess {
     // nowhere.
     rules.uniqueValues(before).forEach(this::lockValue);
     rules.uniqueValues(after).forEach(this::lockValue);
+    lockRow(key, LockMode.UPDATE);
     write(key, before, null);
     write(newKey, null, after);
     transaction.moves().add(step, new Moves.Rekeyed(table, key, newKey));
   }
 
-  /** Deletes a locked row. */
+  /** Deletes a row that is locked {@link LockMode#UPDATE for update}. */
   public void delete(Bytes key, Bytes before) {
     write(key, before, null);
     transaction.moves().add(step, new Moves.Deleted(table, key));
@@ -253,6 +254,7 @@ public final class TableAccess {
   /** Deletes a locked row, which its caller will insert on another shard. */
   public void depart(Bytes key, Bytes before, int toShard) {
     boolean committedAsItIs = staged == null && transaction.writes().find(table, key) == null;
+    lockRow(key, LockMode.UPDATE);
     write(key, before, null);
     long version = term.database(transaction.database()).schema().version();
     transaction
@@ -264,9 +266,6 @@ public final class TableAccess {
 
   /** Replaces, makes or deletes a locked row. */
   private void write(Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
-    if (after == null) {
-      lockRow(key, LockMode.UPDATE);
-    }
     claimUniqueValues(key, before, after);
     put(key, before, after, committed.table().sourceOf(before != null));
   }

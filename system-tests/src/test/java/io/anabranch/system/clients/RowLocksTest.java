@@ -111,13 +111,33 @@ class RowLocksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"DELETE FROM @ WHERE id = 1", "UPDATE @ SET u = -1 WHERE id = 1"})
+  @ValueSource(
+      strings = {
+        "DELETE FROM @ WHERE id = 1",
+        "DELETE FROM @ a USING @ b WHERE a.id = 1 AND b.id = 2",
+        "UPDATE @ SET u = -1 WHERE id = 1"
+      })
   void aSharerUpdatesItsRowPastThoseWhoWaitForIt(String sql) throws Exception {
     run(first, "BEGIN", "SELECT * FROM @ FOR KEY SHARE");
     Future<String> waiter = start(second, sql);
     assertStillWaits(waiter);
     run(first, "UPDATE @ SET v = 1", "SELECT * FROM @ FOR UPDATE", "COMMIT");
     assertThat(waiter.get(1, MINUTES)).isEqualTo("done");
+  }
+
+  /** A staged delete has no entry for the lock of its keys. */
+  @Test
+  void aRowThatIsDeletedAndMadeAgainKeepsKeySharersOut() throws Exception {
+    String share = "SELECT * FROM @ WHERE id = 1 FOR KEY SHARE";
+    run(first, "BEGIN", "SAVEPOINT a", "DELETE FROM @ WHERE id = 1");
+    growIf(true);
+    run(first, "SAVEPOINT b", "INSERT INTO @ VALUES (1, 1, 0)");
+    growIf(true);
+    assertThat(waits(prober, share)).isTrue();
+    run(first, "ROLLBACK TO b");
+    assertThat(waits(prober, share)).isTrue();
+    run(first, "ROLLBACK TO a");
+    assertThat(waits(prober, share)).isFalse();
   }
 
   @ParameterizedTest

@@ -125,7 +125,7 @@ class EditsMatchPostgresTest {
   }
 
   static IntStream seeds() {
-    return IntStream.range(0, SEEDS);
+    return RandomSql.withLoosening(IntStream.range(0, SEEDS));
   }
 
   @ParameterizedTest

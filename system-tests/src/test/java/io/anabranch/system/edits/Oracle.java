@@ -76,7 +76,7 @@ final class Oracle implements AutoCloseable {
             ARRAY(SELECT attname FROM unnest(indkey) WITH ORDINALITY k (num, place)
               JOIN pg_attribute ON attrelid = indrelid AND attnum = num ORDER BY place))
           FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE relnamespace = current_schema::regnamespace
-        UNION ALL SELECT concat_ws(' ', conrelid::regclass, conname, contype)
+        UNION ALL SELECT concat_ws(' ', conrelid::regclass, conname, contype, convalidated)
           FROM pg_constraint WHERE connamespace = current_schema::regnamespace
         ORDER BY 1
         """);

@@ -216,6 +216,59 @@ class PlacementTest {
     t.run(PRODUCTION, "INSERT INTO @ VALUES (1, 2)");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        ", ADD r uuid DEFAULT gen_random_uuid(), ADD PRIMARY KEY (a, r)",
+        ", ADD r timestamptz DEFAULT now(), ADD PRIMARY KEY (a, r)"
+      })
+  void keysThatEachSideDrewForItselfConflict(String newKey) throws SQLException {
+    t.run(PRODUCTION, "CREATE TABLE @ (a int PRIMARY KEY)", "INSERT INTO @ VALUES (1), (2)");
+    String edit = "ALTER TABLE @ DROP CONSTRAINT @_pkey" + newKey;
+    String later = t.branch("later", edit, "DELETE FROM @ WHERE a = 1");
+    t.merge(t.branch("first", edit));
+    assertThat(control.diff(later).conflicts()).hasSize(1);
+    assertThat(control.rebase(later)).isFalse();
+    assertThat(t.read(later, "SELECT a FROM @")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"ADD c int", "ADD r uuid DEFAULT gen_random_uuid(), ADD PRIMARY KEY (a, r)"})
+  void aKeyThatCameAndWentTellsNoRowsApart(String last) throws SQLException {
+    t.run(PRODUCTION, "CREATE TABLE @ (a int)", "INSERT INTO @ VALUES (1), (2)");
+    String branch =
+        t.branch(
+            "b",
+            "ALTER TABLE @ ADD PRIMARY KEY (a)",
+            "ALTER TABLE @ DROP CONSTRAINT @_pkey",
+            "ALTER TABLE @ " + last,
+            "DELETE FROM @ WHERE a = 1");
+    t.run(PRODUCTION, "INSERT INTO @ VALUES (2)");
+    assertThat(t.read(branch, "SELECT a FROM @")).containsExactly("2", "2");
+    t.merge(branch);
+    assertThat(t.read(branch, "SELECT a FROM @")).containsExactly("2", "2");
+    control.verify(branch);
+  }
+
+  @Test
+  void aRandomKeyThatFollowsRowIdsIsMergedAsItShowed() throws SQLException {
+    t.run(
+        PRODUCTION,
+        "CREATE TABLE @ (a int PRIMARY KEY) WITH (placement = single)",
+        "INSERT INTO @ VALUES (1), (2)");
+    String branch =
+        t.branch(
+            "b",
+            "ALTER TABLE @ DROP CONSTRAINT @_pkey",
+            "ALTER TABLE @ ADD r uuid DEFAULT gen_random_uuid()");
+    List<String> shown = t.read(branch, "SELECT * FROM @ WHERE a = 2");
+    t.run(branch, "ALTER TABLE @ ADD PRIMARY KEY (a, r)", "DELETE FROM @ WHERE a = 1");
+    t.merge(branch);
+    assertThat(t.read(branch, "SELECT * FROM @")).isEqualTo(shown);
+  }
+
   @Test
   void equalRowsAreNeitherLostNorRepeatedByAFailover() throws Exception {
     t.run(PRODUCTION, "CREATE TABLE @ (a int) WITH (placement = single)");

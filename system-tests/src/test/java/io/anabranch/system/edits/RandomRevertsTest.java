@@ -57,8 +57,9 @@ class RandomRevertsTest {
   }
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("anabranch.lives", 3))
-        .map(n -> n + Integer.getInteger("anabranch.firstSeed", 0));
+    return RandomSql.withLoosening(
+        IntStream.range(0, Integer.getInteger("anabranch.lives", 3))
+            .map(n -> n + Integer.getInteger("anabranch.firstSeed", 0)));
   }
 
   @ParameterizedTest
@@ -246,7 +247,7 @@ class RandomRevertsTest {
 
   private static String statement(Table table, int kind, int id, Map<String, String> values) {
     String where = RandomSql.whereRow(table, id);
-    String shardKey = RandomSql.name(table.columns().getFirst());
+    String shardKey = RandomSql.name(table.visibleColumns().getFirst());
     if (kind < 3) {
       return "INSERT INTO %s (%s%s) VALUES (%d, %d%s)"
           .formatted(

@@ -12,6 +12,7 @@ import io.anabranch.sql.syntax.Term;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Draws tables, edits and writes from a seed. Names come from small pools so that they collide, and
@@ -40,11 +41,18 @@ final class RandomSql {
       List.of("a", "b", "c", "d", "e", "f", "g", "h", "\"Mixed\"", "\"order\"");
 
   private final SplittableRandom random;
+  private final boolean loosens;
 
   private int lastRowId;
 
   RandomSql(long seed) {
     this.random = new SplittableRandom(seed);
+    this.loosens = seed < 0;
+  }
+
+  /** Adds some negative seeds. Those often drop keys, and add checks that are NOT VALID. */
+  static IntStream withLoosening(IntStream seeds) {
+    return seeds.flatMap(seed -> seed % 3 == 0 ? IntStream.of(seed, ~seed) : IntStream.of(seed));
   }
 
   int below(int bound) {
@@ -70,6 +78,10 @@ final class RandomSql {
   }
 
   String edit(Schema schema) {
+    return loosens ? editOfRules(schema) : commonEdit(schema);
+  }
+
+  private String commonEdit(Schema schema) {
     Table table = oneOf(schema.tables());
     String alter = "ALTER TABLE " + table.name() + " ";
     return switch (below(30)) {
@@ -79,16 +91,17 @@ final class RandomSql {
               : createTable(oneOf("t3", "t4"));
       case 1 -> alter + "RENAME TO " + oneOf("t1", "t2", "t3", "i1");
       case 2, 3, 4 ->
-          alter + "RENAME COLUMN " + name(oneOf(table.columns())) + " TO " + oneOf(COLUMN_NAMES);
+          alter
+              + "RENAME COLUMN "
+              + name(oneOf(table.visibleColumns()))
+              + " TO "
+              + oneOf(COLUMN_NAMES);
       case 5, 6, 7 -> createIndex(table);
       case 8 -> "DROP INDEX " + oneOf("", "IF EXISTS ") + someIndex(table);
       case 9 -> "ALTER INDEX " + someIndex(table) + " RENAME TO " + indexName();
-      case 10 ->
-          alter
-              + "DROP CONSTRAINT %s, ADD PRIMARY KEY (%s)"
-                  .formatted(table.primaryKey().name(), newKey(table));
+      case 10 -> alter + (table.hasPrimaryKey() ? dropKey(table) + ", " : "") + addKey(table);
       case 11, 12 -> {
-        Column input = oneOf(table.columns());
+        Column input = oneOf(table.visibleColumns());
         yield alter
             + "ADD COLUMN %s %s USING %s"
                 .formatted(oneOf(COLUMN_NAMES), input.type(), computed(input, table));
@@ -98,14 +111,37 @@ final class RandomSql {
     };
   }
 
+  /** Draws any edit, but often one that adds or drops the key, or of a check that is NOT VALID. */
+  private String editOfRules(Schema schema) {
+    Table table = oneOf(schema.tables());
+    String alter = "ALTER TABLE " + table.name() + " ";
+    return switch (below(10)) {
+      case 0, 1 -> alter + (table.hasPrimaryKey() ? dropKey(table) : addKey(table));
+      case 2, 3 ->
+          alter
+              + "ADD CONSTRAINT %s CHECK (%s) NOT VALID"
+                  .formatted(oneOf("c1", "c2"), condition(oneOf(table.visibleColumns())));
+      case 4 -> alter + "VALIDATE CONSTRAINT " + oneOf("c1", "c2");
+      default -> commonEdit(schema);
+    };
+  }
+
+  private static String dropKey(Table table) {
+    return "DROP CONSTRAINT " + table.primaryKey().name();
+  }
+
+  private String addKey(Table table) {
+    return "ADD PRIMARY KEY (" + newKey(table) + ")";
+  }
+
   /** Draws an edit that needs no copy. It often gives a new column the name of a dropped one. */
   String editInPlace(Table table) {
     String alter = "ALTER TABLE " + table.name() + " ";
-    int count = table.columns().size();
-    Column column = oneOf(table.columns());
+    int count = table.visibleColumns().size();
+    Column column = oneOf(table.visibleColumns());
     int choice = below(5);
     if (choice < 2 && count > 3) {
-      String name = name(table.columns().get(2 + below(count - 2)));
+      String name = name(table.visibleColumns().get(2 + below(count - 2)));
       return alter + "DROP COLUMN " + name + oneOf("", ", ADD COLUMN " + columnDefinition(name));
     }
     return choice == 2 && (column.type().isInteger() || column.type().kind() == Type.Kind.VARCHAR)
@@ -117,8 +153,8 @@ final class RandomSql {
 
   private String action(Table table) {
     Column column =
-        table.columns().size() > 2
-            ? oneOf(table.columns().subList(2, table.columns().size()))
+        table.visibleColumns().size() > 2
+            ? oneOf(table.visibleColumns().subList(2, table.visibleColumns().size()))
             : null;
     if (column == null) {
       return "ADD COLUMN " + columnDefinition(oneOf(COLUMN_NAMES));
@@ -138,7 +174,7 @@ final class RandomSql {
               + (column.type().isInteger() ? "bigint" : column.type().isText() ? "text" : type);
       case 8 -> alter + "TYPE " + type + oneOf("", " USING " + name(column) + "::" + type);
       case 9, 10 -> alter + "TYPE " + column.type() + " USING " + computed(column, table);
-      case 11 -> "ALTER COLUMN " + name(table.columns().get(below(2))) + " TYPE bigint";
+      case 11 -> "ALTER COLUMN " + name(table.visibleColumns().get(below(2))) + " TYPE bigint";
       case 12 -> alter + oneOf("SET", "DROP") + " NOT NULL";
       case 13, 14 -> alter + oneOf("DROP DEFAULT", "SET DEFAULT " + value(column.type()));
       case 15 ->
@@ -149,7 +185,8 @@ final class RandomSql {
               + ")";
       case 16 ->
           "ADD UNIQUE (%s, %s)"
-              .formatted(oneOf(name(table.columns().getFirst()), rowKey(table)), name(column));
+              .formatted(
+                  oneOf(name(table.visibleColumns().getFirst()), rowKey(table)), name(column));
       case 17 -> alter + "DROP EXPRESSION IF EXISTS";
       default ->
           "DROP CONSTRAINT "
@@ -160,12 +197,15 @@ final class RandomSql {
   }
 
   private String newKey(Table table) {
-    String extra = below(2) == 0 ? "" : ", " + name(table.columns().getLast());
-    return name(table.columns().get(1)) + ", " + name(table.columns().getFirst()) + extra;
+    String extra = below(2) == 0 ? "" : ", " + name(table.visibleColumns().getLast());
+    return name(table.visibleColumns().get(1))
+        + ", "
+        + name(table.visibleColumns().getFirst())
+        + extra;
   }
 
   private String createIndex(Table table) {
-    Column column = oneOf(table.columns());
+    Column column = oneOf(table.visibleColumns());
     String part =
         oneOf(name(column), name(column), "(" + computed(column, table) + ")")
             + oneOf("", "", " DESC", " NULLS FIRST");
@@ -175,8 +215,8 @@ final class RandomSql {
             unique ? "UNIQUE " : "",
             oneOf("", indexName()),
             table.name(),
-            unique ? name(table.columns().getFirst()) + ", " + part : part,
-            oneOf("", "", " WHERE " + condition(oneOf(table.columns()))));
+            unique ? name(table.visibleColumns().getFirst()) + ", " + part : part,
+            oneOf("", "", " WHERE " + condition(oneOf(table.visibleColumns()))));
   }
 
   private String indexName() {
@@ -201,7 +241,7 @@ final class RandomSql {
     String other =
         name(
             oneOf(
-                table.columns().stream()
+                table.visibleColumns().stream()
                     .filter(column -> column.type().equals(input.type()))
                     .toList()));
     String either = "coalesce(%s, %s)".formatted(name, oneOf(other, value(input.type())));
@@ -294,15 +334,18 @@ final class RandomSql {
   }
 
   static String whereRow(Table table, int id) {
-    return " WHERE " + name(table.columns().get(1)) + " = " + id;
+    return " WHERE " + name(table.visibleColumns().get(1)) + " = " + id;
   }
 
   static String rowKey(Table table) {
-    return name(table.columns().getFirst()) + ", " + name(table.columns().get(1));
+    return name(table.visibleColumns().getFirst()) + ", " + name(table.visibleColumns().get(1));
   }
 
   static List<Column> writable(Table table) {
-    return table.columns().stream().skip(2).filter(column -> column.generated() == null).toList();
+    return table.visibleColumns().stream()
+        .skip(2)
+        .filter(column -> column.generated() == null)
+        .toList();
   }
 
   static String name(Column column) {

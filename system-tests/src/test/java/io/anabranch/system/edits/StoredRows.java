@@ -10,11 +10,13 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.TextFormat;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -60,7 +62,7 @@ record StoredRows(Map<TableId, List<Bytes>> byTable) {
     return rows.stream()
         .map(new RowCodec(table.layout())::decode)
         .map(values ->
-            IntStream.range(0, values.size())
+            IntStream.range(table.hasPrimaryKey() ? 0 : 1, values.size())
                 .mapToObj(i ->
                     values.get(i) == null
                         ? "null"
@@ -72,7 +74,12 @@ record StoredRows(Map<TableId, List<Bytes>> byTable) {
   }
 
   static Bytes parse(Table table, String row) {
-    List<String> fields = List.of(row.split("\\|", -1));
+    // PostgreSQL has no row ids, and no two rows of these tests are equal.
+    String rowId =
+        table.hasPrimaryKey()
+            ? ""
+            : UUID.nameUUIDFromBytes(row.getBytes(StandardCharsets.UTF_8)) + "|";
+    List<String> fields = List.of((rowId + row).split("\\|", -1));
     return new RowCodec(table.layout())
         .encode(
             IntStream.range(0, fields.size())
@@ -86,6 +93,6 @@ record StoredRows(Map<TableId, List<Bytes>> byTable) {
 
   /** Returns the value of a row's second column, which no random edit changes. */
   static long id(Layout layout, Bytes row) {
-    return (Long) new RowCodec(layout).get(row, 1);
+    return (Long) new RowCodec(layout).get(row, layout.keyTakesNull() == null ? 1 : 2);
   }
 }

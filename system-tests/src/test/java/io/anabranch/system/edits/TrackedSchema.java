@@ -59,9 +59,7 @@ final class TrackedSchema {
     try {
       return plan(sql).tables().stream()
           .anyMatch(table ->
-              table instanceof TableChange.Altered altered
-                  // The model reads stored rows from PostgreSQL, which has no row ids.
-                  && (retypesAnInput(altered, sql) || !altered.after().hasPrimaryKey()));
+              table instanceof TableChange.Altered altered && retypesAnInput(altered, sql));
     } catch (
         SqlException
             refused) { // PostgreSQL also keeps a default that no longer fits its column, and lets
