@@ -29,7 +29,8 @@ A switch that changes a key gets an empty tree of hidden keys. The search for mi
 
 - `SwitchPlan.mustBeEmpty` would have been simpler, but refuses a table that has only test inserts, which is the common case. So each key notes whether its first write found a row.
 - A replaced row blocks even while production lacks it. A revert or an insert may bring it back.
-- Own inserts get no entry in the new tree, since that would make the swap's entry grow with them. They hide by being there. The cost is that `own_rows`, the larger of two counts, can be too low afterwards.
+- Own inserts get no entry in the new tree, since that would make the swap's entry grow with them. They hide by being there. At first that left `own_rows` too low, so one entry of the tree now counts them.
+- A reset of some tables waits only for the prepared transactions that use them. At first it needed a moment with none at all, on every shard, while those of other tables kept coming.
 
 ## Old folders
 
@@ -37,6 +38,9 @@ A replica replays old entries after a crash, and must get what its peers got. So
 
 The first entry of the first new term converts every branch. Slices were the first plan, but between two slices the feed, prepared commits and swaps would have had to know both rules, which is the old problem again.
 One entry is bounded by the quota of own writes. Only a paused branch that was rebased onto a new key and then took a third one needs a scan of that table. Tables on the branch's own key, the usual case, are not read.
+
+That entry is slow. With 1,040,000 deleted rows under a random 64-byte key, a node of 512MB peaked at 452 MB and first answered after 436 s, on cores that were overloaded several times.
+The trial on a copy took 200 s of that. Each row was then looked up twice by the branch's key. Now only misfits and moved rows are, which has not been timed.
 
 A change of key that 0.3.0 had decided may have swapped on some shards, and cannot be refused. It alone still takes its hidden keys along, at its swap.
 

@@ -39,16 +39,20 @@ def main():
     cluster.must("branch", "wait", "b")
     expect(cluster.sql("b", "SELECT count(*) FROM visible"), [(3,)], "visible rows")
 
+    rekey = "ALTER TABLE collision DROP CONSTRAINT collision_pkey, ADD PRIMARY KEY (a, code)"
+    cluster.refuses_new_key("b", rekey)
+    cluster.must("branch", "reset", "b", "--table", "collision")
+
     wrong = []
     for statement in (
         "CREATE UNIQUE INDEX ON visible (a, s)",
         "ALTER TABLE visible ALTER s TYPE int USING s::int",
-        "ALTER TABLE collision DROP CONSTRAINT collision_pkey, ADD PRIMARY KEY (a, code)",
+        rekey,
     ):
         try:
             cluster.sql("b", statement)
             wrong.append(f"accepted: {statement}")
-        except (psycopg2.IntegrityError, psycopg2.DataError, psycopg2.errors.ObjectNotInPrerequisiteState):
+        except (psycopg2.IntegrityError, psycopg2.DataError):
             pass
     for table, right in (("visible", 3), ("dropped", 2)):
         ((got,),) = cluster.sql("b", f"SELECT count(*) FROM {table}")

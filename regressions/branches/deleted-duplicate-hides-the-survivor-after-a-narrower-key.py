@@ -3,7 +3,7 @@
 Trigger: the usual way to a stricter key. A developer deletes a duplicate on the branch, production deletes the same one, and
 the branch narrows the key: (account, id, version) to (account, id) in `narrow`, `USING lower(email)` in `lowered`. It is merged.
 Right: each new key is refused until its table is reset, and then the other row shows.
- With `control` only production deletes the duplicate.
+With `control` only production deletes the duplicate.
 
 Status: fixed
 """

@@ -3,8 +3,8 @@ On a shared key the own row shows.
 
 Trigger: a branch deletes row 1 and inserts row 2. Production deletes row 1 too. Another branch then merges a new type
 for the key column (integer to numeric); no key's value changes. Afterwards production inserts rows 1 and 2.
-Right: the branch still lacks row 1 and shows its own row 2, before and after a rebase, which succeeds.
-With `control` the merge converts a column outside the key.
+Right: the branch still lacks row 1 and shows its own row 2, before and after a rebase, which is refused.
+With `control` the merge converts a column outside the key, and the rebase succeeds.
 
 Status: fixed
 """
@@ -28,10 +28,12 @@ def main():
     cluster.must("branch", "wait", "b")
 
     query = "SELECT id::int, who FROM t ORDER BY id"
-    before = cluster.sql("b", query)
-    code, answer = cluster.cli("branch", "rebase", "b")
-    got = (before, answer["message"] if code else "rebased", cluster.sql("b", query))
-    expect(got, ([(2, "branch")], "rebased", [(2, "branch")]), "the branch's rows, its rebase, and its rows afterwards")
+    expect(cluster.sql("b", query), [(2, "branch")], "the branch's rows")
+    if CONTROL:
+        cluster.must("branch", "rebase", "b")
+    else:
+        cluster.refuses_new_key("b")
+    expect(cluster.sql("b", query), [(2, "branch")], "the branch's rows after the rebase")
 
 
 run(main)

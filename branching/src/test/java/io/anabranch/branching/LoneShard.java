@@ -1,6 +1,5 @@
 package io.anabranch.branching;
 
-import com.google.common.reflect.Reflection;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
@@ -24,7 +23,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -45,8 +43,6 @@ final class LoneShard implements ShardHost, AutoCloseable {
   volatile boolean inGroup = true;
   private volatile boolean withholding;
   private volatile boolean upgraded;
-  private volatile boolean watching;
-  private int mostWrites;
 
   LoneShard(
       Scheduler scheduler, Storage storage, Path folder, Function<ShardHost, ShardRole> roles) {
@@ -137,30 +133,9 @@ final class LoneShard implements ShardHost, AutoCloseable {
 
   private void apply(Consumer<Batch> command) {
     Batch batch = store.batch();
-    command.accept(watching ? counting(batch) : batch);
+    command.accept(batch);
     batch.commit(store.appliedIndex() + 1);
     role.applied();
-  }
-
-  /** Counts each command's writes from now on. */
-  void watchWrites() {
-    watching = true;
-  }
-
-  int mostWrites() {
-    return get(() -> mostWrites);
-  }
-
-  private Batch counting(Batch batch) {
-    var writes = new AtomicInteger();
-    return Reflection.newProxy(
-        Batch.class,
-        (_, method, arguments) -> {
-          if (method.getName().equals("write")) {
-            mostWrites = Math.max(mostWrites, writes.incrementAndGet());
-          }
-          return method.invoke(batch, arguments);
-        });
   }
 
   private boolean has(Set<TreeId> trees) {

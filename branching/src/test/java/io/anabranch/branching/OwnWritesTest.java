@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.protocol.BranchRequests.Await;
 import io.anabranch.protocol.BranchRequests.Feeding;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
@@ -217,6 +218,17 @@ class OwnWritesTest {
     pair.delete(branch, "1,5,50,again");
     assertShows("1,1,10,p", "1,2,20,p", "1,3,30,p");
     assertRefused(pair.ddl(branch, WIDER));
+  }
+
+  @Test
+  void eachOwnRowCountsOnceAfterANewKey() {
+    pair.put(branch, "1,5,50,own", "1,6,60,own", "1,7,70,own");
+    assertThat(pair.ddl(branch, WIDER)).isEmpty();
+    assertThat(pair.ddl(branch, BY_CODE)).isEmpty();
+    pair.delete(branch, "1,1,10,p");
+    pair.put(branch, "1,5,50,again");
+    assertThat(pair.ask(new Await(branch, 0, 0)).ownRows()).isEqualTo(4);
+    assertShows("1,2,20,p", "1,3,30,p", "1,5,50,again", "1,6,60,own", "1,7,70,own");
   }
 
   @Test

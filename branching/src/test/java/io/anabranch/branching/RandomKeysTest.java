@@ -4,6 +4,7 @@ import static io.anabranch.branching.ShardPair.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.protocol.BranchRequests.Await;
 import io.anabranch.protocol.BranchRequests.Feeding;
 import io.anabranch.protocol.DatabaseId;
 import java.nio.file.Path;
@@ -266,5 +267,8 @@ class RandomKeysTest {
     assertThat(pair.rows(branch))
         .as("%s", story)
         .containsExactlyInAnyOrderElementsOf(shown().stream().map(Row::text).toList());
+    assertThat(pair.ask(new Await(branch, 0, 0)).ownRows())
+        .as("%s", story)
+        .isEqualTo(hidden.size());
   }
 }

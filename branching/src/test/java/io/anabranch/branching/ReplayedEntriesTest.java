@@ -70,6 +70,30 @@ class ReplayedEntriesTest {
   }
 
   @Test
+  void aDeletedRowThatIsSetAsideAtTheUpgradeStaysDeleted() {
+    pair.alterProduction("ALTER TABLE t ADD n int DEFAULT 0");
+    pair.rebase(branch);
+    pair.ddl(branch, BY_CODE + ", ALTER n TYPE smallint");
+    pair.delete(branch, "1,1,10,0");
+    pair.put(PRODUCTION, "1,1,10,100000");
+    pair.await(branch);
+    pair.branches.upgrade();
+    pair.put(PRODUCTION, "1,1,10,1");
+    assertShows("1,2,20,0");
+  }
+
+  @Test
+  void aDeletedRowDoesNotHideTheOneThatShowsAtItsKeyAtTheUpgrade() {
+    pair.ddl(branch, BY_CODE);
+    pair.delete(branch, "1,1,10");
+    pair.delete(branch, "1,2,20");
+    pair.put(PRODUCTION, "1,0,10", "1,3,20");
+    pair.await(branch);
+    pair.branches.upgrade();
+    assertShows("1,0,10");
+  }
+
+  @Test
   void aBranchGoesOnAcrossTheDropOfItsKey() {
     pair.alterProduction(BY_CODE);
     pair.await(branch);

@@ -49,6 +49,18 @@ class FedRowsTest {
   }
 
   @Test
+  void itStartsAgainIfAnotherRowHasTakenAKey() throws Exception {
+    create("taken", true);
+    assertThat(
+            payAllAround(
+                "taken",
+                "UPDATE taken SET code = 25 WHERE id = 2",
+                "INSERT INTO taken VALUES (1, 5, 20, 0)"))
+        .containsExactly(1, 2, 3, 4, 5);
+    assertThat(rows("taken")).containsExactly("1|10|1", "2|25|1", "3|30|1", "4|40|1", "5|20|1");
+  }
+
+  @Test
   void itSkipsADeletedRowWhoseKeyIsInUseAgainButNotAnOwnRow() throws Exception {
     for (boolean ownKey : new boolean[] {false, true}) {
       String t = "replaced_" + ownKey;

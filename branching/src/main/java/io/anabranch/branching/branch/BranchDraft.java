@@ -146,6 +146,7 @@ public final class BranchDraft {
   public void swap() {
     Branch.Pending done = Objects.requireNonNull(pending, "no switch is under way");
     Base base = Objects.requireNonNull(done.base(), "the switch is not planned yet");
+    HiddenKeys.countUnlisted(context, overlay, done);
     overlay = done.overlay().promote(context.draft()).withNotesOf(overlay);
     anchor = done.anchor();
     fed = done.live() ? base : null;

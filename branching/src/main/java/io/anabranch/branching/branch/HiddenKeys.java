@@ -1,8 +1,10 @@
 package io.anabranch.branching.branch;
 
+import com.google.common.primitives.Longs;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.base.WireTag;
+import io.anabranch.model.change.TableChange;
 import io.anabranch.model.row.JoinedCursor;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.MappedCursor;
@@ -16,10 +18,14 @@ import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.TreeReader;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The primary keys, in the branch's schema, that a branch has written or deleted in one table. No
  * row of production's shows under them. Each is stored with a note of what its first write found.
+ *
+ * <p>A change of key lists none, since its swap must not grow with the own rows. Those hide by
+ * being there, and are only counted until they are written again.
  */
 public final class HiddenKeys {
   public static final Layout LAYOUT = new Layout(List.of(), List.of());
@@ -39,7 +45,37 @@ public final class HiddenKeys {
   public static final Bytes INSERTED = Wire.encode(Insert.class, new Insert(Key.CHOSEN));
   static final Bytes INSERTED_SERIAL = Wire.encode(Insert.class, new Insert(Key.SERIAL));
 
+  /** A lone NULL, which is no row's key. Its entry counts the own rows that are not listed. */
+  private static final Bytes UNLISTED = Bytes.wrap(new byte[] {0});
+
   private HiddenKeys() {}
+
+  /** Counts the own rows of each table to which a swap gives a new tree of hidden keys. */
+  static void countUnlisted(ChangeContext context, Overlay before, Branch.Pending swapped) {
+    for (TableChange change : swapped.change().tables()) {
+      if (change instanceof TableChange.Altered altered) {
+        TreeId keys = swapped.overlay().hidden(altered.after().id());
+        if (!keys.equals(before.hidden(change.id()))) {
+          long rows =
+              context.store().tree(before.rows().placement(change.id()).rows(), null).count();
+          setUnlisted(context.batch(), keys, null, rows);
+        }
+      }
+    }
+  }
+
+  private static void setUnlisted(Batch batch, TreeId keys, @Nullable Bytes before, long rows) {
+    if (before != null || rows > 0) {
+      batch.write(keys, UNLISTED, before, rows > 0 ? Bytes.wrap(Longs.toByteArray(rows)) : null);
+    }
+  }
+
+  /** Counts the keys, listed or not. */
+  static long count(TreeReader keys) {
+    long entries = keys.count();
+    Bytes unlisted = entries == 0 ? null : keys.get(UNLISTED);
+    return unlisted == null ? entries : entries - 1 + Longs.fromByteArray(unlisted.array());
+  }
 
   /** Hides a written key, under which the branch had a row of its own or none. */
   static void add(Batch batch, Overlay overlay, RowChange change, boolean wasOwn) {
@@ -48,15 +84,21 @@ public final class HiddenKeys {
       Table table = overlay.rows().schema().table(change.table());
       batch.write(
           keys, change.key(), null, change.foundRow() && !wasOwn ? REPLACED : noteOfInsert(table));
+      Bytes unlisted = wasOwn ? batch.get(keys, UNLISTED) : null;
+      if (unlisted != null) {
+        setUnlisted(batch, keys, unlisted, Longs.fromByteArray(unlisted.array()) - 1);
+      }
     }
   }
 
-  /** Returns the keys with their notes. An own row that is older than its key has none stored. */
+  /** Returns the keys with their notes. An own row that is not listed was inserted. */
   static RowCursor scan(Overlay overlay, Table table, StoreReader store) {
     Bytes inserted = noteOfInsert(table);
     TreeReader ownRows = store.tree(overlay.rows().placement(table.id()).rows(), null);
     return new JoinedCursor(
-        store.tree(overlay.hidden(table.id()), null).scan(KeyRange.ALL, false),
+        new MappedCursor(
+            store.tree(overlay.hidden(table.id()), null).scan(KeyRange.ALL, false),
+            entry -> entry.key().equals(UNLISTED) ? null : entry.value()),
         new MappedCursor(ownRows.scan(KeyRange.ALL, false), _ -> inserted),
         false);
   }

@@ -111,10 +111,10 @@ public record Overlay(
     return trees;
   }
 
-  /** Counts a table's written keys, too low if some own rows are older than its primary key. */
+  /** Counts a table's written keys. Up to 0.3.0, not every own row had a hidden key. */
   public long entries(TableId table, StoreReader store) {
     return Math.max(
         store.tree(rows.placement(table).rows(), null).count(),
-        store.tree(hidden(table), null).count());
+        HiddenKeys.count(store.tree(hidden(table), null)));
   }
 }

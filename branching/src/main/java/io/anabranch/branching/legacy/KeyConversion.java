@@ -101,7 +101,10 @@ public record KeyConversion(ChangeContext context, Branch branch, Consumer<TreeI
                 .ifPresent(next -> sink.accept(next, note)));
   }
 
-  /** Of several rows with one key on the branch only the first shows, so that one decides. */
+  /**
+   * Of several rows with one key on the branch only the first shows, so that one decides. A row
+   * that is set aside shows at no key, and must stay hidden once it fits.
+   */
   private void toOwnKeys(
       Table table, RowIdentity identity, HoldTree.Reader old, KeyMover.Sink sink) {
     BaseTable base = branch.base().tables().get(table.id());
@@ -114,28 +117,41 @@ public record KeyConversion(ChangeContext context, Branch branch, Consumer<TreeI
                 : base.sourceKeys(key, trees).stream()
                     .filter(source -> rows.get(source) != null)
                     .findFirst();
+    Function<Bytes, Optional<Bytes>> keyOf =
+        base == null || rows == null ? _ -> Optional.empty() : ownKeysIn(rows, base);
+    // A lookup by the branch's key is a random read, so only the rare rows get one.
     if (base != null && rows != null) {
       carried.accept(branch.overlay().hidden(table.id()));
-      Function<Bytes, Optional<Bytes>> ownKeys = BaseTable.keysBy(base.mapping());
+      TreeReader translated = trees.open(base.placement().rows());
       eachHiddenRow(
           identity,
           rows,
           old,
           (source, note) ->
-              Optional.ofNullable(rows.get(source))
-                  .flatMap(ownKeys)
-                  .filter(key -> shownAt.apply(key).equals(Optional.of(source)))
+              keyOf
+                  .apply(source)
+                  .filter(key ->
+                      !translated.isMisfit(source)
+                          || shownAt.apply(key).orElse(source).equals(source))
                   .ifPresent(key -> sink.accept(key, note)));
     }
     // The key that a row had when it was written stays hidden too, unless another row shows there.
     Function<Bytes, Optional<Bytes>> notedKeys = notedKeys(table);
     KeyMover.each(
         old.scan(KeyRange.ALL, false),
-        (_, note) ->
+        (held, note) ->
             notedKeys
                 .apply(note)
+                .filter(key ->
+                    identity.fromSource() != null || !keyOf.apply(held).equals(Optional.of(key)))
                 .filter(key -> shownAt.apply(key).isEmpty())
                 .ifPresent(key -> sink.accept(key, note)));
+  }
+
+  /** Returns a function from a key of production's to the one that its row has on the branch. */
+  private static Function<Bytes, Optional<Bytes>> ownKeysIn(TreeReader rows, BaseTable base) {
+    Function<Bytes, Optional<Bytes>> ofRow = BaseTable.keysBy(base.mapping());
+    return source -> Optional.ofNullable(rows.get(source)).flatMap(ofRow);
   }
 
   /** Gives out the key in production of each hidden row, with its note. */

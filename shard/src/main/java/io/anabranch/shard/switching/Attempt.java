@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * it stays armed too long, or if its vote was slow beside production's writes. While SWAPPING,
  * commits wait for one log entry.
  *
- * <p>A reset lets nothing commit from its first stage on, so that every transaction is discarded on
- * all its shards or on none.
+ * <p>A reset lets nothing commit in its tables from its first stage on, so that every transaction
+ * is discarded on all its shards or on none.
  */
 final class Attempt {
   /**
@@ -174,18 +174,25 @@ final class Attempt {
         });
   }
 
-  /** A reset cannot carry a prepared transaction over, since its other parts may be discarded. */
+  /**
+   * A reset cannot carry over a prepared transaction that uses its tables, since that would lose
+   * only some of its parts. The others go on committing, so it must not wait for a gap among them.
+   */
   private CompletableFuture<Void> preparedEnded() {
     return transactions
         .prepared()
-        .awaitAll(database)
+        .awaitAll(database, this::isReset)
         .acceptEither(
             term.after(ARMED_LIMIT),
             _ -> {
-              if (!prepared().isEmpty()) {
+              if (prepared().stream().anyMatch(this::isReset)) {
                 end();
               }
             });
+  }
+
+  private boolean isReset(ShardTransaction transaction) {
+    return plan.resetsAny(transaction.tables());
   }
 
   /** Takes over an attempt that an earlier leader armed. */
@@ -199,7 +206,7 @@ final class Attempt {
   @Nullable CompletableFuture<Void> obstacle(
       ShardTransaction transaction, List<RowChange> changes) {
     metWrites = true;
-    boolean isReset = resets && plan.resetsAny(transaction.tables());
+    boolean isReset = isReset(transaction);
     if (isReset && !transaction.autocommit()) {
       // It may be prepared on a shard that is waiting for it to end, so it cannot wait here.
       throw Carryover.overtakenByReset();

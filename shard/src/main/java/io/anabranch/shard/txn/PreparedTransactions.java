@@ -99,14 +99,19 @@ public final class PreparedTransactions {
 
   /** Completes once the transactions that are now prepared in a database have ended. */
   public CompletableFuture<Void> awaitAll(DatabaseId database) {
-    return await(transaction -> transaction.database().equals(database), ShardTransaction::ended);
+    return awaitAll(database, _ -> true);
+  }
+
+  /** Completes once those of them that pass a test have ended. */
+  public CompletableFuture<Void> awaitAll(DatabaseId database, Predicate<ShardTransaction> which) {
+    return await(
+        transaction -> transaction.database().equals(database) && which.test(transaction),
+        ShardTransaction::ended);
   }
 
   /** Like {@link #awaitAll}, for those whose rows show with a swap. */
   public CompletableFuture<Void> awaitRiders(DatabaseId database) {
-    return await(
-        transaction -> transaction.database().equals(database) && transaction.rides() != null,
-        ShardTransaction::ended);
+    return awaitAll(database, transaction -> transaction.rides() != null);
   }
 
   private CompletableFuture<Void> await(

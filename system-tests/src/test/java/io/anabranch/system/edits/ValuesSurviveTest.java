@@ -282,8 +282,11 @@ class ValuesSurviveTest {
     mergeOther("ALTER TABLE @ DROP CONSTRAINT @_pkey, ADD PRIMARY KEY (id, k)");
     run(PRODUCTION, "UPDATE @ SET v = v + 100");
     assertThat(read(name, "TABLE @")).containsExactly("1|1|101", "1|2|20");
-    cluster.ok("branch", "rebase", name);
+    assertThat(cluster.run("branch", "rebase", name).exitCode()).isEqualTo(3);
     assertThat(read(name, "TABLE @")).containsExactly("1|1|101", "1|2|20");
+    cluster.ok("branch", "reset", name, "--table", name);
+    cluster.ok("branch", "rebase", name);
+    assertThat(read(name, "TABLE @")).containsExactly("1|1|101", "1|2|102", "1|3|103");
   }
 
   @Test

@@ -269,6 +269,18 @@ final class Shards implements AutoCloseable {
     awaitReady();
   }
 
+  /** Begins the reset of a table. These shards can vote for it, but only a branch's can swap. */
+  void buildReset(String table) {
+    Schema schema = schema();
+    var anchor = new SwitchPlan.Anchor(schema.version(), SchemaChange.NONE);
+    var plan =
+        SwitchPlan.reset(
+            schema.version(), anchor, Set.of(schema.findTable(table).orElseThrow().id()));
+    switchId = switchIds.incrementAndGet();
+    all(new SwitchRequests.Begin(DATABASE, switchId, plan));
+    awaitReady();
+  }
+
   /** Begins a switch beside some that are pending, and returns its id. */
   long beginBeside(String ddl, Long... earlier) {
     begin(ddl, new SwitchPlan.Overlap(switchIds.get() + 1, Set.of(earlier)));

@@ -251,6 +251,28 @@ class SwitchProtocolTest extends ShardsFixture {
   }
 
   @Test
+  void aPreparedTransactionStopsTheResetOfItsTable() {
+    shards.buildReset("t");
+    CompletableFuture<?> commit = decidedButNotConcluded(t.insert(0, 3, 30), t.insert(1, 3, 30));
+
+    assertThat(shards.arm(1)).doesNotContain(Phase.ARMED);
+    shards.heal();
+    commit.join();
+  }
+
+  @Test
+  void aPreparedTransactionDoesNotStopTheResetOfAnotherTable() {
+    shards.alter("CREATE TABLE other (k bigint PRIMARY KEY)");
+    t = shards.table("t");
+    shards.buildReset("other");
+    CompletableFuture<?> commit = decidedButNotConcluded(t.insert(0, 3, 30), t.insert(1, 3, 30));
+
+    assertThat(shards.arm(1)).containsOnly(Phase.ARMED);
+    shards.heal();
+    commit.join();
+  }
+
+  @Test
   void everyWriteAcknowledgedThroughManySwapsIsInTheNewTable() {
     var stop = new AtomicBoolean();
     List<CompletableFuture<Integer>> writers =
