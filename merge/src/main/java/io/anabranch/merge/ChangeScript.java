@@ -1,5 +1,8 @@
 package io.anabranch.merge;
 
+import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.Set;
 import io.anabranch.model.change.CommentChange;
 import io.anabranch.model.change.NamespaceChange;
 import io.anabranch.model.change.SchemaChange;
@@ -65,7 +68,9 @@ public final class ChangeScript {
             .forEach(sql -> script.add(new MergeResult.Change("table " + table.name(), sql))));
     types.drop();
     namespaces.stream().filter(each -> !each.created()).forEach(this::namespace);
-    comments(change.applyTo(schema), change.comments());
+    Set<Long> remade =
+        altered.stream().flatMap(table -> table.remade().stream()).collect(Collectors.toSet());
+    comments(change.applyTo(schema), change.comments(), remade);
     return List.copyOf(script);
   }
 
@@ -76,9 +81,9 @@ public final class ChangeScript {
             (change.created() ? "CREATE SCHEMA " : "DROP SCHEMA ") + Names.quote(change.name())));
   }
 
-  private void comments(Schema after, List<CommentChange> changes) {
-    Map<Long, String> texts =
-        changes.stream().collect(Collectors.toMap(CommentChange::object, CommentChange::after));
+  private void comments(Schema after, List<CommentChange> changes, Set<Long> remade) {
+    Map<Long, String> texts = new HashMap<>(Maps.filterKeys(after.comments(), remade::contains));
+    changes.forEach(change -> texts.put(change.object(), change.after()));
     SchemaObject.allOf(after)
         .forEach(object -> {
           String text = texts.get(object.id());

@@ -1,5 +1,16 @@
 package io.anabranch.merge;
 
+import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import io.anabranch.base.SqlException;
+import io.anabranch.sql.bind.KeptCasts;
+import io.anabranch.model.expr.IndexZones;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Column;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Table;
 import io.anabranch.sql.parse.Names;
@@ -14,6 +25,7 @@ final class TableScript {
   private final Table before;
   private final Table after;
   private final List<MergeResult.Change> script;
+  private final Set<Long> remade;
   private String name;
   private String oldKeyName;
 
@@ -24,6 +36,39 @@ final class TableScript {
     this.script = script;
     this.name = before.name();
     this.oldKeyName = before.primaryKey().name();
+    this.remade =
+        Rule.allOf(before).stream()
+            .filter(old -> old.in(after).filter(rule -> !followsTypes(old, rule)).isPresent())
+            .map(Rule::id)
+            .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Returns the ids of the rules that stay, but which these statements drop and make again. */
+  Set<Long> remade() {
+    return remade;
+  }
+
+  /**
+   * Returns whether the columns' new types alone give a rule its new definition. It also keeps the
+   * casts of the types in between, which the statements leave out.
+   */
+  private boolean followsTypes(Rule old, Rule rule) {
+    Map<ColumnId, Expr> retyped = new HashMap<>();
+    for (Column column : after.columns()) {
+      before
+          .findColumn(column.id())
+          .filter(was -> !was.type().equals(column.type()))
+          .ifPresent(_ -> retyped.put(column.id(), column.reference()));
+    }
+    try {
+      return meaning(old.map(expr -> KeptCasts.follow(expr, retyped))).equals(meaning(rule));
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  private static Rule meaning(Rule rule) {
+    return rule.map(IndexZones::withoutAny).map(Expressions::asWritten).map(KeptCasts::meaning).definition();
   }
 
   void dropRules() {
@@ -39,7 +84,7 @@ final class TableScript {
 
   void addRules() {
     for (Rule rule : Rule.allOf(after)) {
-      if (rule.isValid() && rule.in(before).filter(old -> !old.isValid()).isPresent()) {
+      if (rule.isValid() && kept(rule, before).filter(old -> !old.isValid()).isPresent()) {
         add(rule.object(after), alter("VALIDATE CONSTRAINT " + Names.quote(rule.name())));
       }
     }
@@ -70,7 +115,7 @@ final class TableScript {
           });
     }
     for (Rule old : Rule.allOf(before)) {
-      old.in(after)
+      kept(old, after)
           .ifPresent(rule ->
               renames.add(
                   old.name(),
@@ -112,8 +157,12 @@ final class TableScript {
     return !before.primaryKey().columns().equals(after.primaryKey().columns());
   }
 
-  private static List<Rule> onlyIn(Table table, Table other) {
-    return Rule.allOf(table).stream().filter(rule -> rule.in(other).isEmpty()).toList();
+  private Optional<Rule> kept(Rule rule, Table other) {
+    return remade.contains(rule.id()) ? Optional.empty() : rule.in(other);
+  }
+
+  private List<Rule> onlyIn(Table table, Table other) {
+    return Rule.allOf(table).stream().filter(rule -> kept(rule, other).isEmpty()).toList();
   }
 
   private String alter(String action) {

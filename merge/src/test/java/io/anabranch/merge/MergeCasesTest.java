@@ -28,6 +28,8 @@ class MergeCasesTest {
       CREATE TABLE items (id bigint PRIMARY KEY, owner bigint NOT NULL, amount int DEFAULT 1,
         cents int, tag text, remark text, CONSTRAINT positive CHECK (amount > 0));
       CREATE INDEX by_owner ON items (owner);
+      CREATE TABLE shares (id int PRIMARY KEY, part int, total int, CONSTRAINT whole CHECK (part / total <= 1));
+      COMMENT ON CONSTRAINT whole ON shares IS 'why';
       CREATE TABLE kinds (id int PRIMARY KEY, net int, tax int GENERATED ALWAYS AS (net / 5) STORED,
         code varchar(3), rate numeric(6,2) DEFAULT 0.125, number serial, at timestamptz)
       """;
@@ -70,6 +72,7 @@ class MergeCasesTest {
           a shared end of generation keeps written values | kinds: ALTER tax DROP EXPRESSION | kinds: ALTER net TYPE bigint; kinds: ALTER tax DROP EXPRESSION | kinds: ALTER COLUMN net TYPE bigint
           a cast to the old length still cuts | kinds: ALTER code TYPE varchar(10) | kinds: ADD short text USING code::varchar(3) | kinds: ADD COLUMN short text USING code::character varying(3)
           a default keeps its digits for a wider type | kinds: ALTER rate TYPE numeric(8,4) | kinds: ADD x numeric(6,2) DEFAULT 0.125 | kinds: ADD COLUMN x numeric(6,2) DEFAULT 0.125
+          a check keeps the casts of a type in between | `` | shares: ALTER part TYPE numeric; shares: ALTER part TYPE bigint | shares: DROP CONSTRAINT whole; shares: ALTER COLUMN part TYPE bigint USING part::numeric; shares: ADD CONSTRAINT whole CHECK ((part / total::numeric) <= 1); COMMENT ON CONSTRAINT whole ON shares IS 'why'
           a backfill from a column that goes | `` | items: ADD x text USING upper(tag); items: DROP tag | items: DROP COLUMN tag, ADD COLUMN x text USING upper(tag)
           """)
   void merges(String name, String production, String branch, String expected) {

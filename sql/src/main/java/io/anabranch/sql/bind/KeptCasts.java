@@ -47,7 +47,8 @@ public final class KeptCasts {
     }
   }
 
-  private static Expr meaning(Expr expr) {
+  /** Returns a form for comparing, without the casts and spellings that change no result. */
+  public static Expr meaning(Expr expr) {
     return Exprs.rewrite(
         expr,
         node ->
