@@ -6,6 +6,6 @@
 
 **Cause.** Bases and runs are named by the catalog's counter, which had gone back with the catalog. Expiry also takes a lower number for an older file.
 
-**Fix.** Each leader first moves the counter past the newest base in the store.
+**Fix.** Each leader first moves the counter past the newest base in the store. That alone would miss a run whose base was never finished, so the numbers are also [orders](../one-history.md), which no other history gives.
 
 **Test.** `BackupLifeTest`.

@@ -47,7 +47,7 @@ def main():
     got = {"read of an old table": attempt(cluster, "SELECT * FROM t")}
     cluster.must("down")
     with contextlib.suppress(subprocess.TimeoutExpired):
-        cluster.cli("up", timeout=30)  # It waits for minutes for a node that reports a problem.
+        cluster.cli("up", timeout=30)
     got["read after a restart of all"] = attempt(cluster, "SELECT * FROM t")
     got["lost table made again"] = attempt(
         cluster, "CREATE TABLE IF NOT EXISTS payments (id int PRIMARY KEY)"

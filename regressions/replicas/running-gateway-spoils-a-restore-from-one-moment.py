@@ -46,7 +46,7 @@ def main():
 
     cluster.must("down")
     with contextlib.suppress(subprocess.TimeoutExpired):
-        cluster.cli("up", timeout=20)  # It waits for minutes for a node that reports a problem.
+        cluster.cli("up", timeout=20)
     try:
         cluster.sql("production", "CREATE TABLE z (id int PRIMARY KEY)")
     except psycopg2.Error as error:

@@ -2,6 +2,7 @@ package io.anabranch.base;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -13,17 +14,28 @@ import java.util.Objects;
 
 /** Changes to files and folders that survive a loss of power. */
 public final class DurableFiles {
+  private static final String DRAFT = ".draft";
+
   private DurableFiles() {}
 
   /** Replaces a file atomically. Only its owner can read the new one. */
   public static void write(Path file, byte[] content) throws IOException {
-    Path draft = Files.createTempFile(parent(file), "." + file.getFileName(), ".draft");
+    Path draft = Files.createTempFile(parent(file), "." + file.getFileName(), DRAFT);
     try {
       Files.write(draft, content);
       sync(draft);
       move(draft, file);
     } finally {
       Files.deleteIfExists(draft);
+    }
+  }
+
+  /** Deletes what crashes left of {@link #write} under a folder, in which nothing writes now. */
+  public static void deleteDrafts(Path folder) throws IOException {
+    for (File file : com.google.common.io.Files.fileTraverser().breadthFirst(folder.toFile())) {
+      if (file.getName().startsWith(".") && file.getName().endsWith(DRAFT)) {
+        Files.deleteIfExists(file.toPath());
+      }
     }
   }
 

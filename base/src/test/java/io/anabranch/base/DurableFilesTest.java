@@ -18,4 +18,16 @@ class DurableFilesTest {
 
     assertThat(folder.toFile().list()).containsExactly("taken");
   }
+
+  @Test
+  void theDraftsOfACrashAreDeletedAndNothingElse(@TempDir Path folder) throws IOException {
+    Path inner = Files.createDirectory(folder.resolve("inner"));
+    Files.createFile(inner.resolve(".state123.draft"));
+    Files.createFile(inner.resolve("letter.draft"));
+    DurableFiles.write(inner.resolve("state"), new byte[1]);
+
+    DurableFiles.deleteDrafts(folder);
+
+    assertThat(inner.toFile().list()).containsExactlyInAnyOrder("state", "letter.draft");
+  }
 }

@@ -242,8 +242,8 @@ public final class Catalog implements AutoCloseable {
             branchRoom);
     var layouts = new Layouts(term, layout, transport, scheduler);
     var healer = new Healer(layouts, scheduler, rebuildAfter);
-    ApiService.Leading leading = api.lead(leader, layouts, healer);
     var staleness = new StalenessCheck(leader);
+    ApiService.Leading leading = api.lead(leader, layouts, healer, staleness);
     var dispatcher = new Dispatcher(leader, staleness);
     office = new Office(term, leading, new DdlService(leader), staleness);
     during(term, "catalog-staleness", staleness::watchProduction);

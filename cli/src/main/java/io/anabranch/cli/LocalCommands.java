@@ -78,8 +78,10 @@ final class LocalCommands {
       tool.print(
           status,
           _ ->
-              "All %d nodes are up. Connect with: psql \"$(anabranch url production%s)\""
-                  .formatted(status.nodes().size(), dir));
+              status.nodes().stream().anyMatch(node -> node.problem() != null)
+                  ? Reports.nodes(status)
+                  : "All %d nodes are up. Connect with: psql \"$(anabranch url production%s)\""
+                      .formatted(status.nodes().size(), dir));
       return ExitCode.DONE;
     }
   }

@@ -1,8 +1,6 @@
 package io.anabranch.merge;
 
 import com.google.common.collect.Maps;
-import java.util.HashMap;
-import java.util.Set;
 import io.anabranch.model.change.CommentChange;
 import io.anabranch.model.change.NamespaceChange;
 import io.anabranch.model.change.SchemaChange;
@@ -13,8 +11,10 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.sql.parse.Names;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 

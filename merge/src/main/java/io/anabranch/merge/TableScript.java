@@ -1,21 +1,21 @@
 package io.anabranch.merge;
 
-import java.util.stream.Collectors;
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
 import io.anabranch.base.SqlException;
-import io.anabranch.sql.bind.KeptCasts;
-import io.anabranch.model.expr.IndexZones;
-import io.anabranch.model.expr.Expr;
-import io.anabranch.model.schema.ColumnId;
-import io.anabranch.model.schema.Column;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.IndexZones;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
+import io.anabranch.sql.bind.KeptCasts;
 import io.anabranch.sql.parse.Names;
 import io.anabranch.sql.print.SqlPrinter;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The statements for one altered table, written in the phases that {@link ChangeScript} asks for.
@@ -68,7 +68,10 @@ final class TableScript {
   }
 
   private static Rule meaning(Rule rule) {
-    return rule.map(IndexZones::withoutAny).map(Expressions::asWritten).map(KeptCasts::meaning).definition();
+    return rule.map(IndexZones::withoutAny)
+        .map(Expressions::asWritten)
+        .map(KeptCasts::meaning)
+        .definition();
   }
 
   void dropRules() {

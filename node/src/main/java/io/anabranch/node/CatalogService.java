@@ -50,6 +50,11 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
   }
 
   @Override
+  public boolean settled(int shard) {
+    return Service.super.problem().isEmpty();
+  }
+
+  @Override
   public void close() {
     metrics.close();
     api.close();

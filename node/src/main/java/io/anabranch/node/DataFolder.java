@@ -94,6 +94,7 @@ final class DataFolder implements java.io.Closeable {
               lock,
               FolderLabel.claim(node.dataDir(), new NodeId(node.id()), topology));
       DurableFiles.delete(folder.scratch());
+      DurableFiles.deleteDrafts(node.dataDir());
       DurableFiles.createFolder(folder.scratch());
       return folder;
     } catch (IOException | RuntimeException e) {

@@ -20,7 +20,7 @@ public interface BackupHost {
   /** Returns for how long moments are kept. */
   Duration keep();
 
-  /** Returns a number above all that any leader has given. */
+  /** Returns a number above all that any leader has given, which no other history gives. */
   long nextNumber();
 
   /** Makes every later number higher than this one. */

@@ -7,6 +7,7 @@ import io.anabranch.base.Wire;
 import io.anabranch.catalog.state.Bystander;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.HistoryId;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.SavedRecords;
@@ -75,12 +76,12 @@ final class CatalogHost implements BackupHost {
 
   @Override
   public long nextNumber() {
-    return term.decide(Draft::nextNumber);
+    return term.decide(Draft::nextOrder);
   }
 
   @Override
   public void skipNumbersThrough(long used) {
-    term.skipNumbersThrough(used);
+    term.skipNumbersThrough(HistoryId.countOf(used));
   }
 
   @Override

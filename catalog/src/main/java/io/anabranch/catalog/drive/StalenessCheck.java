@@ -50,6 +50,7 @@ public final class StalenessCheck {
   private volatile boolean heardBranchCluster;
   private volatile @Nullable String olderCatalog;
   private volatile @Nullable String olderProduction;
+  private volatile @Nullable String tornProduction;
 
   public StalenessCheck(Leader leader) {
     this.leader = leader;
@@ -85,6 +86,11 @@ public final class StalenessCheck {
   /** Any thread. */
   public boolean productionIsOlder() {
     return olderProduction != null;
+  }
+
+  /** Returns why a shard of production refuses statements, if one does. Any thread. */
+  public Optional<String> productionsRefusal() {
+    return Optional.ofNullable(tornProduction);
   }
 
   /** Learns what the catalog has forgotten of its branches. A restore starts a new term. */
@@ -223,6 +229,9 @@ public final class StalenessCheck {
     }
     Optional<String> refusal =
         shards.stream().flatMap(marks -> marks.refusals().values().stream()).findFirst();
+    if (refusal.isPresent() || all) {
+      tornProduction = refusal.orElse(null);
+    }
     long lowest = shards.stream().mapToLong(CatalogMarks::schemaVersion).min().orElse(recorded);
     if (lowest < recorded) {
       olderProduction =

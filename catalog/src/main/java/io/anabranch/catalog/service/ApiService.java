@@ -15,6 +15,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.catalog.backup.BackupDuty;
 import io.anabranch.catalog.backup.RestoreDriver;
 import io.anabranch.catalog.drive.Leader;
+import io.anabranch.catalog.drive.StalenessCheck;
 import io.anabranch.catalog.drive.Stopped;
 import io.anabranch.catalog.moves.Healer;
 import io.anabranch.catalog.moves.Layouts;
@@ -57,14 +58,14 @@ public final class ApiService {
     private final Upgrades upgrades;
     private final BackupCommands backups;
 
-    private Leading(Leader leader, Layouts layouts, Healer healer) {
+    private Leading(Leader leader, Layouts layouts, Healer healer, StalenessCheck staleness) {
       term = leader.term();
       routes.add(
           Endpoint.URL,
           ANYONE,
           (caller, name, _) -> Databases.url(term.state(), nodes, caller, name));
       routes.add(Endpoint.SCHEMA, ANYONE, (_, name, _) -> Databases.schema(term.state(), name));
-      addBranches(routes, new BranchCommands(leader), new BranchReports(leader));
+      addBranches(routes, new BranchCommands(leader), new BranchReports(leader, staleness));
       addMerges(routes, new MergeCommands(leader), new MergeReports(leader));
       addReverts(routes, new RevertCommands(leader), new BranchCommands(leader));
       backups =
@@ -128,8 +129,8 @@ public final class ApiService {
     leaderless.add(Endpoint.LATENCY, ANYONE, (_, _, _) -> nodes.latency());
   }
 
-  public Leading lead(Leader leader, Layouts layouts, Healer healer) {
-    return new Leading(leader, layouts, healer);
+  public Leading lead(Leader leader, Layouts layouts, Healer healer, StalenessCheck staleness) {
+    return new Leading(leader, layouts, healer, staleness);
   }
 
   /** Answers the questions about health, which matter most when there is no leader. */

@@ -81,7 +81,7 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
           Optional<Backup> running = runningAt(draft.state(), location);
           var backup =
               new Backup(
-                  running.map(Backup::number).orElseGet(draft::nextNumber),
+                  running.map(Backup::number).orElseGet(draft::nextOrder),
                   id,
                   keep.or(() -> running.map(Backup::keep)).orElse(DEFAULT_KEEP),
                   BackupState.Stage.RUNNING);

@@ -13,6 +13,7 @@ import io.anabranch.api.Verification;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.Refusals;
 import io.anabranch.catalog.drive.Shards;
+import io.anabranch.catalog.drive.StalenessCheck;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.Bystander;
 import io.anabranch.catalog.state.CatalogState;
@@ -52,8 +53,10 @@ final class BranchReports {
   private static final int LISTED_BYTES = 8 << 20;
   private final Leader leader;
   private final Term term;
+  private final StalenessCheck staleness;
 
-  BranchReports(Leader leader) {
+  BranchReports(Leader leader, StalenessCheck staleness) {
+    this.staleness = staleness;
     this.leader = leader;
     this.term = leader.term();
   }
@@ -168,6 +171,10 @@ final class BranchReports {
             .map(shard -> shard.mirror().problem())
             .filter(Objects::nonNull)
             .findFirst()
+            .or(() ->
+                staleness
+                    .productionsRefusal()
+                    .map(why -> "it may show halves of transactions, since production " + why))
             .orElse(null);
   }
 

@@ -69,7 +69,14 @@ public final class LocalCluster {
   }
 
   ClusterStatus awaitAll() throws IOException {
-    return new ClusterStatus(await(config.nodes(), ClusterStatus.Node::up));
+    return new ClusterStatus(await(config.nodes(), LocalCluster::hasStarted));
+  }
+
+  /** A catalog that refuses changes has caught up, and no wait would end its refusal. */
+  private static boolean hasStarted(ClusterStatus.Node node) {
+    return node.up()
+        || (node.role() == NodeRole.CATALOG
+            && node.shards().stream().anyMatch(replica -> replica.leader() && replica.settled()));
   }
 
   /** Stops the gateways first, so that what they have begun can still finish on the shards. */
