@@ -192,4 +192,7 @@ sealed interface RaftMessage extends Message {
 
   /** The sender's copy of the checkpoint that it borrowed is damaged. */
   record SnapshotDamaged() implements RaftMessage {}
+
+  /** The sender lost its disk, and has been filled by another peer than the receiver. */
+  record Refilled() implements RaftMessage {}
 }

@@ -202,6 +202,11 @@ final class Replica {
         snapshots.release(peer);
         inspection.start();
       }
+      case RaftMessage.Refilled _ -> {
+        if (!rewind.running() && !fetcher.running() && fitness() == Fitness.READY) {
+          inspection.start();
+        }
+      }
       case VoteRequest request when !identity.hear(peer, request.groupId()) -> {}
       case VoteRequest request when !lineage.hear(peer, request.landmarks()) -> {}
       case Append append when !identity.mayFollow(peer, append.groupId()) -> {}

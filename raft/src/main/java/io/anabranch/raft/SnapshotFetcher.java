@@ -179,7 +179,7 @@ final class SnapshotFetcher {
     copying = files.fetch(List.of(leader), offer.manifest(), folder, () -> priority, _ -> {});
     return copying
         .thenComposeAsync(_ -> check(leader), replica.strand)
-        .thenComposeAsync(_ -> install(offer), replica.strand)
+        .thenComposeAsync(_ -> install(leader, offer), replica.strand)
         .thenRun(() -> replica.send(leader, new RaftMessage.SnapshotDone()));
   }
 
@@ -204,7 +204,7 @@ final class SnapshotFetcher {
     return replica.wantsSnapshot() && position.index() >= oldestOfUse();
   }
 
-  private CompletableFuture<?> install(Offer offer) {
+  private CompletableFuture<?> install(NodeId lender, Offer offer) {
     Position position = offer.position();
     if (closed || !isOfUse(position)) {
       return files.deleteWhole(folder);
@@ -222,9 +222,20 @@ final class SnapshotFetcher {
                     replica.applier.install(
                         folder,
                         position.index(),
-                        () -> replica.installed(position, offer.landmarks())),
+                        () -> installed(lender, offer)),
                 replica.strand);
     return installing;
+  }
+
+  /** The copy has shown the lender's files sound. After a lost disk, the others check theirs. */
+  private void installed(NodeId lender, Offer offer) {
+    boolean lostDisk = replica.roster.isVoter() && replica.log.last().index() == 0;
+    replica.installed(offer.position(), offer.landmarks());
+    if (lostDisk) {
+      replica.roster.peers().stream()
+          .filter(peer -> !peer.equals(lender))
+          .forEach(peer -> replica.send(peer, new RaftMessage.Refilled()));
+    }
   }
 
   /** Completes when no install is under way. */

@@ -36,6 +36,24 @@ class DamagedStateSimulationTest {
         "repaired lender");
   }
 
+  @Test
+  void aLostDiskUncoversDamageInTheReplicaThatLentNothing() {
+    Group.run(
+        3,
+        group -> {
+          // Enough writes that the log no longer starts at the beginning.
+          for (long end = group.history.length() + 400; group.history.length() < end; ) {
+            group.takesWrites();
+          }
+          group.converges();
+          group.director.sleep(Duration.ofSeconds(5));
+          List<Member> followers = group.others(group.leader());
+          damage(group, followers.getFirst());
+          followers.getLast().wipe();
+          group.until("the damage is repaired", () -> followers.getFirst().damage == Damage.NONE);
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void anUnreadableBallotStopsNoReplica(int size) {
