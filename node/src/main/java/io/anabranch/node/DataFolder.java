@@ -107,18 +107,28 @@ final class DataFolder implements java.io.Closeable {
    * Refuses a new machine that would start empty a shard of which its forerunner has the only copy.
    */
   static void requireOnlyCopies(NodeConfig node, Topology topology, List<Integer> lossAccepted) {
+    if (!FolderLabel.exists(node.dataDir())) {
+      requireOnlyCopiesIn(topology, node, lossAccepted);
+    }
+  }
+
+  /** Does so for any folder. Replicas move, so only the layout gives a topology that fits all. */
+  static void requireOnlyCopiesIn(Topology topology, NodeConfig node, List<Integer> lossAccepted) {
     List<Integer> alone =
         switch (node.role()) {
           case GATEWAY -> List.of();
-          case CATALOG -> topology.catalog().size() == 1 ? List.of(0) : List.of();
-          case SHARD ->
-              Placement.clusterOf(node, topology).getFirst().size() == 1
-                  ? Placement.shardsOn(node, topology)
+          case CATALOG ->
+              topology.catalog().size() == 1 && !FolderLabel.exists(node.dataDir())
+                  ? List.of(0)
                   : List.of();
+          case SHARD ->
+              Placement.shardsOn(node, topology).stream()
+                  .filter(shard -> Placement.clusterOf(node, topology).get(shard).size() == 1)
+                  .filter(
+                      shard -> !Files.exists(node.dataDir().resolve(ShardService.folderName(shard))))
+                  .toList();
         };
-    if (node.generation() > 1
-        && !lossAccepted.containsAll(alone)
-        && !FolderLabel.exists(node.dataDir())) {
+    if (node.generation() > 1 && !lossAccepted.containsAll(alone)) {
       throw new ConfigException(
           "%s replaces a machine that held the only replica of shards %s, and has no peer to copy them from. Copy that machine's data folder to %s. To start empty, give --accept-data-loss for each of them."
               .formatted(node.id(), alone, node.dataDir()));

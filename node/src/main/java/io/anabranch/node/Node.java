@@ -65,7 +65,7 @@ public final class Node implements java.io.Closeable {
       throws IOException {
     DataFolder.requireOnlyCopies(config, Placement.of(cluster), lossAccepted);
     var node = new Node(config);
-    Transport transport = node.assemble(cluster);
+    Transport transport = node.assemble(cluster, lossAccepted);
     lossAccepted.stream().distinct().forEach(shard -> node.acceptDataLoss(shard, transport));
     return node;
   }
@@ -93,7 +93,7 @@ public final class Node implements java.io.Closeable {
     LOG.info("Stopped");
   }
 
-  private Transport assemble(ClusterConfig cluster) throws IOException {
+  private Transport assemble(ClusterConfig cluster, List<Integer> lossAccepted) throws IOException {
     LOG.info("Starting {}, a {}, in {}", config.id(), Placement.kindOf(config), config.dataDir());
     Credentials credentials = readCredentials(cluster.credentials(config));
     Carriers.watch();
@@ -145,6 +145,7 @@ public final class Node implements java.io.Closeable {
           monitor.start(Map::of);
         });
     startingAs = STARTING;
+    DataFolder.requireOnlyCopiesIn(layout.topology(), config, lossAccepted);
     var runtime =
         new NodeRuntime(cluster, config, layout, folder, credentials, transport, scheduler);
     service = parts.register(startService(runtime));
