@@ -124,8 +124,8 @@ final class DataFolder implements java.io.Closeable {
           case SHARD ->
               Placement.shardsOn(node, topology).stream()
                   .filter(shard -> Placement.clusterOf(node, topology).get(shard).size() == 1)
-                  .filter(
-                      shard -> !Files.exists(node.dataDir().resolve(ShardService.folderName(shard))))
+                  .filter(shard ->
+                      !Files.exists(node.dataDir().resolve(ShardService.folderName(shard))))
                   .toList();
         };
     if (node.generation() > 1 && !lossAccepted.containsAll(alone)) {

@@ -220,9 +220,7 @@ final class SnapshotFetcher {
             .thenComposeAsync(
                 _ ->
                     replica.applier.install(
-                        folder,
-                        position.index(),
-                        () -> installed(lender, offer)),
+                        folder, position.index(), () -> installed(lender, offer)),
                 replica.strand);
     return installing;
   }

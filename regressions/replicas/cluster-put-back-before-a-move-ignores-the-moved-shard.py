@@ -1,0 +1,56 @@
+"""Nodes that are put back to before a move never hear of it from a node that was added since.
+
+Promise: a node with an old disk catches up before it answers.
+Trigger: the only replica moves to an added node. The catalog, the gateway and the first holder then get their old folders back.
+Right: the count includes the rows that the added node holds, or is refused. The control leaves the catalog as it is.
+
+Status: open
+"""
+
+import re
+import shutil
+import time
+from pathlib import Path
+
+import psycopg2
+
+from lib import CONTROL, PORT, Cluster, expect, run
+
+ADDED = f"""
+[[node]]
+id = 'production-2'
+cluster = 'production'
+role = 'shard'
+host = '127.0.0.1'
+port = {PORT + 60}
+memory = '512MB'
+"""
+
+
+def main():
+    cluster = Cluster(shards=1, memory="512MB")
+    cluster.sql("production", "CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
+    cluster.kill()
+    shutil.copytree(f"{cluster.dir}/data", f"{cluster.dir}/images")
+    file, drained = Path(cluster.dir, "cluster.toml"), Path(cluster.dir, "drained.toml")
+    file.write_text(file.read_text() + ADDED)
+    drained.write_text(re.sub(r"\[\[node]]\nid = 'production-1'\n(.+\n)*", "", file.read_text()))
+    cluster.must("config", "credentials", str(file))
+    cluster.must("up")
+    cluster.must("config", "apply", str(drained))
+    cluster.sql("production", "INSERT INTO t VALUES (2)")
+
+    cluster.kill()
+    for node in ["production-1", "production-gateway-1"] + ([] if CONTROL else ["catalog-1"]):
+        shutil.rmtree(cluster.data(node))
+        shutil.copytree(f"{cluster.dir}/images/{node}", cluster.data(node))
+    cluster.must("up")
+    time.sleep(5)  # Each node asks another every second.
+    try:
+        found = cluster.sql("production", "SET statement_timeout = '5s'", "SELECT count(*) FROM t")
+    except psycopg2.Error:
+        return
+    expect(found, [(2,)], "the acknowledged rows")
+
+
+run(main)
