@@ -11,7 +11,13 @@ import java.util.Map;
  * @param time read from one clock after the last shard was closed, so it holds no commit that began
  *     later. Nothing else depends on that clock.
  * @param positions for each shard, a position after which its log has no such entry
+ * @param checksums of each log through that position, which a shard that is put back gives again
  * @param counters by id, a number above all that each counter had given out
  */
 public record Moment(
-    long stamp, Instant time, long schemaVersion, List<Long> positions, Map<Long, Long> counters) {}
+    long stamp,
+    Instant time,
+    long schemaVersion,
+    List<Long> positions,
+    List<Long> checksums,
+    Map<Long, Long> counters) {}

@@ -71,6 +71,7 @@ public final class MomentMaker {
                 closed.time(),
                 closed.schemaVersion(),
                 shards.stream().map(Sealed::position).toList(),
+                shards.stream().map(Sealed::checksum).toList(),
                 shards.get(ShardRequests.Lease.SHARD).counters()));
       }
       unsealed.removeFirst();

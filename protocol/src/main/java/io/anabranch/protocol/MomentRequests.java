@@ -36,7 +36,11 @@ public final class MomentRequests {
    *     that gives them
    */
   public record Sealed(
-      boolean complete, long position, long schemaVersion, Map<Long, Long> counters) {}
+      boolean complete,
+      long position,
+      long checksum,
+      long schemaVersion,
+      Map<Long, Long> counters) {}
 
   /** Has a restored shard go on from a moment's counters. */
   public record RaiseCounters(Map<Long, Long> counters) implements Request<Done> {}

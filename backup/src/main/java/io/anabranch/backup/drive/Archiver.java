@@ -236,9 +236,7 @@ public final class Archiver {
   }
 
   private Run begin(Moment from) {
-    List<LogEnd> ends =
-        from.positions().stream().map(position -> new LogEnd(position, null)).toList();
-    return new Run(host.nextNumber(), backup, replicas, host, ends, null);
+    return new Run(host.nextNumber(), backup, replicas, host, LogEnd.allOf(from), null);
   }
 
   private void publish(

@@ -84,10 +84,11 @@ final class Run {
    * Saves every shard's log through a moment. Returns why the run has ended, if a log has a gap.
    */
   Optional<String> saveLog(Moment through) {
+    List<LogEnd> ends = LogEnd.allOf(through);
     Optional<String> gap =
         replicas
             .scheduler()
-            .await(replicas.onEachShard(shard -> saveLog(shard, through.positions().get(shard))))
+            .await(replicas.onEachShard(shard -> saveLog(shard, ends.get(shard))))
             .stream()
             .flatMap(Optional::stream)
             .findFirst();
@@ -95,20 +96,19 @@ final class Run {
     return gap;
   }
 
-  private Optional<String> saveLog(int shard, long through) {
+  Optional<String> saveLog(int shard, LogEnd through) {
     LogEnd after = saved.get(shard);
-    if (after.position() > through) {
-      return Optional.of("shard " + shard + " has lost writes that the backup holds");
-    }
-    if (after.position() < through) {
-      var order = new BackupRequests.SendLog(backup, id, after, through);
+    if (after.position() < through.position()) {
+      var order = new BackupRequests.SendLog(backup, id, after, through.position());
       BackupRequests.Report report = logSenders.carryOut(shard, order, this::isWanted);
       if (report instanceof BackupRequests.Gap(String reason)) {
         return Optional.of("shard " + shard + " " + reason);
       }
       saved.set(shard, ((BackupRequests.LogSent) report).end());
     }
-    return Optional.empty();
+    return saved.get(shard).equals(through)
+        ? Optional.empty()
+        : Optional.of("shard " + shard + " has lost writes that the backup holds");
   }
 
   /** Starts to send a base, if there is none or the last is old. */

@@ -212,6 +212,10 @@ final class ProductionData {
     return tail.position();
   }
 
+  long logChecksum() {
+    return tail.checksum();
+  }
+
   /** Sets the origin of the entries that follow. */
   void attribute(Origin next) {
     origin = next;

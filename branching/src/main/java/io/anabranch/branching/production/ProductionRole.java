@@ -102,6 +102,11 @@ public final class ProductionRole implements ShardRole {
   }
 
   @Override
+  public long logChecksum() {
+    return data().logChecksum();
+  }
+
+  @Override
   public void admit(DatabaseId id, long bytes) {}
 
   @Override

@@ -37,6 +37,7 @@ record Moments(Term term, Counters counters) {
             new MomentRequests.Sealed(
                 term.state().isCompleteThrough(request.stamp()),
                 term.shard().role().position(DatabaseId.PRODUCTION),
+                term.shard().role().logChecksum(),
                 schemaVersion(),
                 term.shard().shard() == ShardRequests.Lease.SHARD ? counterValues() : Map.of()));
   }

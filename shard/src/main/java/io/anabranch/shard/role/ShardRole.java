@@ -52,6 +52,11 @@ public interface ShardRole extends AutoCloseable {
   /** Returns production's newest position, or a branch's P. */
   long position(DatabaseId id);
 
+  /** Returns the checksum of the whole change log, which only production keeps. */
+  default long logChecksum() {
+    throw new UnsupportedOperationException("this shard keeps no change log");
+  }
+
   /**
    * Starts to follow the rows that a statement finds in a snapshot of a database, while this
    * replica leads. Returns null if only the shard's transactions change the table.
