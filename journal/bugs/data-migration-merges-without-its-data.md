@@ -18,3 +18,6 @@ Found by independent model-run testing of a7eaf504. Three ordinary migrations we
 
 **A second form.** `UPDATE t SET id = 50, currency = 'EUR' WHERE id = 1` still passed. A shard sees a delete, and perhaps another shard an insert, so neither finds a
 changed row of production's. The gateway now notes such a statement, as it does one that fixes no key.
+
+**A table without a key.** A row that was deleted and inserted again with its new column filled passed, since it gets a new hidden id and so meets no row of production's. There the delete alone now counts as the fill.
+That also refuses a test's delete before the request, which is the safer mistake.

@@ -141,6 +141,19 @@ class DataMigrationTest {
   }
 
   @Test
+  void aRowWithoutAKeyThatIsDeletedAndInsertedAgainIsAFill() throws Exception {
+    on(PRODUCTION, "CREATE TABLE @_log (id int)", "INSERT INTO @_log VALUES (1)");
+    api.await(api.rebaseBranch(name), _ -> {});
+    cluster.ok("branch", "wait", name);
+    run(
+        "ALTER TABLE @_log ADD currency text",
+        "DELETE FROM @_log",
+        "INSERT INTO @_log VALUES (1, 'EUR')");
+
+    assertThat(refusal()).contains(name + "_log.currency");
+  }
+
+  @Test
   void aCopyCountsAsRowsAndAsHistory() throws Exception {
     run(ADD);
     copy("plans", "1\t1\n");

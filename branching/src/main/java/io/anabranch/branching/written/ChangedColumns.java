@@ -40,6 +40,10 @@ final class ChangedColumns {
       return Set.of();
     }
     PlacedReader production = base.reader(table, branch.baseTrees(store));
+    if (!table.hasPrimaryKey() && deletesRow(changes, production)) {
+      // Without a key, nothing tells which later insert is that row with other values.
+      return Set.copyOf(columns);
+    }
     var codec = new RowCodec(table.layout());
     List<ColumnId> inKey = columns.stream().filter(table.primaryKey().columns()::contains).toList();
     Set<ColumnId> changed = new HashSet<>();
@@ -68,7 +72,11 @@ final class ChangedColumns {
   /** A change of a key comes as a delete and an insert. */
   private static boolean movesRow(List<RowChange> changes, PlacedReader production) {
     return changes.stream().anyMatch(change -> change.before() == null && change.after() != null)
-        && changes.stream()
-            .anyMatch(change -> change.after() == null && production.get(change.key()) != null);
+        && deletesRow(changes, production);
+  }
+
+  private static boolean deletesRow(List<RowChange> changes, PlacedReader production) {
+    return changes.stream()
+        .anyMatch(change -> change.after() == null && production.get(change.key()) != null);
   }
 }
