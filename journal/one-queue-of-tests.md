@@ -54,7 +54,8 @@ One other build and test ran beside its first 13 minutes.
 We had guessed that idle tails were the cost. But the processors were under 2% idle whenever we looked, so no order of jobs can save five minutes. In the last nine minutes, samples of each JVM gave 7,900 s of processor time to
 760 nodes, 3,900 s to the simulation and 1,200 s to the tests' own JVMs. That is about 10 s for a node, and the table above has 5 to 7 s for a start alone. So the next thing to try is an archive of classes for nodes.
 
-The load reached 250, and two fault tests failed. Since a steady run matters more, the queue now has 12 places, as many as Maven had, and the simulation two.
+The load reached 250, and two fault tests failed. Both were bugs of the product, and were fixed there: in `DamagedFilesTest` a damaged leader handed over for slowness before it lent its snapshot, so nobody read its files, and in `grouped-query-fails-when-its-node-crashes` a `DISTINCT` sent rows during a scan that cannot resume.
+More jobs gain nothing on full processors, so the queue now has 12 places, as many as Maven had, and the simulation two.
 
 A second reading found two holes. A JVM that exits with status 0 in mid-run passed, where Surefire had noticed; a job now also needs its report. And an abstract class named `*Test` would have failed as a job with no tests.
 

@@ -1,5 +1,6 @@
 package io.anabranch.simulation.story.model;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -107,9 +108,13 @@ record Branch(
 
   /** A row that only clashes with an own row is listed too. */
   boolean hasMisfits(Snapshot production) {
+    return hasMisfits(schema().tables().keySet(), production);
+  }
+
+  boolean hasMisfits(Collection<Integer> tables, Snapshot production) {
     Snapshot source = source(production);
     return schema().tables().values().stream()
-        .filter(table -> source.schema().has(table.id()))
+        .filter(table -> tables.contains(table.id()) && source.schema().has(table.id()))
         .anyMatch(table ->
             fed(table.id(), production).size() < source.rows(table.id()).size()
                 || !table.violations(fed(table.id(), production)).isEmpty()

@@ -67,8 +67,16 @@ public record Ddl(Connection connection, Edit edit) implements Step {
           violation -> outcomes.add(new Outcome(new Answer.Failed(violation.state()), state)));
       // A misfit that was there before need not stop it, unless the key would hold NULL.
       Table old = swap.from().table(id);
+      boolean collidesAnew =
+          edit instanceof Edit.Rekey
+              && table
+                  .violations(Feed.firstOfEachKey(old, branch.fed(id, state.production())))
+                  .stream()
+                  .anyMatch(violation -> violation.of() == Key.PRIMARY);
       fits =
-          Sets.union(old.violations(rows), collisions(old, branch, state)).containsAll(violations)
+          !collidesAnew
+              && Sets.union(old.violations(rows), collisions(old, branch, state))
+                  .containsAll(violations)
               && violations.stream().noneMatch(violation -> table.key().contains(violation.of()));
     }
     if (fits && consent != Branch.Consent.NO) {

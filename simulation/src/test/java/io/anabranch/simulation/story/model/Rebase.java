@@ -30,9 +30,7 @@ final class Rebase {
                         || (!swap.keepsKeyOf(id)
                             && after.branch(name).hidesRows(id, after.production()))));
     boolean outdated =
-        branch.paused()
-            && !swap.tables().isEmpty()
-            && after.branch(name).hasMisfits(after.production());
+        branch.paused() && after.branch(name).hasMisfits(swap.tables(), after.production());
     return consent == Branch.Consent.YES && !clashes && !outdated
         ? List.of(Outcome.done(after))
         : List.of(Outcome.done(after), Outcome.refused(state));
