@@ -68,3 +68,11 @@ A second reading found two holes. A JVM that exits with status 0 in mid-run pass
 | Share clusters between classes | Classes own the database `production` and its table names, and a failure would spread. About 110 starts come to an estimated two minutes of the machine |
 | Run the tool inside the test's JVM | Tests would no longer see its exit codes, environment and streams as users do |
 | Fewer seeds | That would weaken the simulation |
+
+## The second whole run
+
+With 12 places, a run of `beda6e37` had two failures, both of the product.
+
+- `up` gave up on a released folder with one very large commit. The trial of a copy replayed it for 85 s, and the real start then replayed it again, within one patience of 180 s. The patience now starts again when a node first answers.
+  The released folders had also been wrongly counted as small data, and run with the optimizing compiler again, as they did before the queue.
+- A restored catalog sometimes never learned of a resume that it had forgotten. It judges a pause only if no number was taken during its look, and its other first look takes one. It looked only once; it now looks until it could judge.

@@ -160,7 +160,7 @@ final class BranchClusterCheck {
     draft.audit(FINDER, "branch.found", branch.name(), "only the branch cluster knew of it");
   }
 
-  /** Returns whether every branch shard answered. */
+  /** Returns whether every branch shard answered, and every branch could be judged. */
   boolean lookAtBranches(Duration patience) {
     CatalogState before = term.state();
     if (before.branches().isEmpty()) {
@@ -175,7 +175,12 @@ final class BranchClusterCheck {
               markIfAhead(draft, report);
               recallResume(before, draft, report);
             }));
-    return shards.size() == leader.branches().count();
+    // Moving the counters past the shards' takes a number too, which leaves a pause unjudged.
+    boolean judged =
+        before.lastNumber() == term.state().lastNumber()
+            || before.branches().values().stream()
+                .noneMatch(branch -> branch.phase() == Branch.Phase.PAUSED);
+    return judged && shards.size() == leader.branches().count();
   }
 
   private static void markIfAhead(Draft draft, BranchReport report) {

@@ -20,7 +20,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -136,13 +138,23 @@ public final class Monitors {
         nodes, states -> states.stream().filter(condition.negate()).toList(), patience);
   }
 
-  /** Waits until the function picks none of the nodes, and returns their states. */
+  /**
+   * Waits until the function picks none of the nodes, and returns their states. The patience starts
+   * again at each node's first answer, since at an upgrade a node replays a copy of its log before
+   * that, and the log itself after.
+   */
   public List<ClusterStatus.Node> awaitNone(
       List<NodeConfig> nodes, UnaryOperator<List<ClusterStatus.Node>> awaited, Duration patience)
       throws IOException {
     long deadline = System.nanoTime() + patience.toNanos();
+    Set<String> answered = new HashSet<>();
     while (true) {
       List<ClusterStatus.Node> states = status(nodes);
+      for (ClusterStatus.Node node : states) {
+        if (node.pid() != 0 && !NOT_ANSWERING.equals(node.problem()) && answered.add(node.id())) {
+          deadline = System.nanoTime() + patience.toNanos();
+        }
+      }
       List<ClusterStatus.Node> late = awaited.apply(states);
       if (late.isEmpty()) {
         return states;
