@@ -95,7 +95,6 @@ public final class Memory {
                 "-XX:-UsePerfData",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
-                "-Djava.util.secureRandomSeed=true",
                 "-Dio.netty.leakDetection.level=disabled"));
     // A pause of a shard or a gateway is a pause of writes. The catalog is on no data path.
     options.addAll(
