@@ -45,6 +45,10 @@ it showed a later 1.5 as 2: a value that production never held, on a branch that
 which converts its result forward again and fails unless that gives the same value. One rule covers digits, times of day,
 floats and text, where a list of lossy pairs would have missed some. It is strict: after `integer` to `text`, `007` is a misfit.
 
+The way back ends at the old type, and the branch's edits start there. So if production makes an `integer` a `text` while a branch has made it a `bigint`,
+a later `5000000000` is a misfit, which is warned of and listed. A short cut from `text` to `bigint` would show it. We left it out: the two changes conflict anyway,
+and replicas plan these trees while they apply the log, so an old entry would replay differently.
+
 The same check as a `CASE` over existing expressions would name its operand three times, and so triple with every merge.
 
 ## A rebase that was refused for ever

@@ -10,6 +10,8 @@ import org.pcollections.TreePVector;
  * How production's rows show on a branch (branches.md: misfits, and when another branch merges).
  */
 final class Feed {
+  private static final String LOST_ON_THE_WAY = "a value that only a type on the way cannot hold";
+
   private Feed() {}
 
   /** Returns the rows in the order of production's key, before any collide on the branch's. */
@@ -25,18 +27,27 @@ final class Feed {
     Table stored = source.schema().table(table);
     Table start = ahead.isEmpty() ? base.schema().table(table) : stored;
     var steps = TreePVector.from(ahead).plusAll(Edit.of(table, edits));
-    for (Edit step : steps) {
-      Unmodelled.when(
-          step instanceof Edit.Retype retype
-              && retype.from().widensTo(retype.to())
-              && source.rows(table).stream()
-                  .anyMatch(row -> !retype.from().holds(row.get(retype.column())))
-              && stored.column(retype.column()).type() == Type.TEXT,
-          "a text that comes back through a narrower type");
-    }
     return source.rows(table).stream()
-        .flatMap(row -> convert(start, start.read(row, stored), steps).stream())
+        .map(row -> start.read(row, stored))
+        .filter(row -> !failsAsOldType(row, stored, start, steps))
+        .flatMap(row -> convert(start, row, steps).stream())
         .toList();
+  }
+
+  /** What production has made a text is read as the old type, before the branch widens it. */
+  private static boolean failsAsOldType(Row row, Table stored, Table start, List<Edit> edits) {
+    for (Column old : start.columns().values()) {
+      Column now = stored.columns().get(old.id());
+      List<Edit> own = edits.stream().filter(edit -> edit.columns().contains(old.id())).toList();
+      if (now != null
+          && now.type() == Type.TEXT
+          && !old.type().holds(row.get(old.id()))
+          && own.stream().anyMatch(edit -> edit instanceof Edit.Retype && !edit.destroys())) {
+        Unmodelled.when(own.stream().anyMatch(Edit::destroys), LOST_ON_THE_WAY);
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns nothing for a row that is set aside. */
@@ -57,7 +68,7 @@ final class Feed {
     if (!table.holdsValuesOf(row)) {
       return Optional.empty();
     }
-    Unmodelled.when(lostOnTheWay, "a value that only a type on the way cannot hold");
+    Unmodelled.when(lostOnTheWay, LOST_ON_THE_WAY);
     Unmodelled.when(table.keyOf(row).values().contains(null), "NULL in a branch's key");
     return Optional.of(row);
   }
