@@ -79,3 +79,4 @@ SELECT to_char(v, 'fm0000') FROM (VALUES (0), (0.004), (-0.004), (0.5), (-0.05),
 SELECT to_char(v, '9G999D09') FROM (VALUES (0), (0.004), (-0.004), (0.5), (-0.05), (7), (-12.345), (999.995), (1200.10), (-1234567)) n (v) ORDER BY v
 SELECT to_char(v, 'FM990.909') FROM (VALUES (0), (0.004), (-0.004), (0.5), (-0.05), (7), (-12.345), (999.995), (1200.10), (-1234567)) n (v) ORDER BY v
 SELECT to_char(42, 'FM000'), to_char(5000000000, '9,999,999,999')
+SELECT (-1)::oid::int, (-1)::oid::bigint, 7::oid::int

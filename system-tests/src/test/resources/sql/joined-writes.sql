@@ -68,3 +68,12 @@ SELECT DISTINCT * FROM wd
 SELECT count(*) FROM wd NATURAL JOIN wd other
 COMMIT
 SELECT * FROM wd
+-- A query of WITH that nothing reads does not run, even before a write.
+CREATE TABLE unread (id int PRIMARY KEY)
+INSERT INTO unread VALUES (0)
+WITH a AS (SELECT 1 / id FROM unread), w AS (INSERT INTO unread VALUES (1) RETURNING id) SELECT * FROM w
+WITH a AS (SELECT 1 / id FROM unread), b AS (SELECT * FROM a), w AS (INSERT INTO unread VALUES (2)), c AS (SELECT * FROM b) SELECT 1
+WITH a AS (SELECT 1 / id FROM unread) INSERT INTO unread VALUES (3) RETURNING (SELECT 1)
+WITH a AS (SELECT pg_try_advisory_lock(7)), w AS (INSERT INTO unread VALUES (4)) SELECT 1
+SELECT pg_advisory_unlock(7)
+WITH a AS (SELECT id FROM unread), b AS (SELECT * FROM a), w AS (INSERT INTO unread VALUES (5)), c AS (SELECT * FROM b) SELECT * FROM c

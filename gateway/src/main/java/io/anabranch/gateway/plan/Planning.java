@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Planning implements Database {
   private static final long HEAP_PER_VALUE = 250;
+
+  private record FirstStep(Step step, BooleanSupplier isNeeded) {}
 
   private final Schema schema;
 
@@ -50,7 +53,7 @@ final class Planning implements Database {
   private final Placer placer;
 
   /** What WITH runs to its end before the statement's own work, in order. */
-  private final List<Step> firstSteps = new ArrayList<>();
+  private final List<FirstStep> firstSteps = new ArrayList<>();
 
   private final Set<TableId> writtenInWith = new HashSet<>();
   private boolean usesTables;
@@ -86,7 +89,10 @@ final class Planning implements Database {
   }
 
   List<Step> firstSteps() {
-    return List.copyOf(firstSteps);
+    return firstSteps.stream()
+        .filter(first -> first.isNeeded().getAsBoolean())
+        .map(FirstStep::step)
+        .toList();
   }
 
   boolean writesInWith() {
@@ -149,8 +155,8 @@ final class Planning implements Database {
   }
 
   @Override
-  public Listing computedFirst(BoundQuery query) {
-    return first(query.columns(), placer.plan(query.node()));
+  public Listing computedFirst(BoundQuery query, BooleanSupplier isRead) {
+    return first(query.columns(), placer.plan(query.node()), isRead);
   }
 
   @Override
@@ -161,7 +167,7 @@ final class Planning implements Database {
     WritePlan plan = Planner.write(this, write, names);
     writtenInWith.addAll(changedBy(write));
     shards.readsAgainOrLate();
-    return first(plan.returning(), plan.step());
+    return first(plan.returning(), plan.step(), () -> true);
   }
 
   /**
@@ -218,10 +224,10 @@ final class Planning implements Database {
             });
   }
 
-  private Listing first(List<ResultColumn> columns, Step step) {
+  private Listing first(List<ResultColumn> columns, Step step, BooleanSupplier isNeeded) {
     List<Type> types = ResultColumn.types(columns);
     Relation rows = execution -> SharedRows.of(execution, step, types).open();
-    firstSteps.add(step.under("WITH query, run first", rows));
+    firstSteps.add(new FirstStep(step.under("WITH query, run first", rows), isNeeded));
     return new Listing(columns, rows);
   }
 }

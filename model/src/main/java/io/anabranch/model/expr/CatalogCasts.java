@@ -25,6 +25,7 @@ final class CatalogCasts {
     library
         .define("oid", BIGINT, TEXT)
         .as(a -> oid((Long) TextFormat.parse(Type.BIGINT, a.text(0), Zone.UTC), Integer.MIN_VALUE));
+    library.define("anabranch_signed", INTEGER, BIGINT).as(a -> (long) (int) a.integer(0));
     library.define("name", TEXT, TEXT).as(a -> Identifiers.clip(a.text(0), Identifiers.MAX_BYTES));
   }
 

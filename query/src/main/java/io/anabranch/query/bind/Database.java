@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a statement's names may stand for, beside the functions that shards know too. */
@@ -50,8 +51,11 @@ public interface Database {
    */
   Listing write(Write.OfTable write, Names names);
 
-  /** Plans a query of WITH that runs to its end before the writes that follow it. */
-  Listing computedFirst(BoundQuery query);
+  /**
+   * Plans a query of WITH that runs to its end before the writes that follow it, unless the whole
+   * statement turns out not to read it.
+   */
+  Listing computedFirst(BoundQuery query, BooleanSupplier isRead);
 
   /** Returns the tables whose rows a write may change. */
   Set<TableId> changedBy(Write.OfTable write);

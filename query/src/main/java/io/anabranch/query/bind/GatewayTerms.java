@@ -312,6 +312,10 @@ final class GatewayTerms {
       }
       case "name" ->
           Typing.function("name", List.of(Typing.cast(binder.bind(cast.operand()), Type.TEXT)));
+      case "int4" ->
+          cast.operand() instanceof Term.Cast(_, TypeName from) && from.name().equals("oid")
+              ? Typing.function("anabranch_signed", List.of(binder.bind(cast.operand())))
+              : null;
       case "regproc" -> Typing.cast(binder.bind(cast.operand()), Type.TEXT);
       // A name stands for its number, to be compared; a number for its name, to be shown.
       case String type when OBJECT_TYPES.contains(type) ->

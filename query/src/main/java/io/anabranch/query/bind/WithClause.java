@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the queries and writes of WITH, and gives them their names. */
 public final class WithClause {
@@ -20,6 +21,22 @@ public final class WithClause {
   private final Binding binding;
   private final List<CommonQuery> correlated = new ArrayList<>();
   private final Set<TableId> written = new HashSet<>();
+
+  /** Whether a query is read: by the statement, by a write, or by another query that is read. */
+  private static final class Demand {
+    private final Set<Demand> sources = new HashSet<>();
+    private boolean read;
+
+    void markRead() {
+      if (!read) {
+        read = true;
+        sources.forEach(Demand::markRead);
+      }
+    }
+  }
+
+  /** That of the query which is being bound, if any. */
+  private @Nullable Demand reader;
 
   /**
    * Binds the WITH of a write, whose RETURNING may read its queries after the rows have changed.
@@ -79,14 +96,17 @@ public final class WithClause {
   }
 
   private void query(Query.Common common, Query text, boolean beforeWrite) {
+    var demand = new Demand();
+    reader = demand;
     BoundQuery query =
         around(() ->
                 common.recursive()
                     ? SetOperations.bindRecursive(common, text, names.inner())
                     : QueryBinder.bind(text, names.inner(), List.of()))
             .renamed(common.columns(), binding.positions());
+    reader = null;
     if (beforeWrite) {
-      define(common, binding.database().computedFirst(query));
+      define(common, demand, binding.database().computedFirst(query, () -> demand.read));
       return;
     }
     var shared = new CommonQuery(common.name(), query.node(), common.materialized());
@@ -94,21 +114,34 @@ public final class WithClause {
       correlated.add(shared);
     }
     names.define(
-        common.name(), () -> new BoundQuery(query.columns(), shared.mention(binding.slots())));
+        common.name(),
+        () -> {
+          mention(demand);
+          return new BoundQuery(query.columns(), shared.mention(binding.slots()));
+        });
   }
 
   private void write(Query.Common common, Write.OfTable write) {
     if (!names.isOutermost()) {
       throw SqlException.unsupported("a write in a WITH that is not at the top level");
     }
-    define(common, around(() -> binding.database().write(write, names.inner())));
+    define(common, new Demand(), around(() -> binding.database().write(write, names.inner())));
     written.addAll(binding.database().changedBy(write));
   }
 
-  private void define(Query.Common common, Listing rows) {
+  private void mention(Demand source) {
+    if (reader == null) {
+      source.markRead();
+    } else {
+      reader.sources.add(source);
+    }
+  }
+
+  private void define(Query.Common common, Demand demand, Listing rows) {
     names.define(
         common.name(),
         () -> {
+          mention(demand);
           if (rows.columns().isEmpty()) {
             throw new SqlException(
                 SqlState.FEATURE_NOT_SUPPORTED,
