@@ -8,6 +8,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.net.Done;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Request;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Every request may be repeated, and holds all that its work needs. */
@@ -24,8 +25,13 @@ public final class BackupRequests {
     }
   }
 
-  /** Saves the change log from where it was left through a position. */
-  public record SendLog(BackupId backup, long run, LogEnd after, long through) implements Order {}
+  /** Saves the change log from where it was left, through each of some later ends in turn. */
+  public record SendLog(BackupId backup, long run, LogEnd after, List<LogEnd> ends)
+      implements Order {
+    public long through() {
+      return ends.getLast().position();
+    }
+  }
 
   /**
    * Saves a copy of the tables.
@@ -54,7 +60,9 @@ public final class BackupRequests {
 
   /** The shard's log no longer goes on from where the backup's ends. */
   @WireTag(0xbac012)
-  public record Gap(String reason) implements Report {}
+  public record Gap(String reason) implements Report {
+    public static final Gap LOST_WRITES = new Gap("has lost writes that the backup holds");
+  }
 
   /** The base is saved. */
   @WireTag(0xbac013)

@@ -22,7 +22,7 @@ public final class MomentMaker {
   /** A large commit keeps every later moment unsealed until it has drained. */
   private static final int MOST_UNSEALED = 3600;
 
-  private record Closed(long stamp, Instant time, long schemaVersion) {}
+  private record Closed(long stamp, Instant time, long schemaVersion, List<Looked> looked) {}
 
   private final Router production;
   private final Scheduler scheduler;
@@ -51,7 +51,8 @@ public final class MomentMaker {
             .allMatch(shard -> shard.schemaVersion() == version && !shard.amidSwap())) {
       long stamp = highest(shards);
       askAll(new MomentRequests.Close(stamp));
-      unsealed.add(new Closed(stamp, Instant.ofEpochMilli(scheduler.epochMillis() + 1), version));
+      unsealed.add(
+          new Closed(stamp, Instant.ofEpochMilli(scheduler.epochMillis() + 1), version, shards));
     }
   }
 
@@ -60,8 +61,9 @@ public final class MomentMaker {
     List<Moment> moments = new ArrayList<>();
     while (!unsealed.isEmpty()) {
       Closed closed = unsealed.getFirst();
-      List<Sealed> shards = askAll(new MomentRequests.Seal(closed.stamp()));
-      if (shards.stream().allMatch(shard -> shard.schemaVersion() == closed.schemaVersion())) {
+      List<Sealed> shards = askAll(new MomentRequests.Seal(closed.stamp(), closed.looked()));
+      if (shards.stream()
+          .allMatch(shard -> shard.sameLog() && shard.schemaVersion() == closed.schemaVersion())) {
         if (!shards.stream().allMatch(Sealed::complete)) {
           break;
         }

@@ -2,6 +2,7 @@ package io.anabranch.protocol;
 
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -20,22 +21,30 @@ public final class MomentRequests {
    *
    * @param stamp no change in its log has a higher one
    * @param amidSwap whether it has swapped, and not yet logged the rows that commit with the swap
+   * @param checksum of its log, which ends at the position
    */
-  public record Looked(long stamp, long schemaVersion, boolean amidSwap) {}
+  public record Looked(
+      long stamp, long schemaVersion, boolean amidSwap, long position, long checksum) {}
 
   /** Gives a higher stamp to every commit that has not yet prepared. */
   public record Close(long stamp) implements Request<Done> {}
 
-  /** Asks whether the change log holds all that will ever have a closed stamp or a lower one. */
-  public record Seal(long stamp) implements Request<Sealed> {}
+  /**
+   * Asks whether the change log holds all that will ever have a closed stamp or a lower one.
+   *
+   * @param looked each shard's answer when the moment was begun
+   */
+  public record Seal(long stamp, List<Looked> looked) implements Request<Sealed> {}
 
   /**
    * The answer, and the end of the log.
    *
+   * @param sameLog whether the log is known to go on from the one that was looked at
    * @param counters by id, the lowest number that each may not have given out; only from the shard
    *     that gives them
    */
   public record Sealed(
+      boolean sameLog,
       boolean complete,
       long position,
       long checksum,

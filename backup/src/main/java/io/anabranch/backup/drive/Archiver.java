@@ -191,14 +191,14 @@ public final class Archiver {
       resume(archive);
       resumed = true;
     }
-    List<MomentQueue.Entry> moments = queue.waiting();
-    if (moments.isEmpty()) {
+    List<MomentQueue.Entry> waiting = queue.waiting();
+    if (waiting.isEmpty()) {
       return;
     }
-    Moment newest = moments.getLast().moment();
-    Run present = run == null ? begin(newest) : run;
+    List<MomentQueue.Entry> moments = run == null ? List.of(waiting.getLast()) : waiting;
+    Run present = run == null ? begin(moments.getFirst().moment()) : run;
     run = present;
-    Optional<String> broken = present.saveLog(newest);
+    Optional<String> broken = present.saveLog(moments);
     if (broken.isPresent()) {
       run = null;
       gap = broken.get() + ". No later time can be restored until a new base is whole";

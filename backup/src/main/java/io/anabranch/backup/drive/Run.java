@@ -12,6 +12,7 @@ import io.anabranch.net.CallException;
 import io.anabranch.protocol.Moment;
 import io.anabranch.protocol.MomentMaker;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,6 +47,7 @@ final class Run {
   private final Senders baseSenders;
   private final Map<Integer, String> baseProblems = new ConcurrentHashMap<>();
   private final List<LogEnd> saved;
+  private final Map<Integer, Long> lastSavedMoment = new ConcurrentHashMap<>();
   private @Nullable Generation generation;
   private @Nullable CompletableFuture<Fresh> next;
   private volatile boolean ended;
@@ -81,14 +83,14 @@ final class Run {
   }
 
   /**
-   * Saves every shard's log through a moment. Returns why the run has ended, if a log has a gap.
+   * Saves every shard's log through some moments, oldest first, of which it may have had some
+   * before. Returns why the run has ended, if a log does not lead through them all.
    */
-  Optional<String> saveLog(Moment through) {
-    List<LogEnd> ends = LogEnd.allOf(through);
+  Optional<String> saveLog(List<MomentQueue.Entry> moments) {
     Optional<String> gap =
         replicas
             .scheduler()
-            .await(replicas.onEachShard(shard -> saveLog(shard, ends.get(shard))))
+            .await(replicas.onEachShard(shard -> saveUnseen(shard, moments)))
             .stream()
             .flatMap(Optional::stream)
             .findFirst();
@@ -96,19 +98,40 @@ final class Run {
     return gap;
   }
 
-  Optional<String> saveLog(int shard, LogEnd through) {
-    LogEnd after = saved.get(shard);
-    if (after.position() < through.position()) {
-      var order = new BackupRequests.SendLog(backup, id, after, through.position());
-      BackupRequests.Report report = logSenders.carryOut(shard, order, this::isWanted);
-      if (report instanceof BackupRequests.Gap(String reason)) {
-        return Optional.of("shard " + shard + " " + reason);
-      }
-      saved.set(shard, ((BackupRequests.LogSent) report).end());
+  private Optional<String> saveUnseen(int shard, List<MomentQueue.Entry> moments) {
+    Optional<String> gap =
+        saveLog(
+            shard,
+            moments.stream()
+                .filter(entry -> entry.number() > lastSavedMoment.getOrDefault(shard, 0L))
+                .map(entry -> LogEnd.allOf(entry.moment()).get(shard))
+                .toList());
+    if (gap.isEmpty()) {
+      lastSavedMoment.put(shard, moments.getLast().number());
     }
-    return saved.get(shard).equals(through)
-        ? Optional.empty()
-        : Optional.of("shard " + shard + " has lost writes that the backup holds");
+    return gap;
+  }
+
+  Optional<String> saveLog(int shard, List<LogEnd> ends) {
+    LogEnd after = saved.get(shard);
+    List<LogEnd> later = new ArrayList<>();
+    LogEnd last = after;
+    for (LogEnd end : ends) {
+      if (end.position() > last.position()) {
+        later.add(end);
+      } else if (!end.equals(last)) {
+        return Optional.of("shard " + shard + " " + BackupRequests.Gap.LOST_WRITES.reason());
+      }
+      last = end;
+    }
+    if (!later.isEmpty()
+        && logSenders.carryOut(
+                shard, new BackupRequests.SendLog(backup, id, after, later), this::isWanted)
+            instanceof BackupRequests.Gap(String reason)) {
+      return Optional.of("shard " + shard + " " + reason);
+    }
+    saved.set(shard, last);
+    return Optional.empty();
   }
 
   /** Starts to send a base, if there is none or the last is old. */

@@ -11,8 +11,8 @@ class RunTest {
   void anotherLogOfTheSameLengthIsAGap() {
     var run = new Run(1, null, null, null, List.of(new LogEnd(7, 100L)), null);
 
-    assertThat(run.saveLog(0, new LogEnd(7, 100L))).isEmpty();
-    assertThat(run.saveLog(0, new LogEnd(7, 200L)))
+    assertThat(run.saveLog(0, List.of(new LogEnd(7, 100L)))).isEmpty();
+    assertThat(run.saveLog(0, List.of(new LogEnd(7, 200L))))
         .contains("shard 0 has lost writes that the backup holds");
   }
 }

@@ -10,9 +10,11 @@ import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogRun;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.store.Store;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 
-/** Saves a stretch of the change log, and checks that it goes on from what is saved. */
+/** Saves a stretch of the change log, and checks that it is the log that the order knows. */
 record LogSender(int shard) implements Job.Work<BackupRequests.SendLog> {
   private static final int FILE_BYTES = 2 << 20;
 
@@ -20,6 +22,7 @@ record LogSender(int shard) implements Job.Work<BackupRequests.SendLog> {
   public BackupRequests.Report run(BackupRequests.SendLog order, Store store, Runnable heed) {
     Archive archive = Archive.of(order.backup());
     LogEnd end = order.after();
+    Deque<LogEnd> ahead = new ArrayDeque<>(order.ends());
     while (end.position() < order.through()) {
       heed.run();
       long first = end.position() + 1;
@@ -36,9 +39,12 @@ record LogSender(int shard) implements Job.Work<BackupRequests.SendLog> {
           throw new SqlException(SqlState.IO_ERROR, "its change log is damaged");
         }
         if (end.checksum() != null && end.checksum() != entry.previousChecksum()) {
-          return new BackupRequests.Gap("has lost writes that the backup holds");
+          return BackupRequests.Gap.LOST_WRITES;
         }
         end = new LogEnd(entry.position(), entry.tail().checksum());
+        if (end.position() == ahead.getFirst().position() && !end.equals(ahead.removeFirst())) {
+          return BackupRequests.Gap.LOST_WRITES;
+        }
       }
       archive.put(
           new LogFile(shard, order.run(), first, end.position()), LogRun.of(entries).bytes());

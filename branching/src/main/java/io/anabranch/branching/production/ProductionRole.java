@@ -4,6 +4,7 @@ import io.anabranch.backup.BackupRequests;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.branching.backup.BackupServer;
+import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.support.Handlers;
@@ -15,6 +16,7 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.Origin;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +107,20 @@ public final class ProductionRole implements ShardRole {
   @Override
   public long logChecksum() {
     return data().logChecksum();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> logPasses(long position, long checksum) {
+    if (position == data().position()) {
+      return CompletableFuture.completedFuture(checksum == logChecksum());
+    }
+    Store store = host.store();
+    return host.scheduler()
+        .offload(() ->
+            MemoryAccount.LARGE_ROWS.run(() -> store.readLog(position + 1, 1)).stream()
+                .map(LogEntry::new)
+                .anyMatch(next -> next.intact() && next.previousChecksum() == checksum))
+        .whenCompleteAsync((_, _) -> {}, host.loop());
   }
 
   @Override

@@ -23,7 +23,9 @@ record Moments(Term term, Counters counters) {
                 term.state().stamp(),
                 schemaVersion(),
                 term.state().prepared().all().values().stream()
-                    .anyMatch(record -> record.vote() == null && !record.awaitsSwap())));
+                    .anyMatch(record -> record.vote() == null && !record.awaitsSwap()),
+                term.shard().role().position(DatabaseId.PRODUCTION),
+                term.shard().role().logChecksum()));
   }
 
   CompletableFuture<Done> close(MomentRequests.Close request) {
@@ -32,9 +34,14 @@ record Moments(Term term, Counters counters) {
 
   CompletableFuture<MomentRequests.Sealed> seal(MomentRequests.Seal request) {
     term.agreement().requireAll(DatabaseId.PRODUCTION);
-    return term.confirm()
-        .thenApply(_ ->
+    MomentRequests.Looked looked = request.looked().get(term.shard().shard());
+    return term.shard()
+        .role()
+        .logPasses(looked.position(), looked.checksum())
+        .thenCompose(sameLog -> term.confirm().thenApply(_ -> sameLog))
+        .thenApply(sameLog ->
             new MomentRequests.Sealed(
+                sameLog,
                 term.state().isCompleteThrough(request.stamp()),
                 term.shard().role().position(DatabaseId.PRODUCTION),
                 term.shard().role().logChecksum(),

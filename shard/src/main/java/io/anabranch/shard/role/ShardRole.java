@@ -12,6 +12,7 @@ import io.anabranch.store.TreeId;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,11 @@ public interface ShardRole extends AutoCloseable {
 
   /** Returns the checksum of the whole change log, which only production keeps. */
   default long logChecksum() {
+    throw new UnsupportedOperationException("this shard keeps no change log");
+  }
+
+  /** Says whether the change log has this checksum at a position, as far as it is still kept. */
+  default CompletableFuture<Boolean> logPasses(long position, long checksum) {
     throw new UnsupportedOperationException("this shard keeps no change log");
   }
 

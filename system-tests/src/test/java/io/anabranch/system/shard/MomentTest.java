@@ -20,6 +20,7 @@ import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.TransactionId;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -105,6 +106,21 @@ class MomentTest extends ShardsFixture {
   }
 
   @Test
+  void aMomentIsGivenUpIfAShardLosesItsWritesBeforeItIsSealed() throws IOException {
+    MomentMaker maker = maker();
+    save(0, "before");
+    t.set(0, 1, "v", "11").count(session);
+    maker.begin();
+
+    putBack(0, "before");
+    t.set(0, 1, "v", "12").count(shards.session());
+    t.set(0, 1, "v", "13").count(shards.session());
+    maker.begin();
+
+    assertThat(maker.takeSealed()).hasSize(1);
+  }
+
+  @Test
   void noMomentFallsInsideASwap() {
     MomentMaker maker = maker();
     shards.build("ALTER TABLE t ALTER v TYPE bigint USING v * 100");
@@ -138,7 +154,12 @@ class MomentTest extends ShardsFixture {
     Moment moment = maker.takeSealed().getFirst();
     long through = moment.positions().getFirst();
     carryOut(
-        shards, new BackupRequests.SendLog(backup, 1, new LogEnd(base.position(), null), through));
+        shards,
+        new BackupRequests.SendLog(
+            backup,
+            1,
+            new LogEnd(base.position(), null),
+            List.of(LogEnd.allOf(moment).getFirst())));
 
     try (var empty = new Shards(folder.resolve("empty"))) {
       assertThat(

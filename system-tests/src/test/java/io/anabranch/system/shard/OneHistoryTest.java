@@ -3,7 +3,6 @@ package io.anabranch.system.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.anabranch.base.DurableFiles;
 import io.anabranch.base.SqlException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -19,12 +18,9 @@ import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.term.PeerRequests.Inquire;
 import io.anabranch.shard.term.PeerRequests.Verdict;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** All replicas of a shard are put back from copies, and the other shard is not, or not alike. */
@@ -169,28 +165,5 @@ class OneHistoryTest extends ShardsFixture {
 
   private void separateShards() {
     shards.lose((from, to) -> between(0, 1, from, to));
-  }
-
-  private void save(int shard, String name) throws IOException {
-    copyWhileStopped(shard, "", "-" + name);
-  }
-
-  private void putBack(int shard, String name) throws IOException {
-    copyWhileStopped(shard, "-" + name, "");
-  }
-
-  private void copyWhileStopped(int shard, String fromSuffix, String toSuffix) throws IOException {
-    shards.replicas(shard).forEach(shards::stop);
-    for (NodeId replica : shards.replicas(shard)) {
-      Path from = folder.resolve(replica.name() + fromSuffix);
-      Path to = folder.resolve(replica.name() + toSuffix);
-      DurableFiles.delete(to);
-      try (Stream<Path> files = Files.walk(from)) {
-        for (Path file : files.toList()) {
-          Files.copy(file, to.resolve(from.relativize(file)));
-        }
-      }
-    }
-    shards.replicas(shard).forEach(shards::start);
   }
 }

@@ -3,6 +3,7 @@ package io.anabranch.system.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -12,9 +13,12 @@ import io.anabranch.protocol.Router;
 import io.anabranch.protocol.client.RejectedRowException;
 import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.shard.term.PeerRequests;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,5 +76,28 @@ abstract class ShardsFixture {
       answered.compareAndSet(false, from.equals(leader) && to.equals(Shards.GATEWAY));
       return answered.get() && from.equals(leader) && between(shard, shard, from, to);
     });
+  }
+
+  void save(int shard, String name) throws IOException {
+    copyWhileStopped(shard, "", "-" + name);
+  }
+
+  void putBack(int shard, String name) throws IOException {
+    copyWhileStopped(shard, "-" + name, "");
+  }
+
+  private void copyWhileStopped(int shard, String fromSuffix, String toSuffix) throws IOException {
+    shards.replicas(shard).forEach(shards::stop);
+    for (NodeId replica : shards.replicas(shard)) {
+      Path from = folder.resolve(replica.name() + fromSuffix);
+      Path to = folder.resolve(replica.name() + toSuffix);
+      DurableFiles.delete(to);
+      try (Stream<Path> files = Files.walk(from)) {
+        for (Path file : files.toList()) {
+          Files.copy(file, to.resolve(from.relativize(file)));
+        }
+      }
+    }
+    shards.replicas(shard).forEach(shards::start);
   }
 }
