@@ -83,6 +83,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [known-by-the-branchs-key](known-by-the-branchs-key.md) | A branch hides rows by its own primary key, so hidden keys never move |
 | [reset-as-a-switch](reset-as-a-switch.md) | A reset is a schema switch |
 | [own-rows-and-unique-values](own-rows-and-unique-values.md) | A production row that clashes with an own row is a misfit |
+| [locked-branches](locked-branches.md) | A locked branch is refused by its shards |
 | [serial-values](serial-values.md) | Serial values on a branch that is being fed |
 | [verifying-against-production](verifying-against-production.md) | A branch is verified against production at P |
 

@@ -26,13 +26,14 @@ import {
 
 const AUDIT_ROWS = 500;
 const known = (format, value) => (typeof value === "number" ? format(value) : "unknown");
+const lock = (branch) => branch.locked && badge("locked");
 const worstLag = (status) => millis(Math.max(...status.shards.map((shard) => shard.lag_ms)));
 
 export async function branchesPage() {
   const { branches } = await get("branches");
   const columns = [
     ["Branch", (branch) => branchLink(branch.name)],
-    ["State", (branch) => [badge(branch.state), branch.problem && quiet(branch.problem)]],
+    ["State", (branch) => [badge(branch.state), lock(branch), branch.problem && quiet(branch.problem)]],
     ["Merge", (branch) => branch.merge && badge(branch.merge_conflicts ? "conflicts" : branch.merge)],
     ["Owner", (branch) => branch.owner],
     ["Created", (branch) => time(branch.created_at)],
@@ -75,6 +76,7 @@ export async function branchPage(context, name) {
   const misfits = status?.misfit_rows > 0 && (await get("branches", name, "misfits"));
   const about = status && [
     badge(status.state),
+    lock(status),
     h("span", { class: "quiet" }, `owned by ${status.owner}`),
   ];
   return [

@@ -87,6 +87,14 @@ public final class ApiClient {
     return call(Endpoint.RESUME, branch);
   }
 
+  public Operation lockBranch(String branch) {
+    return call(Endpoint.LOCK, branch);
+  }
+
+  public Operation unlockBranch(String branch) {
+    return call(Endpoint.UNLOCK, branch);
+  }
+
   public Operation resetBranch(String branch) {
     return call(Endpoint.RESET, branch, new Messages.Reset(null));
   }

@@ -22,5 +22,6 @@ public record BranchList(List<Entry> branches) {
       @Nullable Long lagMs,
       @Nullable Long misfitRows,
       @Nullable String problem,
-      boolean mergeConflicts) {}
+      boolean mergeConflicts,
+      boolean locked) {}
 }

@@ -25,7 +25,8 @@ public record BranchStatus(
     @Nullable String expiresAt,
     long clusterDiskBytes,
     @Nullable String problem,
-    @Nullable Rebased rebased) {
+    @Nullable Rebased rebased,
+    boolean locked) {
   /** A rebase that production's rewrite of some tables brought about. */
   public record Rebased(String at, List<String> tables) {}
 

@@ -55,6 +55,10 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
       post("/branches/{name}/pause", Operation.class);
   public static final Endpoint<Empty, Operation> RESUME =
       post("/branches/{name}/resume", Operation.class);
+  public static final Endpoint<Empty, Operation> LOCK =
+      post("/branches/{name}/lock", Operation.class);
+  public static final Endpoint<Empty, Operation> UNLOCK =
+      post("/branches/{name}/unlock", Operation.class);
   public static final Endpoint<Messages.Reset, Operation> RESET =
       new Endpoint<>(Method.POST, "/branches/{name}/reset", Messages.Reset.class, Operation.class);
   public static final Endpoint<Empty, Operation> REBASE =

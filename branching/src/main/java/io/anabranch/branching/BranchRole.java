@@ -28,6 +28,7 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
+import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.role.BuildQuorum;
@@ -213,6 +214,14 @@ public final class BranchRole implements ShardRole {
 
   private FollowedRows.Moment present(DatabaseId id) {
     return new FollowedRows.Moment(data().started(id), data().store(), lastFedPosition());
+  }
+
+  @Override
+  public void requireWritable(DatabaseId id) {
+    BranchEntry entry = data().entry(id);
+    if (entry != null && entry.isLocked()) {
+      throw BranchRequests.Lock.refusal(entry.name());
+    }
   }
 
   @Override

@@ -45,6 +45,7 @@ final class BranchService {
   private static final Set<NodeKind> CATALOG_AND_GATEWAYS =
       Set.of(NodeKind.CATALOG, NodeKind.BRANCH_GATEWAY);
   private static final int MAX_MISFITS_LISTED = 10_000;
+  private static final Duration COMMIT_WAIT = Duration.ofMillis(100);
 
   /** A report on all branches is waited for only a second. */
   private static final int VALUES_SEARCHED_FOR_A_REPORT = 20_000;
@@ -107,6 +108,7 @@ final class BranchService {
 
     handlers.serve(
         BranchRequests.Drop.class, CATALOG, drop -> log(new MirrorCommand.Drop(drop.branch())));
+    handlers.serve(BranchRequests.Lock.class, CATALOG, this::lock);
     handlers.serveAsLeader(BranchRequests.Await.class, CATALOG, this::await);
     var inspections = new SharedWork<>(host.shard().loop(), this::inspect);
     handlers.serveAsLeader(BranchRequests.Inspect.class, CATALOG, _ -> inspections.ask());
@@ -130,6 +132,23 @@ final class BranchService {
 
   private CompletableFuture<Done> log(MirrorCommand command) {
     return host.shard().propose(command.encode()).thenApply(_ -> Done.DONE);
+  }
+
+  /** Commits are logged until the lock is applied. The second entry comes after all of them. */
+  private CompletableFuture<Boolean> lock(BranchRequests.Lock lock) {
+    var command = new MirrorCommand.Lock(lock.branch(), lock.step(), lock.locked());
+    BooleanSupplier settled = () -> !lock.locked() || !isCommitting(lock.branch());
+    return log(command)
+        .thenCompose(_ -> log(command))
+        .thenCompose(_ -> host.waiters().until(settled, COMMIT_WAIT))
+        .thenApply(_ -> settled.getAsBoolean());
+  }
+
+  private boolean isCommitting(DatabaseId id) {
+    Branch branch = host.data().branch(id);
+    return branch != null
+        && branch.schema().tables().stream()
+            .anyMatch(table -> host.shard().isCommitting(id, table.id()));
   }
 
   private Stream<BranchEntry> started() {

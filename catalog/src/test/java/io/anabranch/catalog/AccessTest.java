@@ -36,6 +36,8 @@ class AccessTest extends CatalogFixture {
     }
     assertProblem(Kind.FORBIDDEN, "lacks the role", () -> colleague.approveMerge("b", null));
     assertProblem(Kind.FORBIDDEN, "only owner", () -> colleague.dropBranch("b"));
+    assertProblem(Kind.FORBIDDEN, "only owner", () -> editor.lockBranch("b"));
+    assertProblem(Kind.FORBIDDEN, "only owner", () -> editor.unlockBranch("b"));
     assertThat(catalog.user("reviewer", Role.APPROVER).approveMerge("b", null).approvedBy())
         .isEqualTo("reviewer");
     assertThat(admin.audit().entries())

@@ -47,7 +47,7 @@ final class BranchCommand extends Subcommand {
         tool.client().branches(),
         list ->
             Words.table(
-                "BRANCH,STATE,OWNER,CREATED,EXPIRES,MERGE,PROBLEM",
+                "BRANCH,STATE,OWNER,CREATED,EXPIRES,MERGE,LOCKED,PROBLEM",
                 list.branches(),
                 branch ->
                     Arrays.asList(
@@ -57,6 +57,7 @@ final class BranchCommand extends Subcommand {
                         branch.createdAt(),
                         branch.expiresAt(),
                         branch.merge(),
+                        branch.locked() ? "locked" : null,
                         branch.problem())));
   }
 
@@ -88,6 +89,16 @@ final class BranchCommand extends Subcommand {
   @Command(name = "resume", description = "Feed a paused branch again.")
   void resume(@Parameters(paramLabel = "NAME") String name) {
     change(name, ApiClient::resumeBranch);
+  }
+
+  @Command(name = "lock", description = "Let nobody write, alter, reset or resume the branch.")
+  void lock(@Parameters(paramLabel = "NAME") String name) {
+    change(name, ApiClient::lockBranch);
+  }
+
+  @Command(name = "unlock", description = "Let a locked branch be changed again.")
+  void unlock(@Parameters(paramLabel = "NAME") String name) {
+    change(name, ApiClient::unlockBranch);
   }
 
   @Command(name = "reset", description = "Discard the rows written on the branch.")

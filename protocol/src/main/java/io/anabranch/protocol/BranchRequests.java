@@ -1,5 +1,7 @@
 package io.anabranch.protocol;
 
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.net.Done;
@@ -37,6 +39,21 @@ public final class BranchRequests {
 
   /** Feeds a paused branch again. */
   public record Resume(DatabaseId branch, long step) implements Request<Done> {}
+
+  /**
+   * Refuses a branch's writes from now on, or takes them again. Answers false if commits that came
+   * before the lock are still under way after a short wait.
+   */
+  public record Lock(DatabaseId branch, long step, boolean locked) implements Request<Boolean> {
+    /** Returns what a statement gets that would change a locked branch. */
+    public static SqlException refusal(String name) {
+      return new SqlException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "branch " + name + " is locked",
+          null,
+          "Its owner or an administrator can run: anabranch branch unlock " + name);
+    }
+  }
 
   /** Gives these names to those of the branches that the shard has. */
   public record Rename(Map<DatabaseId, String> names) implements Request<Done> {}

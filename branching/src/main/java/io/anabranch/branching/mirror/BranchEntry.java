@@ -19,7 +19,8 @@ public record BranchEntry(
     long step,
     @Nullable CutOrder order,
     @Nullable Branch branch,
-    @Nullable Boolean closed) {
+    @Nullable Boolean closed,
+    @Nullable Boolean locked) {
   /** Start the branch, pause it, or both, at a cut's marker. */
   public record CutOrder(long cutId, boolean start, boolean pause) {}
 
@@ -28,11 +29,11 @@ public record BranchEntry(
   }
 
   BranchEntry with(Branch next) {
-    return new BranchEntry(id, name, step, order, next, closed);
+    return new BranchEntry(id, name, step, order, next, closed, locked);
   }
 
   BranchEntry at(long nextStep, @Nullable CutOrder nextOrder) {
-    return new BranchEntry(id, name, nextStep, nextOrder, branch, closed);
+    return new BranchEntry(id, name, nextStep, nextOrder, branch, closed, locked);
   }
 
   BranchEntry withoutOrder() {
@@ -40,10 +41,18 @@ public record BranchEntry(
   }
 
   BranchEntry named(String nextName) {
-    return new BranchEntry(id, nextName, step, order, branch, closed);
+    return new BranchEntry(id, nextName, step, order, branch, closed, locked);
   }
 
   BranchEntry opened() {
-    return new BranchEntry(id, name, step, order, branch, null);
+    return new BranchEntry(id, name, step, order, branch, null, locked);
+  }
+
+  public boolean isLocked() {
+    return Boolean.TRUE.equals(locked);
+  }
+
+  BranchEntry withLock(long nextStep, boolean isLocked) {
+    return new BranchEntry(id, name, nextStep, order, branch, closed, isLocked ? true : null);
   }
 }

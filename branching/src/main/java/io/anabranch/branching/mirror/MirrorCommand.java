@@ -105,6 +105,10 @@ public sealed interface MirrorCommand {
   @WireTag(0x83f1c9)
   record MoveKeys(DatabaseId branch) implements MirrorCommand {}
 
+  /** Makes leaders refuse a branch's writes, or take them again. */
+  @WireTag(0x10c4ed)
+  record Lock(DatabaseId branch, long step, boolean locked) implements MirrorCommand {}
+
   /** Ends a pause. */
   @WireTag(0x69065b)
   record Resume(DatabaseId branch, long step) implements MirrorCommand {}

@@ -124,6 +124,12 @@ public final class MirrorMachine {
           rename.names().forEach((id, name) -> rename(batch, id, name));
       case MirrorCommand.Resume(DatabaseId id, long step) ->
           step(batch, data.entry(id), step, null, BranchDraft::resume);
+      case MirrorCommand.Lock(DatabaseId id, long step, boolean locked) -> {
+        BranchEntry entry = data.entry(id);
+        if (entry != null && step > entry.step()) {
+          data.put(batch, entry.withLock(step, locked));
+        }
+      }
       case MirrorCommand.MoveKeys(DatabaseId id) -> moveKeys(batch, id);
       case MirrorCommand.Reset(DatabaseId id, long step) ->
           step(batch, data.entry(id), step, null, BranchDraft::reset);
@@ -526,7 +532,8 @@ public final class MirrorMachine {
     BranchEntry entry = data.entry(order.branch());
     if (entry == null && order.name() != null && !data.wasDropped(order.branch())) {
       entry =
-          new BranchEntry(order.branch(), order.name(), Long.MIN_VALUE, null, null, order.closed());
+          new BranchEntry(
+              order.branch(), order.name(), Long.MIN_VALUE, null, null, order.closed(), null);
     }
     boolean passed = tables != null && tables.lastCutId() >= order.order().cutId();
     step(batch, entry, order.step(), passed ? null : order.order(), BranchDraft::resume);

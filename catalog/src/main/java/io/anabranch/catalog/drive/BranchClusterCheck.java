@@ -155,7 +155,8 @@ final class BranchClusterCheck {
             0,
             null,
             null,
-            true);
+            true,
+            null);
     draft.put(branch);
     draft.audit(FINDER, "branch.found", branch.name(), "only the branch cluster knew of it");
   }

@@ -290,6 +290,14 @@ final class BranchDriver {
     finish(Branch.Phase.LIVE);
   }
 
+  void setLock(boolean locked) {
+    var request = new BranchRequests.Lock(id, nextStep(), locked);
+    do {
+      leader.checkCancelled(task);
+    } while (shards.askAll(request).contains(false));
+    finish(term.state().branch(id).phase());
+  }
+
   void drop() {
     if (term.state().branches().containsKey(id)) {
       shards.askAll(new BranchRequests.Drop(id, nextStep()));

@@ -177,6 +177,7 @@ public final class Dispatcher {
         case Task.Create(boolean paused) -> new BranchDriver(leader, cuts, task).create(paused);
         case Task.Pause _ -> new BranchDriver(leader, cuts, task).pause();
         case Task.Resume _ -> new BranchDriver(leader, cuts, task).resume();
+        case Task.SetLock(boolean locked) -> new BranchDriver(leader, cuts, task).setLock(locked);
         case Task.Reset reset -> new SchemaDriver(leader, guard, task).reset(reset.tables());
         case Task.Drop _ -> new BranchDriver(leader, cuts, task).drop();
         case Task.RunDdl ddl -> new SchemaDriver(leader, guard, task).ddl(ddl);

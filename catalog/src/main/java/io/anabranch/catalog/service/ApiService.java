@@ -145,6 +145,10 @@ public final class ApiService {
     routes.add(Endpoint.DROP, DEVELOPERS, (caller, name, _) -> commands.drop(caller, name));
     routes.add(Endpoint.PAUSE, REVIEWERS, (caller, name, _) -> commands.pause(caller, name));
     routes.add(Endpoint.RESUME, REVIEWERS, (caller, name, _) -> commands.resume(caller, name));
+    routes.add(
+        Endpoint.LOCK, DEVELOPERS, (caller, name, _) -> commands.setLock(caller, name, true));
+    routes.add(
+        Endpoint.UNLOCK, DEVELOPERS, (caller, name, _) -> commands.setLock(caller, name, false));
     routes.add(Endpoint.RESET, DEVELOPERS, commands::reset);
     routes.add(Endpoint.REBASE, REVIEWERS, (caller, name, _) -> commands.rebase(caller, name));
     routes.add(Endpoint.OPERATION, REVIEWERS, (_, id, _) -> commands.follow(id));

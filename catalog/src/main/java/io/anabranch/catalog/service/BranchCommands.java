@@ -86,6 +86,7 @@ final class BranchCommands {
                   0,
                   null,
                   null,
+                  null,
                   null);
           draft.put(branch);
           draft.put(
@@ -122,7 +123,30 @@ final class BranchCommands {
         "branch.resume",
         name,
         new Task.Resume(),
-        (_, branch) -> Guards.requireSteward(caller, branch, "resume"));
+        (_, branch) -> {
+          Guards.requireSteward(caller, branch, "resume");
+          Guards.requireUnlocked(branch);
+        });
+  }
+
+  /** Commands are refused from here on. Those that are queued already run before the lock does. */
+  Operation setLock(Caller caller, String name, boolean locked) {
+    String verb = locked ? "lock" : "unlock";
+    return submit(
+        caller,
+        "branch." + verb,
+        name,
+        draft -> {
+          Branch branch = Guards.branch(draft.state(), name);
+          requireOwner(caller, branch, verb);
+          if (locked) {
+            Guards.requireNoMergeUnderWay(draft.state(), branch);
+          }
+          draft.put(branch.withLock(locked ? new Act(caller.name(), draft.now()) : null));
+          Guards.enqueue(
+              draft, new Task(caller.taskId(), branch, caller.name(), new Task.SetLock(locked)));
+          draft.followMissedRewrites(branch.id());
+        });
   }
 
   Operation reset(Caller caller, String name, Messages.Reset request) {
@@ -140,6 +164,7 @@ final class BranchCommands {
         draft -> {
           Branch branch = Guards.branch(draft.state(), name);
           requireOwner(caller, branch, "reset");
+          Guards.requireUnlocked(branch);
           Schema schema = draft.state().schema(branch.id());
           for (String table : tables == null ? List.<String>of() : tables) {
             if (schema.findTable(table).isEmpty()) {
@@ -160,6 +185,7 @@ final class BranchCommands {
         new Task.Rebase(),
         (state, branch) -> {
           Guards.requireSteward(caller, branch, "rebase");
+          Guards.requireUnlocked(branch);
           Guards.requireNoMergeUnderWay(state, branch);
         });
   }

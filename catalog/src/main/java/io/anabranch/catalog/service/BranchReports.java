@@ -101,7 +101,8 @@ final class BranchReports {
             ? reports.stream().mapToLong(BranchReport::misfitRows).sum()
             : null,
         outage != null ? outage : problem(state, branch, fed, shards, marks),
-        latest.filter(merge -> MergeReports.conflicts(state, merge)).isPresent());
+        latest.filter(merge -> MergeReports.conflicts(state, merge)).isPresent(),
+        branch.isLocked());
   }
 
   /** Returns why a shard does not answer, if one of its replicas knows. */
@@ -219,7 +220,8 @@ final class BranchReports {
         problem(state, branch, fed, reports, marks(reports)),
         rebased == null
             ? null
-            : new BranchStatus.Rebased(rebased.time().toString(), rebased.tables()));
+            : new BranchStatus.Rebased(rebased.time().toString(), rebased.tables()),
+        branch.isLocked());
   }
 
   /** Gives each shard's count. A report on all branches leaves out the longer searches. */

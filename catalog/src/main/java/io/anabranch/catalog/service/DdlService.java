@@ -17,6 +17,7 @@ import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Peer;
+import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.control.DdlRequests.Boarding;
 import io.anabranch.protocol.control.DdlRequests.CancelDdl;
@@ -142,6 +143,9 @@ public final class DdlService {
     Branch branch = state.branches().get(database);
     if (branch == null || branch.phase() == Branch.Phase.DROPPING) {
       throw new SqlException(SqlState.INVALID_CATALOG_NAME, "this branch has been dropped");
+    }
+    if (branch.isLocked()) {
+      throw BranchRequests.Lock.refusal(branch.name());
     }
     Guards.requireNoMergeUnderWay(state, branch);
     return branch.name();

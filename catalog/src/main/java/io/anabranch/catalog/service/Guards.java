@@ -59,6 +59,14 @@ final class Guards {
     }
   }
 
+  static void requireUnlocked(Branch branch) {
+    if (branch.isLocked()) {
+      throw refused(
+          "branch %1$s is locked; %2$s or an administrator can run: anabranch branch unlock %1$s"
+              .formatted(branch.name(), branch.created().user()));
+    }
+  }
+
   /** Returns whether the caller may undo or carry on the work on a branch. */
   static boolean isSteward(Caller caller, Branch branch) {
     return caller.name().equals(branch.created().user()) || caller.user().may(Role.APPROVER);

@@ -293,6 +293,8 @@ final class MergeCommands {
     boolean postponeSwap = request.postponeSwap();
     Merge merge = openMerge(draft.state(), branch);
     requireSteward(caller, branch, merge, "apply");
+    // A merge ends by giving the branch production's schema.
+    Guards.requireUnlocked(branch);
     Long seen = request.revision();
     if (seen != null && seen != Approvals.revision(MergeReports.current(draft.state(), merge))) {
       throw Guards.refused(

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param countedAge if it expires, how long leaders have seen it live; null until they have
  * @param rebased the last time that it was rebased unasked, if ever
  * @param forgotten true if its shards have a later schema, which an older copy of the catalog lacks
+ * @param locked who locked it, while it is locked
  */
 public record Branch(
     DatabaseId id,
@@ -29,7 +30,8 @@ public record Branch(
     long rowsPerSecond,
     @Nullable Duration countedAge,
     @Nullable Rebased rebased,
-    @Nullable Boolean forgotten) {
+    @Nullable Boolean forgotten,
+    @Nullable Act locked) {
   /** A rebase that production's rewrite of some tables brought about. */
   public record Rebased(Instant time, List<String> tables) {}
 
@@ -105,12 +107,23 @@ public record Branch(
         rowsPerSecond,
         countedAge,
         rebased,
-        forgotten);
+        forgotten,
+        locked);
   }
 
   public Branch with(Definition next) {
     return new Branch(
-        id, name, created, expires, phase, next, rowsPerSecond, countedAge, rebased, forgotten);
+        id,
+        name,
+        created,
+        expires,
+        phase,
+        next,
+        rowsPerSecond,
+        countedAge,
+        rebased,
+        forgotten,
+        locked);
   }
 
   public Duration age() {
@@ -119,7 +132,17 @@ public record Branch(
 
   public Branch withAge(Duration age) {
     return new Branch(
-        id, name, created, expires, phase, definition, rowsPerSecond, age, rebased, forgotten);
+        id,
+        name,
+        created,
+        expires,
+        phase,
+        definition,
+        rowsPerSecond,
+        age,
+        rebased,
+        forgotten,
+        locked);
   }
 
   public Branch with(Rebased latest) {
@@ -133,7 +156,8 @@ public record Branch(
         rowsPerSecond,
         countedAge,
         latest,
-        forgotten);
+        forgotten,
+        locked);
   }
 
   public boolean isForgotten() {
@@ -142,6 +166,35 @@ public record Branch(
 
   public Branch asForgotten() {
     return new Branch(
-        id, name, created, expires, phase, definition, rowsPerSecond, countedAge, rebased, true);
+        id,
+        name,
+        created,
+        expires,
+        phase,
+        definition,
+        rowsPerSecond,
+        countedAge,
+        rebased,
+        true,
+        locked);
+  }
+
+  public boolean isLocked() {
+    return locked != null;
+  }
+
+  public Branch withLock(@Nullable Act next) {
+    return new Branch(
+        id,
+        name,
+        created,
+        expires,
+        phase,
+        definition,
+        rowsPerSecond,
+        countedAge,
+        rebased,
+        forgotten,
+        next);
   }
 }

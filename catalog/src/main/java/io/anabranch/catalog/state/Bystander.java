@@ -93,6 +93,7 @@ public final class Bystander {
     return (branch.phase() == Branch.Phase.LIVE || branch.phase() == Branch.Phase.SEEDING)
         && state.latestMerge(branch.id()).filter(Merge::isUnderWay).isEmpty()
         && !branch.isForgotten()
+        && !branch.isLocked()
         && !isQueued(Task.Adopt.class)
         && rewritten.stream().allMatch(table -> edits.find(table.id()).isEmpty());
   }

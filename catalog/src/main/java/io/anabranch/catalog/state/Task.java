@@ -40,6 +40,10 @@ public record Task(
   @WireTag(0xddf6a5)
   public record Resume() implements Command {}
 
+  /** Makes the shards refuse the branch's writes, or take them again. */
+  @WireTag(0x10c4ee)
+  public record SetLock(boolean locked) implements Command {}
+
   /** Discards the branch's own rows in these tables, or without a list in all. */
   @WireTag(0xd342ce)
   public record Reset(@Nullable List<String> tables) implements SwitchCommand {}

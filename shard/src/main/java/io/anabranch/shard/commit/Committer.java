@@ -244,6 +244,9 @@ public final class Committer {
         staged == null
             ? changes.stream().allMatch(change -> change.after() == null)
             : staged.size().onlyDeletes();
+    if (staged != null || !changes.isEmpty()) {
+      term.shard().role().requireWritable(transaction.database());
+    }
     CompletableFuture<Void> room = bytes == 0 ? null : DiskRoom.obstacle(term, bytes, onlyDeletes);
     if (room != null) {
       return room;

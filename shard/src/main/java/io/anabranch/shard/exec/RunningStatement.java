@@ -166,6 +166,9 @@ final class RunningStatement implements ShardTransaction.Running {
   private void begin(Database database, Compiler.OnTable compiled) {
     TableId table = compiled.rules().table().id();
     Operation operation = compiled.plan().operation();
+    if (!(operation instanceof Operation.Select)) {
+      term.shard().role().requireWritable(statement.database());
+    }
     if (origin.firstVersion() < statement.schemaVersion()
         && !(operation instanceof Operation.Select)) {
       transactions

@@ -72,6 +72,9 @@ public interface ShardRole extends AutoCloseable {
     return null;
   }
 
+  /** Throws the error that refuses every write to a database, if there is one. */
+  default void requireWritable(DatabaseId id) {}
+
   /** Throws the error that refuses a commit of this many more bytes, if there is one. */
   void admit(DatabaseId id, long bytes);
 
