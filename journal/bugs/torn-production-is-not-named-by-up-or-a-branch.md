@@ -8,6 +8,6 @@ Found by model-run testing of [one history](../one-history.md).
 **Cause.** A branch's report asked only the branch cluster, whose mirror was a true copy of each shard. `up` took the catalog's refusal for a start that had not ended.
 
 **Fix.** The report of a branch that is fed names production's refusal. `up` waits only until the catalog has caught up, and prints what is wrong.
-The branch still answers: it never shows one instant of all shards, and it is a way to look at what the refusing shard holds.
+At first the branch still answered, as a way to look at what the refusing shard holds. It [now refuses](live-branch-shows-half-of-a-torn-commit.md).
 
 **Test.** The script.

@@ -1,6 +1,8 @@
 package io.anabranch.branching;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDatabase;
@@ -169,12 +171,25 @@ public final class BranchRole implements ShardRole {
   }
 
   @Override
-  public @Nullable String outage(DatabaseId id) {
+  public void requireAnswering(DatabaseId id) {
     Branch branch = data().branch(id);
-    if (branch != null && data().rules() != Rules.BRANCH_KEYS) {
-      return "the branch's own writes are being converted after an upgrade";
+    if (branch == null) {
+      return;
     }
-    return branch != null && data().lost().awaitsRowsOf(branch) ? LostRows.MIRROR_LOST : null;
+    if (data().rules() != Rules.BRANCH_KEYS) {
+      throw new CallException.NotDelivered(
+          "the branch's own writes are being converted after an upgrade");
+    }
+    if (data().lost().awaitsRowsOf(branch)) {
+      throw new CallException.NotDelivered(LostRows.MIRROR_LOST);
+    }
+    // A pause stands at a cut, and shards make none while one of them is torn.
+    if (data().torn() && !branch.paused()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "production shard %d has lost work that it shared with another shard, so this branch could show half of a transaction. It answers again when production does; run: anabranch status"
+              .formatted(host.shard().shard()));
+    }
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
+import io.anabranch.shard.role.Wholeness;
 import io.anabranch.store.Batch;
 import io.anabranch.store.BuildProgress;
 import io.anabranch.store.Storage;
@@ -237,6 +238,11 @@ final class LoneShard implements ShardHost, AutoCloseable {
   @Override
   public boolean inGroup() {
     return inGroup;
+  }
+
+  @Override
+  public Wholeness wholeness() {
+    return Wholeness.WHOLE;
   }
 
   @Override

@@ -26,6 +26,7 @@ import io.anabranch.shard.leader.Leader;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
+import io.anabranch.shard.role.Wholeness;
 import io.anabranch.shard.state.Applier;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
@@ -521,6 +522,12 @@ final class Replica implements ShardHost, LocalShard {
   @Override
   public boolean inGroup() {
     return raft().status().leader() != null;
+  }
+
+  @Override
+  public Wholeness wholeness() {
+    Leader present = leader;
+    return present == null ? Wholeness.UNKNOWN : present.term().agreement().wholeness();
   }
 
   private CompletableFuture<Void> asLeader(Function<Leader, CompletableFuture<?>> work) {

@@ -17,6 +17,7 @@ import io.anabranch.branching.seed.SeedCopier;
 import io.anabranch.branching.seed.SeedWatch;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.net.Done;
+import io.anabranch.shard.role.Wholeness;
 import io.anabranch.store.Forest;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreException;
@@ -76,6 +77,7 @@ public final class Feeder {
   private volatile boolean stopped;
   private volatile @Nullable RuntimeException problem;
   private volatile boolean diverged;
+  private volatile boolean torn;
   private @Nullable Trial trial;
   private boolean offTheLog;
   private long seedWellAtNanos;
@@ -103,6 +105,7 @@ public final class Feeder {
 
   public void stateChanged() {
     diverged = host.data().diverged();
+    torn = host.data().torn();
     watch.stateChanged();
     promoter.review();
   }
@@ -339,7 +342,7 @@ public final class Feeder {
 
   /** Returns the entries after a tail, and starts to read on if production has more. */
   private List<LogEntry> fetch(LogTail received, long applied, Duration wait) {
-    FeedRequests.LogPage page = read(received.position() + 1, wait);
+    FeedRequests.LogPage page = heed(read(received.position() + 1, wait));
     List<LogEntry> entries = page.run().entries();
     // Production's log never gets shorter and never changes, unless all its replicas lose data.
     if (page.lastPosition() < received.position()
@@ -361,6 +364,14 @@ public final class Feeder {
               host.scheduler().spawn("feed-ahead", () -> production.readLog(next, Duration.ZERO)));
     }
     return entries;
+  }
+
+  /** Logs a change of production's wholeness, so that it holds while production is down. */
+  private FeedRequests.LogPage heed(FeedRequests.LogPage page) {
+    if (page.wholeness() == (torn ? Wholeness.WHOLE : Wholeness.TORN)) {
+      writer.log(new MirrorCommand.Torn(page.wholeness() == Wholeness.TORN));
+    }
+    return page;
   }
 
   /** The mirror may hold the only copy of what production lost, so no seed may overwrite it. */
@@ -387,7 +398,7 @@ public final class Feeder {
   }
 
   private Stream<LogEntry> entryAt(long position) {
-    return production.readLog(position, Duration.ZERO).run().entries().stream()
+    return heed(production.readLog(position, Duration.ZERO)).run().entries().stream()
         .limit(1)
         .filter(LogEntry::intact);
   }

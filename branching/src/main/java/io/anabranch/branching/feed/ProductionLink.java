@@ -75,13 +75,18 @@ public final class ProductionLink {
       return page;
     }
     if (page.run().bytes().length() + page.bytesLeft() > MOST_ENTRY_BYTES) {
-      return new FeedRequests.LogPage(from + 1, page.lastPosition(), 0, new LogRun(Bytes.EMPTY));
+      return new FeedRequests.LogPage(
+          from + 1, page.lastPosition(), 0, new LogRun(Bytes.EMPTY), page.wholeness());
     }
     ByteBuffer run = ByteBuffer.allocate(page.run().bytes().length() + page.bytesLeft());
     while (page.run().bytes().length() > 0) {
       if (!run.put(page.run().bytes().array()).hasRemaining()) {
         return new FeedRequests.LogPage(
-            page.firstHeld(), page.lastPosition(), 0, new LogRun(Bytes.wrap(run.array())));
+            page.firstHeld(),
+            page.lastPosition(),
+            0,
+            new LogRun(Bytes.wrap(run.array())),
+            page.wholeness());
       }
       page = ask(new FeedRequests.ReadLog(from, run.position(), 0));
     }

@@ -10,6 +10,7 @@ import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.net.files.FileManifest;
+import io.anabranch.shard.role.Wholeness;
 import java.util.NavigableMap;
 
 /** All that a branch node may ask of a production shard. None of it changes production. */
@@ -34,7 +35,8 @@ public final class FeedRequests {
    *
    * @param bytesLeft above zero when the run is a slice of one that holds an oversized entry
    */
-  public record LogPage(long firstHeld, long lastPosition, int bytesLeft, LogRun run) {}
+  public record LogPage(
+      long firstHeld, long lastPosition, int bytesLeft, LogRun run, Wholeness wholeness) {}
 
   /**
    * Asks one replica to keep a checkpoint for as long as it is being read. One that knows its files

@@ -47,6 +47,10 @@ public sealed interface MirrorCommand {
   @WireTag(0xd1fe26)
   record Diverged(boolean diverged) implements MirrorCommand {}
 
+  /** Notes that the production shard lacks work that it shared with another, or no longer does. */
+  @WireTag(0xd1fe27)
+  record Torn(boolean torn) implements MirrorCommand {}
+
   /** Keeps entries that cannot be applied yet, so that production may trim them. */
   @WireTag(0xc811ad)
   record Spool(LogRun run) implements MirrorCommand {}

@@ -50,6 +50,7 @@ public final class MirrorData {
   private static final MetaKey<FeedPosition> FEED = MetaKey.named("feed", FeedPosition.class);
   private static final MetaKey<BranchEntry> BRANCH = MetaKey.named("branch", BranchEntry.class);
   private static final MetaKey<Done> DIVERGED = MetaKey.named("diverged", Done.class);
+  private static final MetaKey<Done> TORN = MetaKey.named("torn", Done.class);
   private static final MetaKey<Done> DROPPED = MetaKey.named("dropped", Done.class);
   private static final MetaKey<SchemaChange> HISTORY = MetaKey.named("history", SchemaChange.class);
 
@@ -63,6 +64,7 @@ public final class MirrorData {
   private @Nullable Adoption adoption;
   private LostRows lost;
   private boolean diverged;
+  private boolean torn;
   private Rules rules;
 
   public MirrorData(Store store) {
@@ -76,6 +78,7 @@ public final class MirrorData {
     adoption = ADOPTION.read(store).orElse(null);
     lost = LOST.read(store).orElse(LostRows.NONE);
     diverged = DIVERGED.read(store).isPresent();
+    torn = TORN.read(store).isPresent();
     rules = RULES.read(store).orElse(Rules.FIRST);
   }
 
@@ -129,6 +132,11 @@ public final class MirrorData {
   /** Returns whether the mirror holds writes that production has lost. */
   public boolean diverged() {
     return diverged;
+  }
+
+  /** Returns whether the production shard last said that it lacks work which it shared. */
+  public boolean torn() {
+    return torn;
   }
 
   public LostRows lost() {
@@ -235,6 +243,15 @@ public final class MirrorData {
       DIVERGED.delete(batch);
     }
     diverged = now;
+  }
+
+  void setTorn(Batch batch, boolean now) {
+    torn = now;
+    if (now) {
+      TORN.write(batch, Done.DONE);
+    } else {
+      TORN.delete(batch);
+    }
   }
 
   void forgetParts(Batch batch) {

@@ -97,6 +97,7 @@ public final class MirrorMachine {
       }
       case MirrorCommand.Diverged(boolean diverged) ->
           data.setDiverged(batch, diverged && data.mirror().wanted());
+      case MirrorCommand.Torn(boolean torn) -> data.setTorn(batch, torn);
       case MirrorCommand.Spool(LogRun run) -> spool(batch, run.entries());
       case MirrorCommand.ApplyCommits(LogRun run) -> applyCommits(batch, run.entries());
       case MirrorCommand.BeginParts begin -> beginParts(batch, begin);

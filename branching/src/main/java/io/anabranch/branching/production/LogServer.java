@@ -12,6 +12,7 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.role.ShardHost;
+import io.anabranch.shard.role.Wholeness;
 import io.anabranch.store.LogExtent;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreException;
@@ -94,14 +95,15 @@ final class LogServer {
   private CompletableFuture<FeedRequests.LogPage> page(FeedRequests.ReadLog read) {
     Store store = data.get().store();
     long last = data.get().position();
+    Wholeness wholeness = host.wholeness();
     LogExtent held = store.logExtent();
     long first = held.first() <= held.last() ? held.first() : last + 1;
     if (read.from() < first || read.from() > last) {
       return CompletableFuture.completedFuture(
-          new FeedRequests.LogPage(first, last, 0, new LogRun(Bytes.EMPTY)));
+          new FeedRequests.LogPage(first, last, 0, new LogRun(Bytes.EMPTY), wholeness));
     }
     Supplier<FeedRequests.LogPage> page =
-        () -> MemoryAccount.LARGE_ROWS.run(() -> readPage(store, read, first, last));
+        () -> MemoryAccount.LARGE_ROWS.run(() -> readPage(store, read, first, last, wholeness));
     // First reads cannot outrun production's own writes, so only repeated ones are slowed.
     return read.from() > furthest.get() && firstRead.tryAcquire()
         ? host.scheduler().offload(page).whenComplete((_, _) -> firstRead.release())
@@ -109,18 +111,22 @@ final class LogServer {
   }
 
   private FeedRequests.LogPage readPage(
-      Store store, FeedRequests.ReadLog read, long first, long last) {
+      Store store, FeedRequests.ReadLog read, long first, long last, Wholeness wholeness) {
     List<Bytes> entries = entries(store, read.from());
     furthest.accumulateAndGet(read.from() + entries.size() - 1, Math::max);
     // Only an entry that is a page by itself can be larger than a slice.
     int whole = entries.size() == 1 ? LogRun.lengthOf(entries.getFirst()) : 0;
     if (whole <= SLICE_BYTES) {
       return new FeedRequests.LogPage(
-          first, last, 0, LogRun.of(Lists.transform(entries, LogEntry::new)));
+          first, last, 0, LogRun.of(Lists.transform(entries, LogEntry::new)), wholeness);
     }
     int end = Math.min(whole, read.offset() + SLICE_BYTES);
     return new FeedRequests.LogPage(
-        first, last, whole - end, LogRun.sliceOf(entries.getFirst(), read.offset(), end));
+        first,
+        last,
+        whole - end,
+        LogRun.sliceOf(entries.getFirst(), read.offset(), end),
+        wholeness);
   }
 
   private List<Bytes> entries(Store store, long from) {

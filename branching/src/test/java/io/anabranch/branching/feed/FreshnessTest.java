@@ -8,6 +8,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogRun;
 import io.anabranch.branching.log.LogTail;
+import io.anabranch.shard.role.Wholeness;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,7 +27,9 @@ class FreshnessTest {
     for (int position = 4; position <= 5_005; position++) {
       now = now.plusSeconds(1);
       freshness.heard(
-          new FeedRequests.LogPage(1, position, 0, new LogRun(Bytes.EMPTY)), List.of(), position);
+          new FeedRequests.LogPage(1, position, 0, new LogRun(Bytes.EMPTY), Wholeness.WHOLE),
+          List.of(),
+          position);
     }
     // Old sightings are thinned out, so the lag may read somewhat low, and never high.
     assertThat(freshness.lagMillis(paused, false)).isBetween(4_500_000L, 5_000_000L);

@@ -352,11 +352,8 @@ public final class LeaderEndpoints {
           case StampRequests.ReadStamp stamp -> stamp.database();
           default -> null;
         };
-    String outage = database == null ? null : shard.role().outage(database);
-    if (outage != null) {
-      throw new CallException.NotDelivered(outage);
-    }
     if (database != null) {
+      shard.role().requireAnswering(database);
       agreement.require(
           database,
           request instanceof StatementRequests.Query query && query.at() != null

@@ -79,6 +79,9 @@ public interface ShardHost {
    */
   boolean inGroup();
 
+  /** Returns what this replica, if it leads, has found by comparing itself with other shards. */
+  Wholeness wholeness();
+
   /** Returns the replicas that vote now, in the same order on each. Any thread. */
   List<NodeId> voters();
 }

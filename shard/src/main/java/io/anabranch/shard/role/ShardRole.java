@@ -32,10 +32,8 @@ public interface ShardRole extends AutoCloseable {
   /** Returns the database, or null if it does not exist or does not answer yet. */
   @Nullable Database database(DatabaseId id);
 
-  /** Says why a database takes no statements for a while, if so. Gateways then try again. */
-  default @Nullable String outage(DatabaseId id) {
-    return null;
-  }
+  /** Throws if a database takes no statements now. */
+  default void requireAnswering(DatabaseId id) {}
 
   /** Returns every database that answers. */
   Map<DatabaseId, Database> databases();

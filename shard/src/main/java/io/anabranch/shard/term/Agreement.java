@@ -10,6 +10,7 @@ import io.anabranch.net.History;
 import io.anabranch.net.Mark;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests.IsLossAccepted;
+import io.anabranch.shard.role.Wholeness;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.SharedHistory;
 import io.anabranch.shard.state.SharedHistory.Comparison;
@@ -139,6 +140,14 @@ public final class Agreement {
   /** Returns why this shard does not serve a database, for each that it does not. Any thread. */
   public Map<DatabaseId, String> refusals() {
     return refusals;
+  }
+
+  /** Returns what the comparisons have found of production. */
+  public Wholeness wholeness() {
+    if (refusals.containsKey(DatabaseId.PRODUCTION)) {
+      return Wholeness.TORN;
+    }
+    return hasCompared(others) ? Wholeness.WHOLE : Wholeness.UNKNOWN;
   }
 
   private void readRefusals() {
