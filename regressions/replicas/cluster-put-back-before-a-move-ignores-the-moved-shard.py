@@ -2,9 +2,9 @@
 
 Promise: a node with an old disk catches up before it answers.
 Trigger: the only replica moves to an added node. The catalog, the gateway and the first holder then get their old folders back.
-Right: the count includes the rows that the added node holds, or is refused. The control leaves the catalog as it is.
+Right: the count includes the rows that the added node holds, or is refused with the reason until that node stops. The control leaves the catalog as it is.
 
-Status: open
+Status: fixed, checked
 """
 
 import re
@@ -14,8 +14,9 @@ from pathlib import Path
 
 import psycopg2
 
-from lib import CONTROL, PORT, Cluster, expect, run
+from lib import CONTROL, PORT, Cluster, expect, run, until
 
+REASON = "shard 0 was moved to production-2"
 ADDED = f"""
 [[node]]
 id = 'production-2'
@@ -48,7 +49,13 @@ def main():
     time.sleep(5)  # Each node asks another every second.
     try:
         found = cluster.sql("production", "SET statement_timeout = '5s'", "SELECT count(*) FROM t")
-    except psycopg2.Error:
+    except psycopg2.Error as error:
+        expect((CONTROL, error.pgcode, REASON in str(error)), (False, "55000", True), f"the refusal: {error}")
+        expect(REASON in str(cluster.cli("status")[1]), True, "that status says why")
+        expect(REASON in str(cluster.cli("config", "apply", str(file))[1]), True, "that the node is not taken in")
+        cluster.kill("production-2")
+        until(lambda: REASON not in str(cluster.cli("status")[1]), 60, "the end of the refusal")
+        expect(cluster.sql("production", "SELECT count(*) FROM t"), [(1,)], "the rows of the copy")
         return
     expect(found, [(2,)], "the acknowledged rows")
 

@@ -7,6 +7,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
+import io.anabranch.net.layout.ForgottenMove;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.control.LayoutRequests;
 import io.anabranch.shard.ShardServer;
@@ -86,6 +87,7 @@ final class HeldReplicas implements AutoCloseable {
   private Done follow() {
     long matchedEpoch = -1;
     while (!closed) {
+      refuseForgotten();
       long epoch = node.layout().get().epoch();
       if (epoch == matchedEpoch || match()) {
         matchedEpoch = epoch;
@@ -95,6 +97,18 @@ final class HeldReplicas implements AutoCloseable {
       }
     }
     return Done.DONE;
+  }
+
+  private void refuseForgotten() {
+    List<ForgottenMove> moves = node.layout().forgotten();
+    servers.forEach((shard, server) ->
+        server.embargo(
+            moves.stream()
+                .filter(
+                    move -> move.shard() == shard && move.to().kind() == node.transport().kind())
+                .findFirst()
+                .map(ForgottenMove::describe)
+                .orElse(null)));
   }
 
   /** Returns whether the node now has just the replicas that it should. */

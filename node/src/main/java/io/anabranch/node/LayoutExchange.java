@@ -31,20 +31,27 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a node's layout up to date. The catalog posts each new one, and a node that missed it gets
- * it from the others, of which it asks one every second.
+ * it from the others, of which it asks one every second. Shard nodes also ask the catalog what it
+ * knows of {@link Strangers}.
  */
 final class LayoutExchange {
   private static final Logger LOG = LoggerFactory.getLogger(LayoutExchange.class);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final Duration RETRY = Duration.ofMillis(100);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
-  private static final int STRANGERS_ASKED = 2;
+  private static final int OTHERS_ASKED = 2;
+
+  /** A cluster is put back by a start, so the catalog is asked in every round at first. */
+  private static final int EAGER_ROUNDS = 30;
+
+  private static final int ROUNDS_BETWEEN_CHECKS = 10;
 
   private final ClusterConfig cluster;
   private final LayoutFile file;
   private final TcpTransport transport;
   private final Scheduler scheduler;
   private volatile @Nullable KnownLayout known;
+  private volatile Optional<Strangers> strangers = Optional.empty();
 
   LayoutExchange(
       ClusterConfig cluster, LayoutFile file, TcpTransport transport, Scheduler scheduler) {
@@ -57,13 +64,17 @@ final class LayoutExchange {
         Topology.NODE_GROUP,
         ReadLayout.class,
         NodeKind.ANY,
-        (_, request) ->
-            CompletableFuture.completedFuture(
-                new Later(
-                    Optional.ofNullable(known)
-                        .map(KnownLayout::get)
-                        .filter(layout -> layout.epoch() > request.after())
-                        .orElse(null))));
+        (caller, request) -> CompletableFuture.completedFuture(answer(caller, request)));
+  }
+
+  private Later answer(Peer caller, ReadLayout request) {
+    KnownLayout own = known;
+    if (own == null) {
+      return new Later(null, List.of());
+    }
+    strangers.ifPresent(watch -> watch.heardFrom(caller, request.after()));
+    ClusterLayout layout = own.get();
+    return new Later(layout.epoch() > request.after() ? layout : null, own.forgotten());
   }
 
   /**
@@ -91,13 +102,24 @@ final class LayoutExchange {
         PostLayout.class,
         Set.of(NodeKind.CATALOG),
         (_, request) -> take(layout, request.layout()));
-    askAround(layout);
+    askAround(layout, 0);
     return layout;
   }
 
   private void begin(ClusterLayout first) {
     admit(first);
-    known = new KnownLayout(first, this::keep);
+    var layout = new KnownLayout(first, this::keep);
+    if (transport.kind() == NodeKind.CATALOG) {
+      strangers =
+          Optional.of(
+              new Strangers(
+                  layout,
+                  node ->
+                      ask(node, layout.get().epoch() - 1)
+                          .thenApply(answer -> Optional.ofNullable(answer.layout())),
+                  () -> catchUp(layout)));
+    }
+    known = layout;
   }
 
   private void keep(ClusterLayout later) {
@@ -123,7 +145,7 @@ final class LayoutExchange {
     List<NodeId> others = informants(founding);
     var asked =
         new LinkedHashSet<>(
-            founder ? others : others.subList(0, Math.min(STRANGERS_ASKED, others.size())));
+            founder ? others : others.subList(0, Math.min(OTHERS_ASKED, others.size())));
     asked.addAll(founding.catalog());
     asked.remove(transport.self());
     Set<NodeId> empty = ConcurrentHashMap.newKeySet();
@@ -152,14 +174,44 @@ final class LayoutExchange {
             > production.size();
   }
 
-  private void askAround(KnownLayout layout) {
-    ask(informants(layout.get()).getFirst(), layout.get().epoch())
-        .thenAccept(answer -> {
-          if (answer.layout() != null) {
-            take(layout, answer.layout());
+  private void askAround(KnownLayout layout, long round) {
+    learnFrom(informants(layout.get()).getFirst(), layout);
+    strangers.ifPresent(Strangers::examineAll);
+    if (layout.get().has(transport.self())
+        && (round < EAGER_ROUNDS
+            || round % ROUNDS_BETWEEN_CHECKS == 0
+            || !layout.forgotten().isEmpty())) {
+      checkWithCatalog(layout);
+    }
+    scheduler.after(INTERVAL).thenRun(() -> askAround(layout, round + 1));
+  }
+
+  private void checkWithCatalog(KnownLayout layout) {
+    Futures.successes(layout.get().catalog().stream().map(node -> learnFrom(node, layout)).toList())
+        .thenAccept(answers -> {
+          if (!answers.isEmpty()) {
+            layout.noteForgotten(
+                answers.stream().flatMap(answer -> answer.forgotten().stream()).toList());
           }
         });
-    scheduler.after(INTERVAL).thenRun(() -> askAround(layout));
+  }
+
+  /** Asks every informant of a catalog node, and counts the catalog nodes heard, with this one. */
+  private CompletableFuture<Integer> catchUp(KnownLayout layout) {
+    return Futures.successes(
+            informants(layout.get()).stream()
+                .map(node -> learnFrom(node, layout).thenApply(_ -> node))
+                .toList())
+        .thenApply(
+            heard -> 1 + (int) layout.get().catalog().stream().filter(heard::contains).count());
+  }
+
+  private CompletableFuture<Later> learnFrom(NodeId node, KnownLayout layout) {
+    return ask(node, layout.get().epoch())
+        .thenCompose(answer ->
+            answer.layout() == null
+                ? CompletableFuture.completedFuture(answer)
+                : take(layout, answer.layout()).thenApply(_ -> answer));
   }
 
   /** Returns, shuffled, the catalog and the shard nodes of this node's own side. */

@@ -81,6 +81,7 @@ final class Replica implements ShardHost, LocalShard {
   private BuildMarks buildMarks;
   private volatile @Nullable RaftGroup<Long> raft;
   private volatile @Nullable Leader leader;
+  private volatile @Nullable String embargo;
   private @Nullable ShardRole role;
   private @Nullable Applier applier;
   private boolean holdsDamaged;
@@ -337,6 +338,15 @@ final class Replica implements ShardHost, LocalShard {
 
   Applier applier() {
     return Objects.requireNonNull(applier);
+  }
+
+  void setEmbargo(@Nullable String reason) {
+    embargo = reason;
+  }
+
+  @Override
+  public @Nullable String embargo() {
+    return embargo;
   }
 
   @Override

@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One replica of one shard, in either cluster: a Raft group over a store, with a role. */
 public final class ShardServer implements AutoCloseable {
@@ -93,7 +94,12 @@ public final class ShardServer implements AutoCloseable {
   /** Returns why this replica, as the leader, answers no statement of production's. Any thread. */
   public Optional<String> refusal() {
     return Optional.ofNullable(replica.leader())
-        .map(leader -> leader.term().agreement().refusals().get(DatabaseId.PRODUCTION));
+        .map(leader -> leader.term().agreement().refusal(DatabaseId.PRODUCTION));
+  }
+
+  /** Refuses all statements for this reason, until it is given none. Any thread. */
+  public void embargo(@Nullable String reason) {
+    replica.setEmbargo(reason);
   }
 
   /** Returns the size of the replica's store. Blocks. */

@@ -13,6 +13,7 @@ import io.anabranch.net.Request;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.net.layout.ClusterLayout;
+import io.anabranch.net.layout.ForgottenMove;
 import io.anabranch.net.layout.KnownLayout;
 import io.anabranch.net.layout.Machine;
 import io.anabranch.net.layout.ShardLayout;
@@ -58,6 +59,13 @@ public final class Layouts {
             known.offer(answer.layout());
           }
         });
+  }
+
+  /** Returns the forgotten moves to nodes whose layout {@link #catchUp} would take. */
+  public List<ForgottenMove> forgotten() {
+    return known.forgotten().stream()
+        .filter(move -> transport.kind().believes(move.to().kind()))
+        .toList();
   }
 
   /** Returns those of the machines that are new to the cluster and do not answer. */

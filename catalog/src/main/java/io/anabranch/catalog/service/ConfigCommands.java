@@ -45,6 +45,11 @@ final class ConfigCommands {
 
   MoveList apply(Caller caller, MoveList.Apply request) {
     layouts.catchUp();
+    layouts.forgotten().stream()
+        .findFirst()
+        .ifPresent(move -> {
+          throw Guards.refused(move.describe());
+        });
     List<Machine> wanted = shardNodes(read(request));
     List<NodeId> absent = layouts.absentNewcomers(wanted);
     if (!absent.isEmpty()) {

@@ -43,6 +43,10 @@ public record ClusterLayout(
     return machines.stream().filter(machine -> machine.kind() == kind).toList();
   }
 
+  public boolean has(NodeId node) {
+    return machines.stream().anyMatch(machine -> machine.id().equals(node));
+  }
+
   /** Returns the next layout, without the machines that have been drained. */
   public ClusterLayout next(List<Machine> newMachines, List<ShardLayout> newShards) {
     Set<NodeId> holding =

@@ -12,6 +12,7 @@ public final class KnownLayout {
   private final Consumer<ClusterLayout> keeper;
   private final Topology topology;
   private volatile ClusterLayout layout;
+  private volatile List<ForgottenMove> forgotten = List.of();
 
   /**
    * The keeper gets each later layout before anyone else can see it, and may refuse by throwing.
@@ -39,6 +40,15 @@ public final class KnownLayout {
       keeper.accept(heard);
       layout = heard;
     }
+  }
+
+  public void noteForgotten(List<ForgottenMove> moves) {
+    forgotten = List.copyOf(moves);
+  }
+
+  /** Returns the moves that the catalog has forgotten, and of which this layout knows nothing. */
+  public List<ForgottenMove> forgotten() {
+    return forgotten.stream().filter(move -> !layout.has(move.to().id())).toList();
   }
 
   private List<List<NodeId>> holders(NodeKind kind) {

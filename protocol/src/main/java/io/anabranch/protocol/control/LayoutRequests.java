@@ -5,6 +5,7 @@ import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.net.layout.ClusterLayout;
+import io.anabranch.net.layout.ForgottenMove;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,8 @@ public final class LayoutRequests {
   /** Asks any node for its layout, if that is later than an epoch. */
   public record ReadLayout(long after) implements Request<Later> {}
 
-  /** Null if the node has none that is later. */
-  public record Later(@Nullable ClusterLayout layout) {}
+  /** The layout is null if the node has none that is later. */
+  public record Later(@Nullable ClusterLayout layout, List<ForgottenMove> forgotten) {}
 
   /** Gives any node a layout that the catalog has logged. */
   public record PostLayout(ClusterLayout layout) implements Request<Done> {}

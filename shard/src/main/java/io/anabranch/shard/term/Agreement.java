@@ -102,7 +102,7 @@ public final class Agreement {
    * @throws SqlException if this shard refuses the database
    */
   public boolean allows(DatabaseId database, List<Integer> involved) {
-    String refusal = refusals.get(database);
+    String refusal = refusal(database);
     if (refusal != null && !waitsForAll()) {
       term.database(database);
       throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, refusal);
@@ -144,10 +144,16 @@ public final class Agreement {
 
   /** Returns what the comparisons have found of production. */
   public Wholeness wholeness() {
-    if (refusals.containsKey(DatabaseId.PRODUCTION)) {
+    if (refusal(DatabaseId.PRODUCTION) != null) {
       return Wholeness.TORN;
     }
     return hasCompared(others) ? Wholeness.WHOLE : Wholeness.UNKNOWN;
+  }
+
+  /** Returns why this shard answers no statement on a database, if it does not. Any thread. */
+  public @Nullable String refusal(DatabaseId database) {
+    String embargo = term.shard().embargo();
+    return embargo == null ? refusals.get(database) : embargo;
   }
 
   private void readRefusals() {

@@ -15,10 +15,14 @@ import io.anabranch.shard.state.TreeDigests;
 import io.anabranch.shard.state.Versions;
 import io.anabranch.store.Store;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The replica, as its leader's parts see it. Methods are for the loop. */
 public interface LocalShard {
   int shard();
+
+  /** Returns why no database may be served from this copy of the shard, if so. Any thread. */
+  @Nullable String embargo();
 
   Loop loop();
 

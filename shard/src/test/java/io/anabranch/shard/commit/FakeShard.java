@@ -55,6 +55,11 @@ record FakeShard(
   }
 
   @Override
+  public String embargo() {
+    return null;
+  }
+
+  @Override
   public int shard() {
     return 0;
   }
