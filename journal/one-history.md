@@ -45,12 +45,12 @@ The cost is one mark in a conclusion's entry for each other shard, one small key
 - Refusing statements is not enough. A refusing shard still asked about its prepared transactions, heard that they were unknown, and aborted them. Once the other shard was put back too, the marks agreed and the commit was torn. It now asks nothing.
 - A test of users from another history failed: the catalog posted its own over them within a second, before its check had looked. It now leaves those with production.
 - The catalog's refusal lasted for its term, because a counter could hide the cause. With exact ids it ends when the cause does.
+- We thought that marks passed round after a swap would do. Copies taken before they arrived [showed two schemas](bugs/copies-from-a-swap-show-two-schemas.md), so shards now compare the swaps themselves.
 - We left a backup's runs and generations as plain counts, since no shard keeps them. But the store does, and a catalog that was put back [gave them again](bugs/older-catalog-overwrites-its-backup.md).
 
 ## What is left
 
 - A shard that loses only its own commits is noticed by a mirror or a running gateway, or not at all. So is one whose rows a transaction only read.
 - A shard that learns an outcome from a third has only that one's mark. The third has the others', so the loss shows once it is up.
-- The marks of a swap go round a few milliseconds after it. If one shard is copied in between, and shard 0 before its decision, neither refuses. `status` then blames the catalog, which has taken the attempt for aborted, and statements that meet both schemas get `40001`.
 - Ids of tables and columns are plain counts. They are safe in production, since no switch begins on a schema of another history.
 - The repairs by hand (`LossRecovery`, and the listing of forgotten branches) stay, and so do the comparisons of versions that start them.

@@ -324,15 +324,17 @@ final class SwitchDriver {
   /** Decides the open attempt, tells every shard, and returns the decision. */
   private Outcome conclude(Outcome proposed, Owner owner) {
     Switch change = current();
-    Outcome outcome =
+    Outcome decided =
         shards.ask(
             SwitchRequests.DECISION_SHARD,
             new SwitchRequests.Decide(database, change.id(), change.openAttempt(), proposed));
     Failpoints.reach("catalog.switch.decided");
-    SwitchReport report =
-        show(
-            shards.askAll(
-                new SwitchRequests.Finish(database, change.id(), change.openAttempt(), outcome)));
+    List<Progress> finished =
+        shards.askAll(
+            new SwitchRequests.Finish(database, change.id(), change.openAttempt(), decided));
+    // A deciding shard that was put back may have lost a COMMIT that another has obeyed.
+    Outcome outcome = any(finished, Phase.SWAPPED) ? Outcome.COMMIT : decided;
+    SwitchReport report = show(finished);
     if (outcome == Outcome.COMMIT) {
       shards.witnessEachOther(database);
     }

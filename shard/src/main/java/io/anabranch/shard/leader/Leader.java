@@ -101,7 +101,7 @@ public final class Leader {
     switches = new Switches(term, transactions, gates, cuts, survey, riders);
     counters = new Counters(term);
     moments = new Moments(term, counters);
-    term.agreement().start();
+    term.agreement().start(gates::swapIfArmed);
     gates.resume();
     term.later(this::tick);
   }

@@ -362,6 +362,7 @@ public final class LeaderEndpoints {
     }
     switch (request) {
       case SwitchRequests.Arm arm -> agreement.requireAll(arm.database());
+      case SwitchRequests.Decide _ -> agreement.requireStarted();
       case ShardRequests.ReadMark read -> agreement.requireAll(read.database());
       case CutRequests.Hold _, MomentRequests.Look _ -> agreement.requireAll(DatabaseId.PRODUCTION);
       default -> {}

@@ -2,6 +2,7 @@ package io.anabranch.shard.switching;
 
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.shard.commit.CommitGate;
 import io.anabranch.shard.state.SwitchRecord;
 import io.anabranch.shard.term.Term;
@@ -112,6 +113,14 @@ public final class Gates implements CommitGate {
     }
     attempt.sawNewerSchema();
     return attempt.over();
+  }
+
+  /** Hears from another shard that a switch has committed. */
+  public void swapIfArmed(DatabaseId database, long switchId) {
+    Attempt attempt = attempts.get(database);
+    if (attempt != null && attempt.key().id() == switchId) {
+      attempt.finish(Outcome.COMMIT);
+    }
   }
 
   void blocked(SwitchKey key, long nanos) {

@@ -269,6 +269,10 @@ public final class Switches {
           term.propose(
               new ShardCommand.Disarm(
                   id, request.switchId(), request.attempt(), gates.longestBlockMicros(key)));
+    } else if (record(key).phase() != Phase.SWAPPED
+        && term.shard().shard() != SwitchRequests.DECISION_SHARD) {
+      // It may have lost its vote, and compared itself before the decision was made.
+      finished = term.agreement().compare(SwitchRequests.DECISION_SHARD);
     }
     return finished
         .thenCompose(_ -> term.settled())

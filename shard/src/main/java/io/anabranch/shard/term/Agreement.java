@@ -2,6 +2,7 @@ package io.anabranch.shard.term;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.CallException;
@@ -10,10 +11,16 @@ import io.anabranch.net.History;
 import io.anabranch.net.Mark;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests.IsLossAccepted;
+import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.protocol.SwitchRequests.Outcome;
+import io.anabranch.protocol.SwitchRequests.Phase;
+import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.Wholeness;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.SharedHistory;
 import io.anabranch.shard.state.SharedHistory.Comparison;
+import io.anabranch.shard.state.SwitchRecord;
+import io.anabranch.shard.term.PeerRequests.CommittedSwitch;
 import io.anabranch.shard.term.PeerRequests.Compare;
 import io.anabranch.shard.term.PeerRequests.Waive;
 import io.anabranch.shard.term.PeerRequests.Witnessed;
@@ -24,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +46,9 @@ import org.slf4j.LoggerFactory;
  * all its replicas are down, or by an override. So after such a start it compares itself with each
  * other shard, and shares no read or commit with one before it has. Whichever of the two lacks a
  * mark refuses that database, until a later comparison finds nothing lacking.
+ *
+ * <p>A swap may be logged on a gateway's word, which has no mark. So the shards compare their last
+ * swaps too. One that has voted for the other's follows it, and one that has not lacks it.
  */
 public final class Agreement {
   /** A shard that stays down holds up the work that it has no part in for this long. */
@@ -49,6 +60,7 @@ public final class Agreement {
   private static final Logger LOG = LoggerFactory.getLogger(Agreement.class);
 
   private final Term term;
+  private ObjLongConsumer<DatabaseId> swapIfArmed = (_, _) -> {};
   private final Set<Integer> comparing = new HashSet<>();
   private List<Integer> others = List.of();
 
@@ -62,8 +74,13 @@ public final class Agreement {
     this.term = term;
   }
 
-  /** Begins the comparisons that are due. After an ordinary election there are none. */
-  public void start() {
+  /**
+   * Begins the comparisons that are due. After an ordinary election there are none.
+   *
+   * @param swapIfArmed proposes the swap of a switch that has committed
+   */
+  public void start(ObjLongConsumer<DatabaseId> swapIfArmed) {
+    this.swapIfArmed = swapIfArmed;
     others =
         IntStream.range(0, term.shard().router().shardCount())
             .filter(shard -> shard != self())
@@ -130,6 +147,13 @@ public final class Agreement {
     require(database, others);
   }
 
+  /** Throws while a shard that has just started still waits to hear from the others. */
+  public void requireStarted() {
+    if (waitsForAll()) {
+      throw notCompared();
+    }
+  }
+
   /** Throws unless {@link #refusals} covers all that a shard knows of this one. */
   public void requireCompared(int shard) {
     if (!hasCompared(shard)) {
@@ -174,10 +198,10 @@ public final class Agreement {
 
   /** Answers only once this shard refuses what it lacks, since the caller then goes ahead. */
   public CompletableFuture<Witnessed> answer(Compare request) {
-    return unlessAccepted(request.from(), lacking(request.witnessed()))
+    return judge(request.from(), request.witnessed())
         .thenCompose(lacking -> note(request.from(), new Comparison(0, lacking)))
         .thenCompose(_ -> term.confirm())
-        .thenApply(_ -> new Witnessed(shared().marksOf(request.from())));
+        .thenApply(_ -> witnessed(request.from()));
   }
 
   public CompletableFuture<Done> waive(Waive request) {
@@ -199,10 +223,36 @@ public final class Agreement {
     }
   }
 
-  private CompletableFuture<Void> compare(int shard) {
-    return term.call(shard, new Compare(self(), new Witnessed(shared().marksOf(shard))), PATIENCE)
-        .thenCompose(witnessed -> unlessAccepted(shard, lacking(witnessed)))
+  /** Compares with another shard now, whether or not that is due. */
+  public CompletableFuture<Void> compare(int shard) {
+    return term.call(shard, new Compare(self(), witnessed(shard)), PATIENCE)
+        .thenCompose(witnessed -> judge(shard, witnessed))
         .thenCompose(lacking -> note(shard, new Comparison(term.number(), lacking)));
+  }
+
+  private Witnessed witnessed(int shard) {
+    var swaps = new LinkedHashMap<DatabaseId, CommittedSwitch>();
+    term.state()
+        .switches()
+        .forEach((id, switches) -> {
+          Database database = term.shard().role().database(id);
+          SwitchRecord armed = switches.armed();
+          SwitchPlan last = switches.history().plan();
+          if (database != null
+              && armed != null
+              && armed.outcome(armed.attempt()) == Outcome.COMMIT) {
+            swaps.put(id, new CommittedSwitch(armed.switchId(), database.schema().version()));
+          } else if (last != null) {
+            swaps.put(id, new CommittedSwitch(switches.history().switchId(), last.fromVersion()));
+          }
+        });
+    return new Witnessed(shared().marksOf(shard), swaps);
+  }
+
+  /** Follows the swaps that it can, and gives the databases in which something is lacking. */
+  private CompletableFuture<List<DatabaseId>> judge(int shard, Witnessed witnessed) {
+    witnessed.swaps().forEach((database, swap) -> swapIfArmed.accept(database, swap.switchId()));
+    return term.settled().thenCompose(_ -> unlessAccepted(shard, lacking(witnessed)));
   }
 
   /** Gives what is still lacking once the other shard has forgotten a loss that is accepted. */
@@ -220,7 +270,17 @@ public final class Agreement {
 
   private List<DatabaseId> lacking(Witnessed witnessed) {
     return List.copyOf(
-        Maps.filterValues(witnessed.marks(), mark -> !history().holds(mark)).keySet());
+        Sets.union(
+            Maps.filterValues(witnessed.marks(), mark -> !history().holds(mark)).keySet(),
+            Maps.filterEntries(witnessed.swaps(), swap -> lacks(swap.getKey(), swap.getValue()))
+                .keySet()));
+  }
+
+  private boolean lacks(DatabaseId id, CommittedSwitch swap) {
+    Database database = term.shard().role().database(id);
+    return database != null
+        && database.schema().version() <= swap.fromVersion()
+        && term.state().switchOf(id, swap.switchId()).phase() != Phase.SWAPPED;
   }
 
   private CompletableFuture<Void> note(int shard, Comparison found) {

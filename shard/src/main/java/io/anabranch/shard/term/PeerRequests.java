@@ -62,8 +62,11 @@ public final class PeerRequests {
   /** Tells a shard how far its log must reach, and asks the same in return. */
   public record Compare(int from, Witnessed witnessed) implements Request<Witnessed> {}
 
-  /** What one shard knows of another's log, by database. */
-  public record Witnessed(Map<DatabaseId, Mark> marks) {}
+  /** What one shard knows of another's log, and the last swap that it knows of, by database. */
+  public record Witnessed(Map<DatabaseId, Mark> marks, Map<DatabaseId, CommittedSwitch> swaps) {}
+
+  /** A switch that every shard has voted for, and the schema version that it leaves. */
+  public record CommittedSwitch(long switchId, long fromVersion) {}
 
   /** Says that the operator has accepted what the sender has lost of some databases. */
   public record Waive(int from, List<DatabaseId> databases) implements Request<Done> {}

@@ -22,6 +22,8 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** All replicas of a shard are put back from copies, and the other shard is not, or not alike. */
 class OneHistoryTest extends ShardsFixture {
@@ -148,6 +150,41 @@ class OneHistoryTest extends ShardsFixture {
         .isInstanceOf(SqlException.class);
     assertThat(shards.catalog.ask(1, new ShardRequests.ReadSchema(Shards.DATABASE)).version())
         .isEqualTo(version);
+  }
+
+  @Test
+  void aDecidingShardThatHadOnlyVotedFollowsTheOthersSwap() throws IOException {
+    shards.build("ALTER TABLE t ALTER v TYPE bigint USING v * 100");
+    separateShards();
+    shards.arm(1);
+    shards.replicas(0).forEach(shards::stop);
+    // Shard 0's disks are now like copies from before the decision that shard 1 obeys.
+    shards.finish(1, 1, Outcome.COMMIT);
+    shards.replicas(0).forEach(shards::start);
+    var decided = shards.spawn(() -> shards.decide(1, Outcome.ABORT));
+    shards.catalog.ask(0, new ShardRequests.ReadCatalogMarks());
+    shards.heal();
+
+    assertThat(decided.join()).isEqualTo(Outcome.COMMIT);
+    TestTable swapped = shards.table("t");
+    assertThat(swapped.get(0, 1).rows(session)).containsExactly("1|1000");
+    assertThat(swapped.get(1, 1).rows(session)).containsExactly("1|1000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, true", "1, false"})
+  void aShardFromBeforeItsVoteRefuses(int older, boolean otherHasSwapped) throws IOException {
+    shards.build("ALTER TABLE t ALTER v TYPE bigint USING v * 100");
+    save(older, "built");
+    shards.awaitReady();
+    shards.arm(1);
+    assertThat(shards.decide(1, Outcome.COMMIT)).isEqualTo(Outcome.COMMIT);
+    if (otherHasSwapped) {
+      shards.finish(1 - older, 1, Outcome.COMMIT);
+    }
+    putBack(older, "built");
+
+    assertRefuses(older);
   }
 
   private Transaction transfer(ShardSession by) {
