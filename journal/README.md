@@ -108,6 +108,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [one-algebra](one-algebra.md) | Queries are trees over variables, placed by rules |
 | [catalog-queries](catalog-queries.md) | Catalog queries are planned, not recognized |
 | [ddl-in-transactions](ddl-in-transactions.md) | DDL and rows in one transaction |
+| [seeing-sessions](seeing-sessions.md) | Gateways ask each other about their sessions |
 | [rows-that-stay-behind](rows-that-stay-behind.md) | A merge request judges a branch's writes by their effect |
 | [migration-tools](migration-tools.md) | What eight migration tools needed to run with their defaults |
 | [enum-types](enum-types.md) | Adding or renaming an enum's value rewrites nothing |

@@ -3,6 +3,7 @@ package io.anabranch.gateway;
 import static io.anabranch.gateway.session.Settings.INITIAL;
 
 import io.anabranch.base.Scheduler;
+import io.anabranch.gateway.activity.SessionDirectory;
 import io.anabranch.gateway.frontend.Listener;
 import io.anabranch.gateway.session.Counters;
 import io.anabranch.gateway.session.Databases;
@@ -11,6 +12,7 @@ import io.anabranch.gateway.session.Services;
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.gateway.session.WriteLatency;
 import io.anabranch.model.schema.TablePlacement;
+import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
@@ -23,6 +25,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -40,24 +43,29 @@ public final class Gateway implements AutoCloseable {
    * @param branches whether it serves the branch cluster rather than production
    * @param scratch a folder for sorts that do not fit in memory
    * @param placement where new tables go, unless a session or a statement says otherwise
+   * @param gateways all those of its cluster, in the order of the cluster file
    */
   public record Settings(
       InetSocketAddress listen,
       @Nullable SSLContext tls,
       boolean branches,
       Path scratch,
-      TablePlacement placement) {
+      TablePlacement placement,
+      List<NodeId> gateways) {
     public Settings(
         InetSocketAddress listen, @Nullable SSLContext tls, boolean branches, Path scratch) {
-      this(listen, tls, branches, scratch, TablePlacement.SHARDED);
+      this(listen, tls, branches, scratch, TablePlacement.SHARDED, List.of());
     }
   }
 
   private final Listener listener;
+  private final SessionDirectory sessions;
   private final Transport.Registration latencyRequests;
 
-  private Gateway(Listener listener, Transport.Registration latencyRequests) {
+  private Gateway(
+      Listener listener, SessionDirectory sessions, Transport.Registration latencyRequests) {
     this.listener = listener;
+    this.sessions = sessions;
     this.latencyRequests = latencyRequests;
   }
 
@@ -72,6 +80,7 @@ public final class Gateway implements AutoCloseable {
     WriteLatency latency = new WriteLatency(scheduler);
     var memory = new MemoryBudget(Runtime.getRuntime().maxMemory() / 3);
     var shards = settings.branches() ? topology.branch() : topology.production();
+    var sessions = new SessionDirectory(transport, scheduler, settings.gateways());
     Supplier<Services> services =
         () -> {
           var cluster =
@@ -82,15 +91,18 @@ public final class Gateway implements AutoCloseable {
               new Databases(cluster, settings.branches()),
               new SchemaChanges(transport, scheduler, topology.catalog()),
               new Counters(cluster, scheduler),
+              sessions,
               memory,
               latency,
               settings.scratch(),
               INITIAL.with(Setting.PLACEMENT, settings.placement().label()));
         };
     Listener listener = new Listener(settings.listen(), settings.tls(), scheduler, services);
+    sessions.start();
     listener.start();
     return new Gateway(
         listener,
+        sessions,
         transport.serve(
             Topology.NODE_GROUP,
             HealthRequests.SampleLatency.class,
@@ -111,5 +123,6 @@ public final class Gateway implements AutoCloseable {
   public void close() {
     latencyRequests.close();
     listener.close();
+    sessions.close();
   }
 }

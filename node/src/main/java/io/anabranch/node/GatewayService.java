@@ -6,6 +6,7 @@ import io.anabranch.api.config.NodeConfig;
 import io.anabranch.gateway.Gateway;
 import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.net.Lane;
+import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
 import io.anabranch.node.warm.GatewayRehearsal;
@@ -47,7 +48,12 @@ record GatewayService(Gateway gateway) implements Service {
             node.clientTls(),
             config.cluster() == Cluster.BRANCH,
             node.folder().scratch(),
-            TablePlacement.valueOf(node.cluster().placement().name()));
+            TablePlacement.valueOf(node.cluster().placement().name()),
+            node.cluster().nodes().stream()
+                .filter(
+                    other -> other.role() == config.role() && other.cluster() == config.cluster())
+                .map(other -> new NodeId(other.id()))
+                .toList());
     return new GatewayService(
         Gateway.start(settings, node.topology(), node.transport(), node.scheduler()));
   }

@@ -6,11 +6,13 @@ import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Work;
+import io.anabranch.gateway.wire.ClientInput;
 import io.anabranch.gateway.wire.FatalException;
 import io.anabranch.gateway.wire.Message;
 import io.anabranch.gateway.wire.MessageReader;
 import io.anabranch.gateway.wire.MessageWriter;
 import io.anabranch.net.CallException;
+import io.anabranch.protocol.control.Activity;
 import io.anabranch.protocol.control.ScramVerifier;
 import io.anabranch.protocol.control.SqlUsers;
 import java.io.IOException;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One client's socket, from the first packet to the last. */
 final class Connection {
+  private static final Duration FAREWELL_TIME = Duration.ofSeconds(5);
   private static final int PROTOCOL_3 = 3;
   private static final int CANCEL_REQUEST = 80877102;
   private static final int TLS_REQUEST = 80877103;
@@ -38,6 +41,7 @@ final class Connection {
   private final Socket socket;
   private final int id;
   private final int secret;
+  private volatile ClientInput bytes;
   private MessageReader input;
   private MessageWriter output;
   private @Nullable SSLSocket encrypted;
@@ -52,6 +56,9 @@ final class Connection {
 
   private @Nullable SqlException dismissalWhenIdle;
 
+  /** What the session did when the listener last looked. */
+  private Activity lastSeen = Activity.NONE;
+
   Connection(Listener listener, Socket socket, int id, int secret) throws IOException {
     this.listener = listener;
     this.socket = socket;
@@ -59,8 +66,8 @@ final class Connection {
     this.secret = secret;
     socket.setTcpNoDelay(true);
     socket.setKeepAlive(true);
-    this.input =
-        new MessageReader(socket.getInputStream(), listener.messageRoom, this::dismissStalled);
+    this.bytes = new ClientInput(socket);
+    this.input = new MessageReader(bytes, listener.messageRoom, this::dismissStalled);
     this.output = new MessageWriter(socket.getOutputStream());
   }
 
@@ -164,6 +171,35 @@ final class Connection {
     }
   }
 
+  /**
+   * Closes the socket in the end, since the session may be writing to a client that does not read.
+   */
+  void terminate() {
+    dismiss(
+        new SqlException(
+            SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+    listener
+        .scheduler
+        .after(FAREWELL_TIME)
+        .thenRun(() -> {
+          try {
+            socket.close();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  /** Looks only if one statement has run since the last call, so short ones pay nothing. */
+  void dismissIfClientHasGone() {
+    Login current = login;
+    Activity earlier = lastSeen;
+    lastSeen = current == null ? Activity.NONE : current.session().activity();
+    if (lastSeen.state() == Activity.State.ACTIVE && lastSeen.equals(earlier) && bytes.hasEnded()) {
+      dismiss(new SqlException(SqlState.CONNECTION_FAILURE, "connection to client lost"));
+    }
+  }
+
   private void dismissStalled() {
     dismiss(
         new SqlException(
@@ -203,8 +239,8 @@ final class Connection {
     }
     output.answer('S');
     encrypted = (SSLSocket) tls.getSocketFactory().createSocket(socket, null, true);
-    input =
-        new MessageReader(encrypted.getInputStream(), listener.messageRoom, this::dismissStalled);
+    bytes = new ClientInput(encrypted);
+    input = new MessageReader(bytes, listener.messageRoom, this::dismissStalled);
     output = new MessageWriter(encrypted.getOutputStream());
   }
 
@@ -254,13 +290,17 @@ final class Connection {
             output);
     var proved = new Login(session, verifier, knowledge);
     login = proved;
+    listener.sessions.add(
+        id,
+        new ListedSession(
+            this, socket, session, knowledge.users(), listener.scheduler.epochMillis()));
     dismissIfVoid();
     output.begin('S').string("session_authorization").string(startup.user()).end();
     output.begin('K').int32(id).int32(secret).end();
     return proved;
   }
 
-  private void converse(Session session, StatementCache statements) throws IOException {
+  private void converse(Session session, StatementCache statements) {
     try (Conversation conversation = new Conversation(session, statements, input, output)) {
       conversation.ready();
       while (proceed(conversation.isIdle())) {
@@ -279,13 +319,10 @@ final class Connection {
   }
 
   /** The limit ends with the wait, since a statement such as COPY reads further messages itself. */
-  private Message next(Duration idleLimit) throws IOException {
-    if (idleLimit.isZero()) {
-      return input.next();
-    }
-    socket.setSoTimeout((int) idleLimit.toMillis());
+  private Message next(Duration idleLimit) {
+    bytes.limitWaits(idleLimit);
     Message message = input.next();
-    socket.setSoTimeout(0);
+    bytes.limitWaits(Duration.ZERO);
     return message;
   }
 

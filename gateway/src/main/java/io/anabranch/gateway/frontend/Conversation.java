@@ -124,6 +124,7 @@ final class Conversation implements AutoCloseable {
     inBatch = false;
     justBound = null;
     batch.end();
+    session.rest();
     Settings settings = session.settings();
     if (!settings.equals(reported)) {
       for (Setting setting : Setting.values()) {

@@ -3,6 +3,7 @@ package io.anabranch.gateway.frontend;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.activity.SessionDirectory;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.gateway.limits.MessageRoom;
 import io.anabranch.gateway.session.Services;
@@ -35,6 +36,7 @@ public final class Listener implements AutoCloseable {
    */
   private static final int SPARE_SOCKETS = 256;
 
+  private static final Duration CLIENT_CHECK_GAP = Duration.ofMillis(500);
   private static final Duration USER_CHECK_GAP = Duration.ofSeconds(3);
   private static final Duration HISTORY_CHECK_GAP = Duration.ofSeconds(3);
 
@@ -47,6 +49,7 @@ public final class Listener implements AutoCloseable {
   final Scheduler scheduler;
   final @Nullable SSLContext tls;
   final MessageRoom messageRoom;
+  final SessionDirectory sessions;
   private final Supplier<Services> freshServices;
   private final ServerSocket server;
   private final Map<Integer, Connection> connections =
@@ -66,6 +69,7 @@ public final class Listener implements AutoCloseable {
         new MessageRoom(
             Runtime.getRuntime().maxMemory() / 5, Limits.MESSAGE_WAIT, scheduler::nanos);
     knowledge = freshKnowledge();
+    sessions = knowledge.services().sessions();
     try {
       server = new ServerSocket();
       server.setReuseAddress(true);
@@ -79,6 +83,8 @@ public final class Listener implements AutoCloseable {
     background("sql-listener", this::acceptAll);
     background("sql-users", this::watchUsers);
     background("sql-history", this::watchHistory);
+    background("sql-clients", this::watchClients);
+    background("sql-greetings", this::greetGateways);
   }
 
   public int port() {
@@ -155,10 +161,10 @@ public final class Listener implements AutoCloseable {
   }
 
   private void acceptAll() {
-    for (int count = 0; !server.isClosed(); count++) {
+    while (!server.isClosed()) {
       try {
         Socket socket = server.accept();
-        int id = 1 + Math.floorMod(count, Integer.MAX_VALUE);
+        int id = sessions.newPid();
         if (connections.size() < Limits.CONNECTIONS + SPARE_SOCKETS) {
           background("sql-session", () -> serve(socket, id));
         } else {
@@ -182,6 +188,7 @@ public final class Listener implements AutoCloseable {
       LOG.debug("Lost a SQL connection", e);
     } finally {
       connections.remove(id);
+      sessions.remove(id);
     }
   }
 
@@ -206,6 +213,20 @@ public final class Listener implements AutoCloseable {
     while (!server.isClosed()) {
       knowledge().services().cluster().checkHistory(HISTORY_CHECK_GAP);
       scheduler.sleep(HISTORY_CHECK_GAP);
+    }
+  }
+
+  private void watchClients() {
+    while (!server.isClosed()) {
+      connections.values().forEach(Connection::dismissIfClientHasGone);
+      scheduler.sleep(CLIENT_CHECK_GAP);
+    }
+  }
+
+  private void greetGateways() {
+    while (!server.isClosed()) {
+      sessions.greet();
+      scheduler.sleep(SessionDirectory.GREETING_GAP);
     }
   }
 

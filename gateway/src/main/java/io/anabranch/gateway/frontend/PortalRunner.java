@@ -85,7 +85,8 @@ final class PortalRunner {
     }
     requireUsable(portal.state() == Portal.State.ABORTED ? null : statement);
     try {
-      run(portal, statement, maxRows, description, last);
+      session.observe(
+          statement.parsed().text(), () -> run(portal, statement, maxRows, description, last));
     } catch (RuntimeException | StackOverflowError e) {
       portal.end(Portal.State.FAILED);
       throw e;

@@ -71,6 +71,10 @@ final class Users {
     return Duration.ofNanos(scheduler.nanos() - answeredAtNanos);
   }
 
+  synchronized boolean isAdministrator(String name) {
+    return known.find(name).filter(SqlUsers.SqlUser::administrator).isPresent();
+  }
+
   synchronized boolean isLoaded() {
     return knownVersion > 0;
   }

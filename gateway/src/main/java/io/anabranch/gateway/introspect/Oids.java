@@ -52,6 +52,15 @@ public final class Oids {
     };
   }
 
+  /** Returns the number of the table or index with an id. */
+  static long ofId(long id) {
+    return FIRST + id;
+  }
+
+  static int ofDatabase(String name) {
+    return name.hashCode() >>> 1;
+  }
+
   static long of(IndexId index) {
     return FIRST + index.value();
   }

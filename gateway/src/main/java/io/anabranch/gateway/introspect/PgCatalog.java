@@ -77,6 +77,7 @@ final class PgCatalog {
                   .name("amname", oid -> oid == Oids.HEAP ? "heap" : "btree"))
           .put("pg_database", databases())
           .put("pg_roles", roles())
+          .putAll(SessionViews.VIEWS)
           .put(
               "pg_settings",
               new SystemTable<>(catalog ->
@@ -304,7 +305,7 @@ final class PgCatalog {
 
   private static SystemTable<?> databases() {
     return new SystemTable<>(catalog -> catalog.session.services().databases().names())
-        .number("oid", name -> name.hashCode() >>> 1)
+        .number("oid", Oids::ofDatabase)
         .name("datname", name -> name)
         .fixed("datdba", Oids.OWNER)
         .fixed("encoding", 6)

@@ -49,7 +49,8 @@ public final class SystemFunctions {
               ".*to_ts(vector|query)|ts_.*"));
 
   private static final Pattern WITH_EFFECT =
-      Pattern.compile("pg_(try_)?advisory_.*|setval|set_config|pg_sleep");
+      Pattern.compile(
+          "pg_(try_)?advisory_.*|pg_(cancel|terminate)_backend|setval|set_config|pg_sleep");
 
   private static final Pattern VOID =
       Pattern.compile("pg_advisory_((xact_)?lock|unlock_all)|pg_sleep");
@@ -108,6 +109,29 @@ public final class SystemFunctions {
         1,
         call -> call.arguments().contains(true) ? "{pg_catalog,public}" : "{public}");
     define("pg_backend_pid", INTEGER, List.of(), 0, call -> (long) call.session().id());
+    define(
+        "pg_cancel_backend",
+        BOOLEAN,
+        List.of(INTEGER),
+        1,
+        call ->
+            SessionSurvey.of(call.execution()).stop((int) call.number(0), /* terminates= */ false));
+    define(
+        "pg_terminate_backend",
+        BOOLEAN,
+        List.of(INTEGER),
+        1,
+        call ->
+            SessionSurvey.of(call.execution()).stop((int) call.number(0), /* terminates= */ true));
+    define(
+        "pg_blocking_pids",
+        TEXT,
+        List.of(INTEGER),
+        1,
+        call ->
+            SessionSurvey.of(call.execution()).blockersOf((int) call.number(0)).stream()
+                .map(String::valueOf)
+                .collect(Collectors.joining(",", "{", "}")));
     define("pg_is_in_recovery", BOOLEAN, List.of(), 0, _ -> false);
     define(
         "current_setting",

@@ -19,12 +19,23 @@ import org.jspecify.annotations.Nullable;
  * each column.
  */
 public final class SystemTable<T> implements Relation {
-  private final Function<Catalog, List<T>> objects;
+  private final Source<T> objects;
   private final List<ResultColumn> columns = new ArrayList<>();
   private final List<Function<T, @Nullable Object>> values = new ArrayList<>();
 
+  private record Source<T>(Function<Execution, List<T>> read) {}
+
   SystemTable(Function<Catalog, List<T>> objects) {
+    this(new Source<>(objects.compose(Catalog::of)));
+  }
+
+  private SystemTable(Source<T> objects) {
     this.objects = objects;
+  }
+
+  /** Returns a view of what goes on now. It reads no schema, so it answers while shards do not. */
+  static <T> SystemTable<T> live(Function<Execution, List<T>> objects) {
+    return new SystemTable<>(new Source<>(objects));
   }
 
   /** Returns a catalog of things that Anabranch does not have. */
@@ -94,8 +105,7 @@ public final class SystemTable<T> implements Relation {
             .once(
                 this,
                 Made.class,
-                () ->
-                    new Made(objects.apply(Catalog.of(execution)).stream().map(this::row).toList()))
+                () -> new Made(objects.read().apply(execution).stream().map(this::row).toList()))
             .rows());
   }
 

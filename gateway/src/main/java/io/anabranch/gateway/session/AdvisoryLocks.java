@@ -1,5 +1,6 @@
 package io.anabranch.gateway.session;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
@@ -160,6 +161,14 @@ public final class AdvisoryLocks {
 
   private static Bytes encode(List<Object> key) {
     return Bytes.utf8(key.toString());
+  }
+
+  /** Returns the one or two numbers of a key that a shard has listed. */
+  public static List<Long> decode(String key) {
+    return Splitter.on(", ")
+        .splitToStream(key.substring(1, key.length() - 1))
+        .map(Long::valueOf)
+        .toList();
   }
 
   private boolean lock(Transaction transaction, List<Object> key, Advisory how) {

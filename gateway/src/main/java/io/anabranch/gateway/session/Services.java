@@ -1,6 +1,7 @@
 package io.anabranch.gateway.session;
 
 import io.anabranch.base.Scheduler;
+import io.anabranch.gateway.activity.SessionDirectory;
 import io.anabranch.protocol.client.ClusterClient;
 import io.anabranch.query.run.MemoryBudget;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ public record Services(
     Databases databases,
     SchemaChanges schemaChanges,
     Counters counters,
+    SessionDirectory sessions,
     MemoryBudget memory,
     WriteLatency latency,
     Path scratch,

@@ -1,17 +1,21 @@
 package io.anabranch.gateway.session;
 
+import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
+import io.anabranch.gateway.activity.SlowLog;
 import io.anabranch.gateway.wire.MessageWriter;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.DatabaseClient;
 import io.anabranch.protocol.client.ShardSession;
+import io.anabranch.protocol.control.Activity;
+import io.anabranch.protocol.sql.TransactionId;
 import java.util.List;
 
 /**
- * One client's identity, settings and transaction. Only {@link #cancellation} may be used by
- * another thread.
+ * One client's identity, settings and transaction. Another thread may use only its identity, {@link
+ * #cancellation}, {@link #activity} and {@link #transactions}.
  */
 public final class Session {
   private final Services services;
@@ -25,6 +29,7 @@ public final class Session {
   private final Work work;
   private final Isolation isolation;
   private final AdvisoryLocks advisoryLocks;
+  private volatile Activity activity = Activity.NONE;
 
   public Session(
       Services services,
@@ -82,6 +87,39 @@ public final class Session {
 
   public Cancellation cancellation() {
     return cancellation;
+  }
+
+  public Activity activity() {
+    return activity;
+  }
+
+  public List<TransactionId> transactions() {
+    return shards.transactions();
+  }
+
+  /** Runs a statement in the sight of the views of sessions, and of the log of slow ones. */
+  public void observe(String statement, Runnable run) {
+    Scheduler clock = services.scheduler();
+    activity = activity.running(statement, clock.epochMillis());
+    long start = clock.nanos();
+    try {
+      run.run();
+    } finally {
+      SlowLog.note(id, user, databaseName, statement, clock.nanos() - start);
+    }
+  }
+
+  /** Shows the session as waiting for its client. */
+  public void rest() {
+    Activity.State state =
+        switch (work.status()) {
+          case IDLE -> Activity.State.IDLE;
+          case IN_BLOCK -> Activity.State.IN_TRANSACTION;
+          case FAILED -> Activity.State.ABORTED;
+        };
+    activity =
+        activity.waiting(
+            state, settings().get(Setting.APPLICATION_NAME), services.scheduler().epochMillis());
   }
 
   public AdvisoryLocks advisoryLocks() {

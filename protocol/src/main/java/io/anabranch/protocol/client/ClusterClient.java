@@ -12,6 +12,7 @@ import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests.IsLossAccepted;
 import io.anabranch.protocol.ShardRequests.Notice;
 import io.anabranch.protocol.ShardRequests.ReadNotice;
+import io.anabranch.protocol.sql.LockRequests;
 import io.anabranch.protocol.sql.StatementRequests.AwaitDrain;
 import io.anabranch.protocol.sql.StatementRequests.ReadSeen;
 import io.anabranch.protocol.sql.StatementRequests.Seen;
@@ -27,6 +28,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** A gateway's way into one cluster's shards. Any thread may use it, and its methods block. */
 public final class ClusterClient {
@@ -38,6 +40,7 @@ public final class ClusterClient {
 
   private static final Duration CONSENT_PATIENCE = Duration.ofSeconds(2);
 
+  private static final Duration LOCKS_PATIENCE = Duration.ofSeconds(3);
   private static final int DATABASES_CACHED = 1024;
 
   /** Well within the ten minutes for which a shard remembers outcomes. */
@@ -112,6 +115,15 @@ public final class ClusterClient {
   /** Returns the version of {@link #notice}, which costs the shards far less than its content. */
   public long noticeVersion() {
     return askAny(new ReadNotice(/* withContent= */ false)).version();
+  }
+
+  /** Returns the locks of those shards that answer in time. */
+  public List<LockRequests.Locks> locks() {
+    return scheduler.await(
+        Futures.successes(
+            IntStream.range(0, shardCount())
+                .mapToObj(shard -> router.call(shard, new LockRequests.ListLocks(), LOCKS_PATIENCE))
+                .toList()));
   }
 
   /** Returns the first answer of several shards, or the first error that one of them raises. */

@@ -33,8 +33,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +56,8 @@ public final class ShardSession {
   private final DatabaseClient database;
   private final Cancellation cancellation;
   private final EarlierWriters earlierWriters;
-  private final List<TransactionId> open = new ArrayList<>(1);
+  private final List<TransactionId> open = new CopyOnWriteArrayList<>();
+  private volatile @Nullable TransactionId lastAutocommit;
   private @Nullable Duration lockTimeout;
   private SortedMap<Integer, Long> lastCommit = Collections.emptySortedMap();
 
@@ -202,6 +205,11 @@ public final class ShardSession {
     return new Transaction(this, id);
   }
 
+  /** Returns the transactions that may hold or await locks for it. Any thread. */
+  public List<TransactionId> transactions() {
+    return Stream.concat(open.stream(), Stream.ofNullable(lastAutocommit)).toList();
+  }
+
   /** Fails the running statement with 57014, and later ones until {@link #clearCancel}. */
   public void cancel() {
     cancellation.request();
@@ -245,6 +253,7 @@ public final class ShardSession {
   private Result autocommit(Plan plan, int shard, Arguments arguments) {
     Seen seen = cluster.seen(shard, cancellation::await);
     TransactionId id = cluster.slots().take();
+    lastAutocommit = id;
     Answer answer = awaitAutocommit(id, shard, statement(plan, arguments, id), seen);
     if (answer.large()) {
       cluster.awaitDrain(shard, id);

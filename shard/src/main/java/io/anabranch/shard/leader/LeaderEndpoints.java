@@ -17,6 +17,7 @@ import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.ShardRequests.Position;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.sql.CommitRequests;
+import io.anabranch.protocol.sql.LockRequests;
 import io.anabranch.protocol.sql.StampRequests;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.exec.Cursors;
@@ -28,6 +29,7 @@ import io.anabranch.shard.term.Agreement;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.shard.term.Term;
+import io.anabranch.shard.txn.LockListing;
 import io.anabranch.store.StoreException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -76,6 +78,10 @@ public final class LeaderEndpoints {
   }
 
   private void serveGateways(Set<NodeKind> gateways) {
+    serveAtOnce(
+        LockRequests.ListLocks.class,
+        gateways,
+        (leader, _) -> new LockRequests.Locks(shard.shard(), LockListing.of(leader.transactions)));
     serve(
         StatementRequests.Query.class,
         gateways,

@@ -7,6 +7,7 @@ import io.anabranch.catalog.Catalog;
 import io.anabranch.catalog.CatalogSettings;
 import io.anabranch.catalog.service.Member;
 import io.anabranch.catalog.service.Token;
+import io.anabranch.gateway.activity.SessionDirectory;
 import io.anabranch.gateway.frontend.SqlConnection;
 import io.anabranch.gateway.session.Counters;
 import io.anabranch.gateway.session.Databases;
@@ -171,6 +172,7 @@ public final class Cluster implements AutoCloseable {
                 new Databases(client, branches),
                 new SchemaChanges(transport, process, topology.catalog()),
                 new Counters(client, process),
+                new SessionDirectory(transport, process, List.of()),
                 new MemoryBudget(64 << 20),
                 new WriteLatency(process),
                 world.folder(),
