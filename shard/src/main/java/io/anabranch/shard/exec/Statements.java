@@ -3,6 +3,7 @@ package io.anabranch.shard.exec;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.StatementRequests;
@@ -67,6 +68,10 @@ public final class Statements {
     if (term.state().mayHaveForgotten(id, request.seen().logIndex())) {
       return CompletableFuture.completedFuture(
           answer(new Reply.Forgotten(), StatementRequests.NO_POSITION));
+    }
+    if (request.repeated() && transactions.isFull()) {
+      // An error would say that it never commits, and an earlier copy may yet arrive.
+      throw new CallException.NotDelivered("it has its limit of open transactions");
     }
     ShardTransaction transaction = transactions.begin(id, request.statement().database(), true);
     transaction.answers().noteRepeated(request.repeated());

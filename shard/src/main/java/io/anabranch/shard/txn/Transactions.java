@@ -143,12 +143,16 @@ public final class Transactions {
   }
 
   public ShardTransaction begin(TransactionId id, DatabaseId database, boolean autocommit) {
-    if (all.size() >= MAX_OPEN) {
+    if (isFull()) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,
           "shard " + term.shard().shard() + " has its limit of " + MAX_OPEN + " open transactions");
     }
     return add(id, database, autocommit);
+  }
+
+  public boolean isFull() {
+    return all.size() >= MAX_OPEN;
   }
 
   /** Begins the transaction of a step that may be its first here, unless it has come and gone. */

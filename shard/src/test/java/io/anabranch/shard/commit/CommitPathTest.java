@@ -10,6 +10,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.net.CallException;
 import io.anabranch.net.Mark;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -22,9 +23,12 @@ import io.anabranch.protocol.sql.CommitRequests.Commit;
 import io.anabranch.protocol.sql.CommitRequests.Conclude;
 import io.anabranch.protocol.sql.CommitRequests.Turn;
 import io.anabranch.protocol.sql.CommitRequests.Vote;
+import io.anabranch.protocol.sql.StatementRequests.Autocommit;
 import io.anabranch.protocol.sql.StatementRequests.Seen;
+import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.exec.Statements;
 import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.term.PeerRequests;
@@ -119,6 +123,25 @@ class CommitPathTest {
     shard.store().close();
     storage.close();
     loop.close();
+  }
+
+  @Test
+  @SuppressWarnings("NullAway") // The statement never runs.
+  void aFullShardGivesNoErrorToAStatementWhoseEarlierCopyMayStillCommit() {
+    run(() -> {
+      for (int slot = 2; !transactions.isFull(); slot++) {
+        transactions.begin(id(slot), DatabaseId.PRODUCTION, false);
+      }
+      var cuts = new Cuts(term);
+      var statements = new Statements(term, transactions, null, null, cuts, null);
+      var statement = new Statement(DatabaseId.PRODUCTION, 0, null, null, null, List.of());
+      assertThatThrownBy(() ->
+              statements.autocommit(new Autocommit(id(99_999), statement, cuts.seen(), false)))
+          .isInstanceOf(SqlException.class);
+      assertThatThrownBy(
+              () -> statements.autocommit(new Autocommit(id(99_999), statement, cuts.seen(), true)))
+          .isInstanceOf(CallException.NotDelivered.class);
+    });
   }
 
   @Test
