@@ -58,3 +58,13 @@ COPY c (k, t) FROM STDIN (HEADER MATCH);
 \.
 COPY c TO STDOUT (HEADER MATCH);
 SELECT k, t FROM c WHERE k > 30;
+CREATE TABLE labelled (k int PRIMARY KEY, tags text[], ns smallint[]);
+COPY labelled FROM STDIN;
+1	{"a b","c\\\\d",NULL,"e\tf"}	{1,2}
+2	{}	\N
+\.
+COPY labelled FROM STDIN (FORMAT csv);
+3,"{""x,y"",z}",{3}
+\.
+COPY (SELECT * FROM labelled ORDER BY k) TO STDOUT;
+COPY (SELECT * FROM labelled ORDER BY k) TO STDOUT (FORMAT csv);

@@ -3,6 +3,7 @@ package io.anabranch.model;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Layout;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.DateTimes;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Interval;
@@ -34,7 +35,11 @@ public final class RandomValues {
                       .withNewLabel(1, "medium")
                       .withNewLabel(0, "")
                       .asType(),
-                  new Type(Kind.TIMESTAMP, 2, -1)))
+                  new Type(Kind.TIMESTAMP, 2, -1),
+                  Type.INTEGER.array(),
+                  Type.NUMERIC.array(),
+                  new Type(Kind.CHAR, 3, -1).array(),
+                  Type.TEXT.array()))
           .toList();
 
   private static final int[] LETTERS = {1, 2, ' ', '"', '\\', 'a', 'b', 0xE9, 0xFFFD, 0x1F600};
@@ -93,6 +98,10 @@ public final class RandomValues {
           }
           case UUID -> new UUID(bits(64), bits(64));
           case JSONB -> json(2);
+          case ARRAY ->
+              new ArrayValue(
+                  Stream.generate(() -> valueOrNull(type.scalar())).limit(below(4)).toList(),
+                  below(8) == 0 ? below(600) - 300 : 1);
           case ENUM -> oneOf(type.asEnum().labels());
           case INTERVAL -> new Interval((int) bits(8), (int) bits(8), bits(45));
         };

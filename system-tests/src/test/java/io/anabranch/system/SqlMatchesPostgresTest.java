@@ -45,6 +45,7 @@ class SqlMatchesPostgresTest {
         "joins",
         "windows",
         "joined-writes",
+        "arrays",
         "billing"
       })
   void scripts(String name) throws IOException, SQLException {
@@ -140,6 +141,14 @@ class SqlMatchesPostgresTest {
                 RandomDraws.SET_UP.stream(),
                 Stream.generate(random::next).limit(600).flatMap(List::stream))
             .toList());
+  }
+
+  @ParameterizedTest
+  @MethodSource("querySeeds")
+  void randomArrays(int seed) throws SQLException {
+    var random = new RandomArrays(seed);
+    compare(
+        Stream.concat(random.setUp().stream(), Stream.generate(random::next).limit(300)).toList());
   }
 
   static IntStream querySeeds() {

@@ -75,7 +75,7 @@ public record RowIdentity(
   static boolean hasEqualForms(Type type) {
     return switch (type.kind()) {
       case NUMERIC, CHAR -> type.length() < 0;
-      case REAL, DOUBLE, INTERVAL, JSONB -> true;
+      case REAL, DOUBLE, INTERVAL, JSONB, ARRAY -> true;
       default -> false;
     };
   }

@@ -216,12 +216,10 @@ final class Conversation implements AutoCloseable {
   private void parse(Message message) {
     String name = message.string();
     String text = message.string();
-    List<@Nullable ParameterType> named = new ArrayList<>();
+
     List<@Nullable Type> declared = new ArrayList<>();
     for (int count = message.int16(); count > 0; count--) {
-      ParameterType type = ParameterType.ofOid(message.int32());
-      named.add(type);
-      declared.add(type == null ? null : type.element());
+      declared.add(SentParameters.declaredType(message.int32()));
     }
     message.expectEnd();
     // Only the session that brings a statement in is charged for its memory.
@@ -234,24 +232,18 @@ final class Conversation implements AutoCloseable {
           if (shared != null) {
             runner.requireUsable(shared);
           }
-          return new PreparedStatement(shared, named, parameterTypes(shared, named));
+          return new PreparedStatement(shared, declared, parameterTypes(shared, declared));
         });
     output.empty('1');
   }
 
-  private List<ParameterType> parameterTypes(
-      @Nullable SharedStatement shared, List<@Nullable ParameterType> declared) {
+  private List<Type> parameterTypes(
+      @Nullable SharedStatement shared, List<@Nullable Type> declared) {
     Planned plan = shared != null && shared.isPlanned() ? shared.plan(session) : null;
-    List<ParameterType> types = new ArrayList<>();
+    List<Type> types = new ArrayList<>();
     for (int i = 0; i < (shared == null ? declared : shared.declaredTypes()).size(); i++) {
-      ParameterType used =
-          plan == null
-              ? new ParameterType(Type.TEXT, false)
-              : new ParameterType(plan.parameterTypes().get(i), plan.arrayParameters().contains(i));
-      ParameterType sent =
-          Objects.requireNonNullElse(i < declared.size() ? declared.get(i) : null, used);
-      sent.requireUsableAs(used);
-      types.add(sent);
+      Type used = plan == null ? Type.TEXT : plan.parameterTypes().get(i);
+      types.add(Objects.requireNonNullElse(i < declared.size() ? declared.get(i) : null, used));
     }
     return types;
   }
@@ -320,7 +312,7 @@ final class Conversation implements AutoCloseable {
   private void describeStatement(PreparedStatement statement) {
     requireDescribable(statement);
     refreshFor(statement.shared);
-    List<ParameterType> types =
+    List<Type> types =
         statement.describeParameters(parameterTypes(statement.shared, statement.declared));
     output.begin('t').int16(types.size());
     types.forEach(type -> output.int32(type.oid()));

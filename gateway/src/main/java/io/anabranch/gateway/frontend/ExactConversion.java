@@ -20,10 +20,10 @@ record ExactConversion(Evaluator value, Evaluator isExact) {
   static ExactConversion of(Type from, Type to) {
     Expr value = new Expr.Parameter(from, 0);
     Type type = to.unlimited();
-    boolean sameKind = from.kind() == type.kind();
+    boolean sameKind = from.kind() == type.kind() && from.scalar().kind() == type.scalar().kind();
     Expr converted = sameKind ? value : cast(value, type);
     Expr exact =
-        sameKind || type.isText()
+        sameKind || type.isText() || (from.isArray() && type.scalar().isText())
             ? Exprs.TRUE
             : new Expr.Not(
                 Typing.compare(Expr.Comparison.DISTINCT, cast(converted, from.unlimited()), value));
@@ -42,7 +42,7 @@ record ExactConversion(Evaluator value, Evaluator isExact) {
 
   private static Expr cast(Expr value, Type type) {
     return Typing.cast(
-        Casts.allowed(value.type().kind(), type.kind(), Casts.Context.EXPLICIT)
+        Casts.allowed(value.type(), type, Casts.Context.EXPLICIT)
             ? value
             : Typing.cast(value, Type.TEXT),
         type);

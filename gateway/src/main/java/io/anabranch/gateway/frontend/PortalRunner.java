@@ -16,7 +16,6 @@ import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Zone;
 import io.anabranch.query.bind.ResultColumn;
-import io.anabranch.query.run.CatalogType;
 import io.anabranch.query.run.RowSource;
 import io.anabranch.sql.syntax.Copy;
 import io.anabranch.sql.syntax.Ddl;
@@ -139,10 +138,10 @@ final class PortalRunner {
           .string(column.name())
           .int32(origin == null ? 0 : (int) Oids.of(origin.table()))
           .int16(origin == null ? 0 : origin.number());
-      CatalogType shown = column.catalogType();
+
       output
-          .int32(shown == null ? column.type().oid() : shown.oid())
-          .int16(shown == null ? column.type().size() : shown.size())
+          .int32(column.type().oid())
+          .int16(column.type().size())
           .int32(column.type().typmod())
           .int16(formats.isBinary(i) ? 1 : 0);
     }
@@ -296,17 +295,11 @@ final class PortalRunner {
             value == null
                 ? null
                 : formats.isBinary(i)
-                    ? binary(columns.get(i), value, zone)
+                    ? BinaryFormat.format(columns.get(i).type(), value)
                     : TextFormat.format(type, value, zone).getBytes(StandardCharsets.UTF_8));
       }
       output.end();
     }
     return sent;
-  }
-
-  private static byte[] binary(ResultColumn column, Object value, Zone zone) {
-    return column.catalogType() instanceof CatalogType.Array array
-        ? BinaryArrays.format(array, (String) value, zone)
-        : BinaryFormat.format(column.type(), value);
   }
 }

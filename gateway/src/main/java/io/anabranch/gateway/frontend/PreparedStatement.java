@@ -1,6 +1,7 @@
 package io.anabranch.gateway.frontend;
 
 import io.anabranch.gateway.plan.Planned;
+import io.anabranch.model.type.Type;
 import io.anabranch.query.bind.Positions;
 import io.anabranch.query.bind.ResultColumn;
 import java.util.List;
@@ -16,10 +17,10 @@ final class PreparedStatement {
   final @Nullable SharedStatement shared;
 
   /** The types in which the client encodes binary parameters. */
-  List<ParameterType> parameterTypes;
+  List<Type> parameterTypes;
 
   /** The types that the client named itself, with null for the others. */
-  final List<@Nullable ParameterType> declared;
+  final List<@Nullable Type> declared;
 
   final Reshaper reshaper = new Reshaper();
 
@@ -27,9 +28,7 @@ final class PreparedStatement {
   private @Nullable List<ResultColumn> described;
 
   PreparedStatement(
-      @Nullable SharedStatement shared,
-      List<@Nullable ParameterType> declared,
-      List<ParameterType> parameterTypes) {
+      @Nullable SharedStatement shared, List<@Nullable Type> declared, List<Type> parameterTypes) {
     this.declared = declared;
     this.shared = shared;
     this.parameterTypes = parameterTypes;
@@ -44,7 +43,7 @@ final class PreparedStatement {
     return parametersDescribed;
   }
 
-  List<ParameterType> describeParameters(List<ParameterType> planned) {
+  List<Type> describeParameters(List<Type> planned) {
     if (!parametersDescribed) {
       parameterTypes = planned;
     }

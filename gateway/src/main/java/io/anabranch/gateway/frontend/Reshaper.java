@@ -40,8 +40,12 @@ final class Reshaper {
   static List<ResultColumn> withEnumsAsText(List<ResultColumn> described) {
     return described.stream()
         .map(column ->
-            column.type().isEnum()
-                ? new ResultColumn(column.name(), Type.TEXT, column.origin(), null, column.place())
+            column.type().scalar().isEnum()
+                ? new ResultColumn(
+                    column.name(),
+                    column.type().isArray() ? Type.TEXT.array() : Type.TEXT,
+                    column.origin(),
+                    column.place())
                 : column)
         .toList();
   }

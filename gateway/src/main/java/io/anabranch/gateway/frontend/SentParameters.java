@@ -1,13 +1,17 @@
 package io.anabranch.gateway.frontend;
 
-import com.google.common.collect.Maps;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.limits.Limits;
 import io.anabranch.gateway.plan.ParameterUses.Use;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.wire.OutdatedStatement;
 import io.anabranch.model.expr.Environment;
+import io.anabranch.model.type.ArrayText;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.BinaryFormat;
+import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Texts;
 import io.anabranch.model.type.Type;
@@ -17,7 +21,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +34,11 @@ final class SentParameters {
 
   private final List<byte @Nullable []> encoded;
   private final Formats formats;
-  private final List<ParameterType> sentTypes;
+  private final List<Type> sentTypes;
   private final boolean described;
   private final Zone zone;
   private final Environment environment;
-  private @Nullable Map<Integer, SentArray> arrays;
+
   private @Nullable Decoded decoded;
 
   SentParameters(
@@ -51,6 +54,18 @@ final class SentParameters {
     this.environment = session.work().environment();
   }
 
+  /**
+   * Returns null if the client leaves the type to be inferred. An enum is inferred too, since the
+   * statement may outlive this version of it.
+   */
+  static @Nullable Type declaredType(int oid) {
+    if (oid == 0 || oid == Type.UNKNOWN.oid() || oid >= EnumType.FIRST_OID) {
+      return null;
+    }
+    return Type.ofOid(oid)
+        .orElseThrow(() -> SqlException.unsupported("a parameter of the type with OID " + oid));
+  }
+
   /** Returns whether the client may have gone by a type that it did not name itself. */
   boolean anyTyped() {
     return !encoded.isEmpty() && (described || formats.codes().contains(true));
@@ -63,10 +78,10 @@ final class SentParameters {
   Optional<List<@Nullable Type>> typesToKeep(Planned plan, List<@Nullable Type> declared) {
     List<@Nullable Type> types = null;
     for (int i = 0; i < encoded.size(); i++) {
-      Type sent = sentTypes.get(i).element();
+      Type sent = sentTypes.get(i);
       Type wanted = plan.parameterTypes().get(i);
       if (!sent.equals(wanted)
-          && isMeantAsSent(plan, i)
+          && isMeantAsSent(encoded.get(i), formats.isBinary(i), i)
           && !losesMeaning(sent, wanted, plan.parameterUses().get(i))) {
         types = types == null ? new ArrayList<>(declared) : types;
         types.set(i, sent);
@@ -82,16 +97,7 @@ final class SentParameters {
       Object[] values = new Object[types.size()];
       for (int i = 0; i < values.length; i++) {
         Use use = plan.parameterUses().get(i);
-        if (!plan.arrayParameters().contains(i)) {
-          values[i] = decode(encoded.get(i), formats.isBinary(i), i, types.get(i), use);
-        } else if (encoded.get(i) != null) {
-          SentArray array = Objects.requireNonNull(arrays(plan).get(i));
-          List<@Nullable Object> elements = new ArrayList<>();
-          for (byte[] element : array.elements()) {
-            elements.add(decode(element, array.binary(), i, types.get(i), use));
-          }
-          values[i] = elements;
-        }
+        values[i] = decode(encoded.get(i), formats.isBinary(i), i, types.get(i), use);
       }
       decoded = new Decoded(types, Arrays.asList(values));
     }
@@ -101,14 +107,26 @@ final class SentParameters {
   /** Checks the parameters of a statement that has no plan against their declared types. */
   void requireWellFormed() {
     for (int i = 0; i < encoded.size(); i++) {
-      var _ =
-          decode(encoded.get(i), formats.isBinary(i), i, sentTypes.get(i).element(), Use.PASSED_ON);
+      var _ = decode(encoded.get(i), formats.isBinary(i), i, sentTypes.get(i), Use.PASSED_ON);
     }
   }
 
   /** Returns the length of each array parameter that is not NULL. */
   Map<Integer, Integer> arrayLengths(Planned plan) {
-    return Maps.transformValues(arrays(plan), array -> array.elements().size());
+    Map<Integer, Integer> lengths = new HashMap<>();
+    for (int i : plan.arrayParameters()) {
+      Object value = values(plan).get(i);
+      if ((value instanceof String text ? ArrayText.parse(text) : value)
+          instanceof ArrayValue array) {
+        if (array.size() > Limits.ARRAY_ELEMENTS) {
+          throw new SqlException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "an array in = ANY has more than " + Limits.ARRAY_ELEMENTS + " elements");
+        }
+        lengths.put(i, array.size());
+      }
+    }
+    return lengths;
   }
 
   long bytes() {
@@ -122,29 +140,6 @@ final class SentParameters {
   /** Frees the decoded values, which no budget counts, of a portal that may wait for long. */
   void forgetValues() {
     decoded = null;
-    arrays = null;
-  }
-
-  private Map<Integer, SentArray> arrays(Planned plan) {
-    if (arrays == null) {
-      Map<Integer, SentArray> split = new HashMap<>();
-      for (int i : plan.arrayParameters()) {
-        byte[] raw = encoded.get(i);
-        if (raw != null) {
-          split.put(i, SentArray.split(raw, formats.isBinary(i), sentTypes.get(i)));
-        }
-      }
-      arrays = split;
-    }
-    return arrays;
-  }
-
-  private boolean isMeantAsSent(Planned plan, int parameter) {
-    SentArray array = arrays(plan).get(parameter);
-    return array == null
-        ? isMeantAsSent(encoded.get(parameter), formats.isBinary(parameter), parameter)
-        : array.elements().stream()
-            .allMatch(element -> isMeantAsSent(element, array.binary(), parameter));
   }
 
   /**
@@ -152,7 +147,7 @@ final class SentParameters {
    * number for a column that has been widened since. An enum has no meaning beside its text.
    */
   private boolean isMeantAsSent(byte @Nullable [] raw, boolean binary, int parameter) {
-    if (sentTypes.get(parameter).element().isEnum() || !(binary || described)) {
+    if (sentTypes.get(parameter).scalar().isEnum() || !(binary || described)) {
       return false;
     }
     try {
@@ -164,7 +159,7 @@ final class SentParameters {
   }
 
   private @Nullable Object asSent(byte @Nullable [] raw, boolean binary, int parameter) {
-    Type sent = sentTypes.get(parameter).element();
+    Type sent = sentTypes.get(parameter);
     return raw == null
         ? null
         : binary && !sent.isEnum() ? BinaryFormat.parse(sent, raw) : parse(sent, raw);
@@ -182,17 +177,19 @@ final class SentParameters {
     if (!binary && !described) {
       return parse(wanted, raw);
     }
-    Type sent = sentTypes.get(parameter).element();
+    Type sent = sentTypes.get(parameter);
     if (sent.equals(wanted)) {
       return asSent(raw, binary, parameter);
     }
-    boolean converts = !sent.isText() && isMeantAsSent(raw, binary, parameter);
-    if ((converts || sent.isEnum()) && losesMeaning(sent, wanted, use)) {
+    boolean converts = !sent.scalar().isText() && isMeantAsSent(raw, binary, parameter);
+    if ((converts || sent.scalar().isEnum()) && losesMeaning(sent, wanted, use)) {
       throw outdated(parameter, "as a text it would give another answer");
     }
     // The binary form of a text or an enum is its text.
     if (!converts) {
-      return parse(wanted, raw);
+      return binary && sent.isArray()
+          ? TextFormat.parse(wanted, textOfArray(sent, raw), zone)
+          : parse(wanted, raw);
     }
     Object converted;
     try {
@@ -202,14 +199,22 @@ final class SentParameters {
       throw outdated(parameter, "its value is no " + wanted.sqlName());
     }
     // The client may mean the text 02134 or the number 2134, whose rows now hold another text.
-    if (!binary && wanted.isText() && !parse(wanted, raw).equals(converted)) {
+    if (!binary && wanted.scalar().isText() && !parse(wanted, raw).equals(converted)) {
       throw outdated(parameter, "it is another text if it is read as that");
     }
     return converted;
   }
 
+  private String textOfArray(Type sent, byte[] binary) {
+    Type texts = sent.scalar().isEnum() ? Type.TEXT.array() : sent;
+    return TextFormat.format(texts, BinaryFormat.parse(texts, binary), zone);
+  }
+
   /** Texts have another order, and equal values such as 1.5 and 1.50 have unequal texts. */
   private static boolean losesMeaning(Type sent, Type wanted, Use use) {
+    if (sent.isArray() && wanted.isArray()) {
+      return losesMeaning(sent.scalar(), wanted.scalar(), use);
+    }
     if (sent.isText() || !wanted.isText()) {
       return false;
     }
@@ -227,6 +232,6 @@ final class SentParameters {
   private SqlException outdated(int parameter, String problem) {
     return OutdatedStatement.error(
         "Parameter $%d was described as %s, and %s."
-            .formatted(parameter + 1, sentTypes.get(parameter).element().sqlName(), problem));
+            .formatted(parameter + 1, sentTypes.get(parameter).sqlName(), problem));
   }
 }

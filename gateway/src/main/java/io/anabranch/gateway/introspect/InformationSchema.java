@@ -71,7 +71,10 @@ final class InformationSchema {
         .text("is_nullable", row -> yesOrNo(!column.apply(row).notNull()))
         .text(
             "data_type",
-            row -> type.apply(row).isEnum() ? "USER-DEFINED" : type.apply(row).kind().sqlName())
+            row ->
+                type.apply(row).isEnum()
+                    ? "USER-DEFINED"
+                    : type.apply(row).isArray() ? "ARRAY" : type.apply(row).kind().sqlName())
         .number(
             "character_maximum_length",
             row -> type.apply(row).isText() ? given(type.apply(row).length()) : null)
@@ -90,12 +93,7 @@ final class InformationSchema {
         .nulls("interval_type interval_precision character_set_name collation_name domain_name")
         .text("udt_catalog", In::database)
         .text("udt_schema", row -> type.apply(row).isEnum() ? "public" : "pg_catalog")
-        .text(
-            "udt_name",
-            row ->
-                type.apply(row).isEnum()
-                    ? type.apply(row).asEnum().name()
-                    : type.apply(row).kind().catalogName())
+        .text("udt_name", row -> type.apply(row).catalogName())
         .text("is_identity", row -> yesOrNo(!row.object().identity().isEmpty()))
         .text(
             "identity_generation",

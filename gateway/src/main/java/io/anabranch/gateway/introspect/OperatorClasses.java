@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 final class OperatorClasses {
   private static final int FIRST_OID = 10_000;
   private static final int ANY_ENUM = 3500;
+  private static final OperatorClass OF_ARRAYS = new OperatorClass(2277, "array_ops");
 
   private record OperatorClass(int type, String name) {}
 
@@ -20,7 +21,7 @@ final class OperatorClasses {
     return new SystemTable<>(_ ->
         Stream.concat(
                 Type.builtIn().stream().map(OperatorClasses::of),
-                Stream.of(new OperatorClass(ANY_ENUM, "enum_ops")))
+                Stream.of(OF_ARRAYS, new OperatorClass(ANY_ENUM, "enum_ops")))
             .distinct()
             .toList())
         .number("oid", row -> FIRST_OID + row.type())
@@ -32,6 +33,9 @@ final class OperatorClasses {
   }
 
   private static OperatorClass of(Type type) {
+    if (type.isArray()) {
+      return OF_ARRAYS;
+    }
     if (type.isEnum()) {
       return new OperatorClass(ANY_ENUM, "enum_ops");
     }

@@ -5,8 +5,6 @@ import io.anabranch.gateway.session.Setting;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
-import io.anabranch.query.run.ArrayText;
-import io.anabranch.query.run.CatalogType;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.List;
 import java.util.Locale;
@@ -19,14 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The tables of pg_catalog, with the columns that psql, drivers and migration tools read. */
 final class PgCatalog {
-  static final List<Type> TYPES = Type.builtIn();
-
-  /** A row of pg_type. Drivers ask for the length of type "name", which no column can have. */
-  private record TypeRow(long oid, String name, int size, String category) {
-    boolean isEnum() {
-      return category.equals("E");
-    }
-  }
+  private static final Type TEXTS = Type.TEXT.array();
 
   /** A row of pg_enum. */
   private record LabelRow(EnumType type, int index) {}
@@ -69,7 +60,7 @@ final class PgCatalog {
                   .number("oid", Oids::ofNamespace)
                   .name("nspname", name -> name)
                   .fixed("nspowner", Oids.OWNER)
-                  .nulls("nspacl"))
+                  .nulls("nspacl", TEXTS))
           .put(
               "pg_am",
               new SystemTable<>(_ -> List.of(Oids.HEAP, Oids.BTREE))
@@ -138,7 +129,8 @@ final class PgCatalog {
         .fixed(
             "relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition relisshared",
             false)
-        .nulls("relacl reloptions relpartbound");
+        .nulls("relacl reloptions", TEXTS)
+        .nulls("relpartbound");
   }
 
   private static boolean hasIndex(Table table) {
@@ -159,11 +151,12 @@ final class PgCatalog {
         .text("attgenerated", attribute -> attribute.column().generated() == null ? "" : "s")
         .fixed("attisdropped", false)
         .fixed("attislocal", true)
-        .fixed("attndims attcollation attinhcount", 0)
+        .number("attndims", attribute -> attribute.column().type().isArray() ? 1 : 0)
+        .fixed("attcollation attinhcount", 0)
         .fixed("attstattarget", -1)
         .fixed("attstorage", "p")
         .fixed("attcompression", "")
-        .nulls("attacl attoptions attfdwoptions");
+        .nulls("attacl attoptions attfdwoptions", TEXTS);
   }
 
   private static SystemTable<?> defaults() {
@@ -183,25 +176,19 @@ final class PgCatalog {
         .number("indnkeyatts", key -> key.index().parts().size())
         .flag("indisunique", key -> key.index().unique())
         .flag("indisprimary", Catalog.Key::primary)
-        .text(
-            "indkey",
-            CatalogType.Array.INT2VECTOR,
-            key -> vector(key.attributes().stream().map(key::columnNumber)))
-        .text(
+        .numbers("indkey", Type.INT2VECTOR, key -> key.attributes().stream().map(key::columnNumber))
+        .numbers(
             "indclass",
-            CatalogType.Array.OIDVECTOR,
+            Type.OIDVECTOR,
             key ->
-                vector(
-                    key.index().parts().stream()
-                        .map(part -> OperatorClasses.oid(part.value().type()))))
+                key.index().parts().stream().map(part -> OperatorClasses.oid(part.value().type())))
         .text("indexprs", PgCatalog::indexExpressions)
-        .text(
+        .numbers(
             "indoption",
-            CatalogType.Array.INT2VECTOR,
+            Type.INT2VECTOR,
             key ->
-                vector(
-                    key.index().parts().stream()
-                        .map(part -> (part.descending() ? 1 : 0) + (part.nullsFirst() ? 2 : 0))))
+                key.index().parts().stream()
+                    .map(part -> (part.descending() ? 1 : 0) + (part.nullsFirst() ? 2 : 0)))
         .text(
             "indpred",
             key ->
@@ -229,51 +216,38 @@ final class PgCatalog {
         .text("contype", constraint -> constraint.kind().substring(0, 1).toLowerCase(Locale.ROOT))
         .number("conrelid", constraint -> Oids.of(constraint.table().id()))
         .number("conindid", constraint -> constraint.isCheck() ? 0 : constraint.oid())
-        .text(
-            "conkey",
-            CatalogType.Array.SMALLINTS,
-            constraint -> ArrayText.format(constraint.columnNumbers()))
+        .numbers("conkey", Type.SMALLINT.array(), constraint -> constraint.columnNumbers().stream())
         .fixed("condeferrable condeferred", false)
         .flag("convalidated", Catalog.Constraint::valid)
         .fixed("conislocal", true)
         .fixed("contypid conparentid confrelid", 0)
         .fixed("confupdtype confdeltype confmatchtype", " ")
-        .text("confkey", CatalogType.Array.SMALLINTS, _ -> null);
+        .nulls("confkey", Type.SMALLINT.array());
   }
 
   private static SystemTable<?> types() {
-    List<TypeRow> rows =
-        Stream.concat(
-                TYPES.stream()
-                    .map(type ->
-                        new TypeRow(
-                            type.oid(), type.kind().catalogName(), type.size(), category(type))),
-                Stream.of(new TypeRow(19, "name", 64, "S")))
-            .toList();
     return new SystemTable<>(catalog ->
-        Stream.concat(
-                rows.stream(),
-                catalog.schema().types().stream()
-                    .map(type ->
-                        new TypeRow(
-                            type.oid(),
-                            type.name(),
-                            type.asType().size(),
-                            category(type.asType()))))
+        Stream.concat(Type.predefined(), catalog.schema().types().stream().map(EnumType::asType))
             .toList())
-        .number("oid", TypeRow::oid)
-        .name("typname", TypeRow::name)
+        .number("oid", Type::oid)
+        .name("typname", Type::catalogName)
         .number("typnamespace", type -> type.isEnum() ? Oids.PUBLIC : Oids.PG_CATALOG)
         .fixed("typowner", Oids.OWNER)
-        .number("typlen", TypeRow::size)
-        .text("typcategory", TypeRow::category)
-        .text("typinput", type -> type.isEnum() ? "enum_in" : type.name() + "in")
+        .number("typlen", Type::size)
+        .text("typcategory", PgCatalog::category)
+        .text(
+            "typinput",
+            type ->
+                type.isEnum() ? "enum_in" : type.isArray() ? "array_in" : type.catalogName() + "in")
         .text("typtype", type -> type.isEnum() ? "e" : "b")
         .fixed("typdelim", ",")
         .fixed("typnotnull", false)
-        .fixed("typrelid typelem typarray typbasetype typcollation typndims", 0)
+        .number("typelem", type -> type.isArray() ? type.scalar().oid() : 0)
+        .number("typarray", type -> type.isArray() || type.isEnum() ? 0 : type.array().oid())
+        .fixed("typrelid typbasetype typcollation typndims", 0)
         .fixed("typtypmod", -1)
-        .nulls("typdefault typacl");
+        .nulls("typdefault")
+        .nulls("typacl", TEXTS);
   }
 
   private static SystemTable<?> labels() {
@@ -299,6 +273,7 @@ final class PgCatalog {
       case DATE, TIMESTAMP, TIMESTAMPTZ -> "D";
       case INTERVAL -> "T";
       case ENUM -> "E";
+      case ARRAY -> "A";
       case BYTEA, UUID, JSONB, UNKNOWN -> "U";
     };
   }
@@ -315,7 +290,8 @@ final class PgCatalog {
         .fixed("datallowconn", true)
         .fixed("datistemplate", false)
         .fixed("datconnlimit", -1)
-        .nulls("daticulocale datlocale daticurules datacl");
+        .nulls("daticulocale datlocale daticurules")
+        .nulls("datacl", TEXTS);
   }
 
   /** Objects have no owner, so each user is shown as the owner of all. */
@@ -346,19 +322,26 @@ final class PgCatalog {
             SystemTable.empty()
                 .fixed("oid polrelid", 0)
                 .fixed("polpermissive", false)
-                .nulls("polname polroles polqual polwithcheck polcmd"))
+                .nulls("polroles", Type.OID.array())
+                .nulls("polname polqual polwithcheck polcmd"))
         .put(
             "pg_proc",
             SystemTable.empty()
                 .fixed("oid pronamespace prorettype proowner", 0)
-                .nulls("proname prokind proargtypes proargnames proargmodes proallargtypes"))
+                .nulls("proname prokind")
+                .nulls("proargtypes", Type.OIDVECTOR)
+                .nulls("proargnames proargmodes", TEXTS)
+                .nulls("proallargtypes", Type.OID.array()))
         .put(
             "pg_publication",
             SystemTable.empty().fixed("oid", 0).fixed("puballtables", false).nulls("pubname"))
         .put("pg_publication_namespace", SystemTable.empty().fixed("pnpubid pnnspid", 0))
         .put(
             "pg_publication_rel",
-            SystemTable.empty().fixed("prpubid prrelid", 0).nulls("prqual prattrs"))
+            SystemTable.empty()
+                .fixed("prpubid prrelid", 0)
+                .nulls("prqual")
+                .nulls("prattrs", Type.INT2VECTOR))
         .put(
             "pg_policies",
             SystemTable.empty()
@@ -368,14 +351,11 @@ final class PgCatalog {
             "pg_statistic_ext",
             SystemTable.empty()
                 .fixed("oid stxrelid stxnamespace stxstattarget", 0)
-                .nulls("stxname stxkind"))
+                .nulls("stxname")
+                .nulls("stxkind", TEXTS))
         .put("pg_tablespace", Placements.tablespaces())
         .put("pg_trigger", SystemTable.empty().fixed("oid tgrelid", 0).nulls("tgname"))
         .put("pg_views", SystemTable.empty().nulls("schemaname viewname viewowner definition"))
         .buildOrThrow();
-  }
-
-  private static String vector(Stream<Integer> numbers) {
-    return numbers.map(String::valueOf).collect(Collectors.joining(" "));
   }
 }

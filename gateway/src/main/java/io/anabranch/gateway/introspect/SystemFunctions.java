@@ -13,9 +13,9 @@ import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
-import io.anabranch.query.run.ArrayText;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.print.SqlPrinter;
@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The functions of the session and of the system catalogs. */
@@ -44,7 +43,7 @@ public final class SystemFunctions {
               "has_.*_privilege",
               "nextval|currval|lastval",
               "(stddev|var|covar)_(pop|samp)|stddev|variance|corr|regr_.*|bit_(and|or|xor)",
-              "array_.*|string_to_array|cardinality",
+              "array_(fill|to_json)",
               "json_.*|jsonb_(object_)?agg|(row_)?to_json",
               ".*to_ts(vector|query)|ts_.*"));
 
@@ -52,15 +51,11 @@ public final class SystemFunctions {
       Pattern.compile(
           "pg_(try_)?advisory_.*|pg_(cancel|terminate)_backend|setval|set_config|pg_sleep");
 
-  private static final Pattern VOID =
-      Pattern.compile("pg_advisory_((xact_)?lock|unlock_all)|pg_sleep");
-
   static {
     defineSessionFunctions();
     defineLockFunctions();
     defineCounterFunctions();
     defineCatalogFunctions();
-    defineArrayFunctions();
   }
 
   private SystemFunctions() {}
@@ -75,11 +70,6 @@ public final class SystemFunctions {
   /** Returns whether a call changes something, so that it must be made as often as is written. */
   public static boolean hasEffect(String name) {
     return WITH_EFFECT.matcher(name).matches();
-  }
-
-  /** Returns whether the result, which is held as an empty text, has the type void. */
-  public static boolean isVoid(String name) {
-    return VOID.matcher(name).matches();
   }
 
   private static void defineSessionFunctions() {
@@ -104,10 +94,14 @@ public final class SystemFunctions {
     define("current_schema", TEXT, List.of(), 0, _ -> "public");
     define(
         "current_schemas",
-        TEXT,
+        Type.NAME.array(),
         List.of(BOOLEAN),
         1,
-        call -> call.arguments().contains(true) ? "{pg_catalog,public}" : "{public}");
+        call ->
+            ArrayValue.of(
+                call.arguments().contains(true)
+                    ? List.of("pg_catalog", "public")
+                    : List.of("public")));
     define("pg_backend_pid", INTEGER, List.of(), 0, call -> (long) call.session().id());
     define(
         "pg_cancel_backend",
@@ -125,13 +119,10 @@ public final class SystemFunctions {
             SessionSurvey.of(call.execution()).stop((int) call.number(0), /* terminates= */ true));
     define(
         "pg_blocking_pids",
-        TEXT,
+        INTEGER.array(),
         List.of(INTEGER),
         1,
-        call ->
-            SessionSurvey.of(call.execution()).blockersOf((int) call.number(0)).stream()
-                .map(String::valueOf)
-                .collect(Collectors.joining(",", "{", "}")));
+        call -> ArrayValue.of(SessionSurvey.of(call.execution()).blockersOf((int) call.number(0))));
     define("pg_is_in_recovery", BOOLEAN, List.of(), 0, _ -> false);
     define(
         "current_setting",
@@ -155,7 +146,7 @@ public final class SystemFunctions {
         });
     define(
         "pg_sleep",
-        TEXT,
+        Type.VOID,
         List.of(DOUBLE),
         1,
         call -> {
@@ -181,7 +172,7 @@ public final class SystemFunctions {
         call -> call.session().advisoryLocks().lockForTransaction(call.arguments(), false));
     define(
         "pg_advisory_xact_lock",
-        TEXT,
+        Type.VOID,
         key,
         1,
         call ->
@@ -194,7 +185,7 @@ public final class SystemFunctions {
         call -> call.session().advisoryLocks().lockForSession(call.arguments(), false));
     define(
         "pg_advisory_lock",
-        TEXT,
+        Type.VOID,
         key,
         1,
         call -> call.session().advisoryLocks().lockForSession(call.arguments(), true) ? "" : null);
@@ -206,7 +197,7 @@ public final class SystemFunctions {
         call -> call.session().advisoryLocks().unlock(call.arguments()));
     define(
         "pg_advisory_unlock_all",
-        TEXT,
+        Type.VOID,
         List.of(),
         0,
         call -> {
@@ -395,38 +386,6 @@ public final class SystemFunctions {
     return DoubleMath.roundToLong(size, RoundingMode.HALF_UP) + " " + units.get(unit);
   }
 
-  private static void defineArrayFunctions() {
-    define(
-        "array_to_string",
-        TEXT,
-        List.of(TEXT, TEXT),
-        2,
-        call ->
-            ArrayText.parse(call.text(0)).elements().stream()
-                .filter(Objects::nonNull)
-                .collect(Collectors.joining(call.text(1))));
-    define(
-        "array_length",
-        INTEGER,
-        List.of(TEXT, BIGINT),
-        2,
-        call -> {
-          long length = ArrayText.parse(call.text(0)).elements().size();
-          return length == 0 || call.number(1) != 1 ? null : length;
-        });
-    define(
-        "array_upper",
-        INTEGER,
-        List.of(TEXT, BIGINT),
-        2,
-        call -> {
-          ArrayText array = ArrayText.parse(call.text(0));
-          return array.elements().isEmpty() || call.number(1) != 1
-              ? null
-              : array.firstIndex() + array.elements().size() - 1L;
-        });
-  }
-
   private static @Nullable String indexDefinition(Catalog.Key key, long part) {
     return part == 0
         ? SqlPrinter.createIndex(key.table(), key.index())
@@ -434,6 +393,9 @@ public final class SystemFunctions {
   }
 
   private static Type withTypmod(Type type, int typmod) {
+    if (type.isArray()) {
+      return withTypmod(type.scalar(), typmod).array();
+    }
     int stored = type.isTimestamp() ? typmod : typmod - 4;
     return stored < 0 || type.isEnum()
         ? type

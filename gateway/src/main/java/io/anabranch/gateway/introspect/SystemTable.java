@@ -1,8 +1,8 @@
 package io.anabranch.gateway.introspect;
 
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.bind.ResultColumn;
-import io.anabranch.query.run.CatalogType;
 import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.Relation;
 import io.anabranch.query.run.RowSource;
@@ -58,14 +58,18 @@ public final class SystemTable<T> implements Relation {
   }
 
   SystemTable<T> name(String name, Function<T, @Nullable Object> value) {
-    return text(name, CatalogType.Scalar.NAME, value);
+    return column(name, Type.NAME, value);
   }
 
-  /** Adds a column whose values are given as their text. */
-  SystemTable<T> text(String name, CatalogType type, Function<T, @Nullable Object> value) {
-    columns.add(new ResultColumn(name, Type.TEXT, null, type));
-    values.add(value);
-    return this;
+  /** Adds a column of arrays or vectors of whole numbers. */
+  SystemTable<T> numbers(String name, Type type, Function<T, Stream<? extends Number>> value) {
+    int first = type.alias() == null ? 1 : 0;
+    return column(
+        name,
+        type,
+        object ->
+            new ArrayValue(
+                value.apply(object).<@Nullable Object>map(Number::longValue).toList(), first));
   }
 
   SystemTable<T> flag(String name, Function<T, @Nullable Object> value) {
@@ -93,7 +97,11 @@ public final class SystemTable<T> implements Relation {
 
   /** Adds text columns, named with spaces between, that are always NULL. */
   SystemTable<T> nulls(String names) {
-    Stream.of(names.split(" ")).forEach(name -> text(name, _ -> null));
+    return nulls(names, Type.TEXT);
+  }
+
+  SystemTable<T> nulls(String names, Type type) {
+    Stream.of(names.split(" ")).forEach(name -> column(name, type, _ -> null));
     return this;
   }
 

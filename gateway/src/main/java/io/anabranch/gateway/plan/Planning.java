@@ -140,7 +140,6 @@ final class Planning implements Database {
                 function.parameters(),
                 function.required(),
                 SystemFunctions.hasEffect(name),
-                SystemFunctions.isVoid(name),
                 function::apply));
   }
 

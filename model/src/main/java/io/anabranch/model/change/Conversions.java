@@ -29,6 +29,9 @@ public final class Conversions {
    * expression. An integer made numeric divides differently, so that is no widening.
    */
   public static boolean widens(Type from, Type to) {
+    if (from.isArray() && to.isArray()) {
+      return widens(from.scalar(), to.scalar());
+    }
     boolean moreDigits =
         from.kind() == Kind.NUMERIC
             && to.kind() == Kind.NUMERIC
@@ -101,7 +104,8 @@ public final class Conversions {
       Expr value, ColumnId column, Expr result, UnaryOperator<Expr> pin) {
     return switch (value) {
       case Expr.ColumnRef reference when reference.column().equals(column) -> Optional.of(result);
-      case Expr.Cast cast when keepsMostValues(cast) ->
+      case Expr.Cast cast
+          when keepsMostValues(cast.operand().type(), cast.type(), cast.explicit()) ->
           undo(cast.operand(), column, pin.apply(narrow(result, cast)), pin);
       case Expr.Pinned pinned ->
           undo(
@@ -118,8 +122,8 @@ public final class Conversions {
     return switch (value) {
       case Expr.Pinned pinned -> confusesValues(pinned.operand(), pinned.environment().zone());
       case Expr.Cast(Type to, Expr operand, boolean _, _) ->
-          cutsSpaces(operand.type(), to)
-              || (movesClocks(operand.type(), to) && !isFixed(zone))
+          cutsSpaces(operand.type().scalar(), to.scalar())
+              || (movesClocks(operand.type().scalar(), to.scalar()) && !isFixed(zone))
               || confusesValues(operand, zone);
       default -> false;
     };
@@ -152,9 +156,10 @@ public final class Conversions {
   }
 
   /** Returns whether a cast, where it succeeds, neither rounds nor cuts more than spaces. */
-  private static boolean keepsMostValues(Expr.Cast cast) {
-    Type from = cast.operand().type();
-    Type to = cast.type();
+  private static boolean keepsMostValues(Type from, Type to, boolean explicit) {
+    if (from.isArray() && to.isArray()) {
+      return keepsMostValues(from.scalar(), to.scalar(), explicit);
+    }
     if (widens(from, to)) {
       return true;
     }
@@ -162,7 +167,7 @@ public final class Conversions {
       return from.kind() != Kind.CHAR;
     }
     if (to.isText()) {
-      boolean mayCut = cast.explicit() && to.length() >= 0;
+      boolean mayCut = explicit && to.length() >= 0;
       return !mayCut && (to.kind() != Kind.CHAR || from.kind() == Kind.CHAR);
     }
     return switch (from.kind()) {

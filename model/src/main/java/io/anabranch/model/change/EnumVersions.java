@@ -1,6 +1,8 @@
 package io.anabranch.model.change;
 
 import com.google.common.collect.Streams;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
@@ -23,6 +25,18 @@ public final class EnumVersions {
   /** Takes the version to use for each type's id. Types that it lacks stay as they are. */
   public EnumVersions(Map<Long, EnumType> versions) {
     this.versions = Map.copyOf(versions);
+  }
+
+  /** Refuses an array of an enum, which would not follow the enum to its next version. */
+  public static Type requireStorable(Type type) {
+    if (type.isArray() && type.scalar().isEnum()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "an array of an enum is not supported in a table's definition",
+          null,
+          "Use text[].");
+    }
+    return type;
   }
 
   /** Returns the enums that a table's columns and expressions use, with repeats. */

@@ -77,7 +77,10 @@ public record Aggregate(
       throw Typing.noFunction(name, arguments, false);
     }
     return new Aggregate(
-        function, argument, distinct, result == Kind.ENUM ? argument.type() : Type.of(result));
+        function,
+        argument,
+        distinct,
+        result == argument.type().kind() ? argument.type().unlimited() : Type.of(result));
   }
 
   private static Aggregate stringAgg(List<Expr> arguments, boolean distinct) {

@@ -1,6 +1,7 @@
 package io.anabranch.model.expr;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Interval;
 import io.anabranch.model.type.Json;
 import io.anabranch.model.type.TextFormat;
@@ -85,6 +86,15 @@ final class Arguments {
 
   byte[] bytes(int index) {
     return ((Bytes) value(index)).array();
+  }
+
+  ArrayValue array(int index) {
+    return (ArrayValue) value(index);
+  }
+
+  /** Returns the arguments of another call in the same frame. */
+  Arguments of(Expr.Call other, @Nullable Object... otherValues) {
+    return new Arguments(other, otherValues, frame);
   }
 
   Json json(int index) {

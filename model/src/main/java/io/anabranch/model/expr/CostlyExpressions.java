@@ -51,6 +51,7 @@ public final class CostlyExpressions {
         && (type.isText()
             || type.kind() == Type.Kind.BYTEA
             || type.kind() == Type.Kind.JSONB
+            || type.isArray()
             || type.kind() == Type.Kind.NUMERIC);
   }
 }

@@ -200,11 +200,9 @@ public final class Exprs {
     Volatility own =
         switch (expr) {
           case Call call -> Functions.of(call).volatility();
-          case Cast cast
-              when Casts.dependsOnSession(cast.operand().type().kind(), cast.type().kind()) ->
+          case Cast cast when Casts.dependsOnSession(cast.operand().type(), cast.type()) ->
               Volatility.STABLE;
-          case ExactCast cast
-              when Casts.dependsOnSession(cast.operand().type().kind(), cast.type().kind()) ->
+          case ExactCast cast when Casts.dependsOnSession(cast.operand().type(), cast.type()) ->
               Volatility.STABLE;
           default -> Volatility.IMMUTABLE;
         };

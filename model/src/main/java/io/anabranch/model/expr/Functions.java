@@ -28,6 +28,7 @@ final class Functions {
     ByteFunctions.defineIn(library);
     TimeFunctions.defineIn(library);
     JsonFunctions.defineIn(library);
+    ArrayFunctions.defineIn(library);
     RevertFunctions.defineIn(library);
     CatalogCasts.defineIn(library);
     return library.build();

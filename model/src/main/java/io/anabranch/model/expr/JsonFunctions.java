@@ -12,10 +12,12 @@ import com.google.common.primitives.Ints;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.Json;
 import io.anabranch.model.type.Json.Array;
 import io.anabranch.model.type.Json.Members;
+import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
 import java.math.BigDecimal;
 import java.util.HashMap;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -81,6 +84,7 @@ final class JsonFunctions {
         .as(a -> keys(a).allMatch(key -> has(a.json(0), key)));
     library.define("||", JSONB, JSONB, JSONB).as(a -> concatenate(a.json(0), a.json(1)));
     library.define("-", JSONB, JSONB, TEXT).as(a -> withoutKey(container(a.json(0)), a.text(1)));
+    library.define("-", JSONB, JSONB, Type.Kind.ARRAY).as(JsonFunctions::withoutKeys);
     library
         .define("-", JSONB, JSONB, INTEGER)
         .as(a ->
@@ -220,6 +224,15 @@ final class JsonFunctions {
     return Json.arrayOf(Iterables.concat(elements(left), elements(right)));
   }
 
+  private static Json withoutKeys(Arguments a) {
+    Json value = container(a.json(0));
+    a.take(Steps.of(value) * a.array(1).size());
+    for (Object key : a.array(1).elements()) {
+      value = key == null ? value : withoutKey(value, key.toString());
+    }
+    return value;
+  }
+
   private static Json withoutKey(Json value, String key) {
     return value instanceof Array array
         ? Json.arrayOf(
@@ -293,20 +306,29 @@ final class JsonFunctions {
   }
 
   private static Json toJson(Arguments a, int index) {
-    Type type = a.type(index);
-    return switch (a.nullable(index)) {
-      case null -> new Json.Null();
+    return toJson(a, a.type(index), a.nullable(index));
+  }
+
+  private static Json toJson(Arguments a, Type type, @Nullable Object value) {
+    if (value == null) {
+      return new Json.Null();
+    }
+    Supplier<String> printed = () -> TextFormat.format(type, value, a.zone());
+    return switch (value) {
       case Json json -> json;
       case Boolean truth -> new Json.Bool(truth);
+      case ArrayValue array ->
+          new Array(
+              array.elements().stream().map(element -> toJson(a, type.scalar(), element)).toList());
       case Number number
           when Casts.Category.of(type.kind()) == Casts.Category.NUMBER
               && (number instanceof BigDecimal || Double.isFinite(number.doubleValue())) ->
-          Json.parse(a.printed(index));
+          Json.parse(printed.get());
       // Timestamps take ISO 8601's form: a T before the time, and minutes in the offset.
       case Long _ when type.isTimestamp() ->
           new Json.Text(
-              a.printed(index).replaceFirst(" ", "T").replaceFirst("[+-]\\d\\d(?=$| BC)", "$0:00"));
-      default -> new Json.Text(a.printed(index));
+              printed.get().replaceFirst(" ", "T").replaceFirst("[+-]\\d\\d(?=$| BC)", "$0:00"));
+      default -> new Json.Text(printed.get());
     };
   }
 
@@ -319,7 +341,7 @@ final class JsonFunctions {
       if (a.nullable(i) == null) {
         throw invalid("argument " + (i + 1) + ": key must not be null");
       }
-      if (a.nullable(i) instanceof Json && a.sessionRevised()) {
+      if ((a.nullable(i) instanceof Json || a.type(i).isArray()) && a.sessionRevised()) {
         throw invalid("key value must be scalar, not array, composite, or json");
       }
       Json key = a.revised() && isFloat(a.type(i)) ? new Json.Text(a.printed(i)) : toJson(a, i);

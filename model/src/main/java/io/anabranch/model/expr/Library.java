@@ -3,6 +3,7 @@ package io.anabranch.model.expr;
 import com.google.common.collect.ImmutableListMultimap;
 import io.anabranch.model.type.Type.Kind;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,10 @@ final class Library {
 
     void as(Signature.Body body) {
       add(new Signature.OnValues(body, strict));
+    }
+
+    void forCall(Function<Expr.Call, Signature.Body> body) {
+      add(new Signature.ForCall(body));
     }
 
     void onLongs(LongBinaryOperator operator) {

@@ -34,6 +34,7 @@ import io.anabranch.model.type.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -110,10 +111,10 @@ final class NodeCompiler {
     if (Casts.keepsBytes(from, to) && !to.isEnum()) {
       return operand;
     }
-    if (from.isInteger() && to.isInteger()) {
+    if (from.isInteger() && to.isInteger() && from.alias() == to.alias()) {
       return (Node.OfLong) frame -> Values.fitInteger(to, operand.unboxed(frame));
     }
-    boolean zoned = Casts.dependsOnSession(from.kind(), to.kind());
+    boolean zoned = Casts.dependsOnSession(from, to);
     Zone fixed = Revisions.zoneOfCast(from, to, cast.revision());
     return frame -> {
       Object value = frame.counted(operand.value(frame));
@@ -127,7 +128,7 @@ final class NodeCompiler {
   private Node exactCast(ExactCast cast) {
     Type from = cast.operand().type();
     Node operand = compile(cast.operand());
-    boolean zoned = Casts.dependsOnSession(from.kind(), cast.type().kind());
+    boolean zoned = Casts.dependsOnSession(from, cast.type());
     Zone fixed = Revisions.zoneOfCast(cast.type(), from, cast.revision());
     return frame -> {
       Object value = operand.value(frame);
@@ -145,6 +146,8 @@ final class NodeCompiler {
           arithmetic(call.type(), operator, arguments[0], arguments[1]);
       case Signature.OnValues(Signature.Body body, boolean strict) ->
           onValues(call, body, strict, arguments);
+      case Signature.ForCall(Function<Call, Signature.Body> body) ->
+          onValues(call, body.apply(call), false, arguments);
     };
   }
 

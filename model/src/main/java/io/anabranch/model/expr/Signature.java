@@ -31,6 +31,9 @@ record Signature(
   /** Any other function. A strict one gives NULL, uncalled, if an argument is NULL. */
   record OnValues(Body body, boolean strict) implements Implementation {}
 
+  /** A function whose code is chosen once for each call. It is called on NULL too. */
+  record ForCall(Function<Expr.Call, Body> body) implements Implementation {}
+
   /** A function's code. */
   interface Body {
     @Nullable Object apply(Arguments arguments);

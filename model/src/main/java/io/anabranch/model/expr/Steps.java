@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.LargeWork;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Json;
 import java.math.BigDecimal;
 import java.util.function.LongConsumer;
@@ -138,6 +139,7 @@ public final class Steps {
       case Bytes bytes -> 1L + bytes.length();
       case BigDecimal number -> ofDigits((long) number.precision() + Math.abs(number.scale()));
       case Json json -> json.heapBytes() / 4;
+      case ArrayValue array -> array.heapBytes() / 2;
       case null, default -> 1;
     };
   }

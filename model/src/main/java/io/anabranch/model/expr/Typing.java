@@ -65,6 +65,10 @@ public final class Typing {
     if (!Functions.exists(symbol)) {
       throw SqlException.unsupported("operator " + symbol);
     }
+    Expr ofArrays = ArrayTyping.call(symbol, operands);
+    if (ofArrays != null) {
+      return ofArrays;
+    }
     List<Signature> matches = Functions.best(symbol, kinds(operands), true);
     if (matches.isEmpty()
         && symbol.equals("||")
@@ -108,6 +112,10 @@ public final class Typing {
     if (ENUM_FUNCTIONS.contains(name)) {
       throw SqlException.unsupported(name);
     }
+    Expr ofArrays = ArrayTyping.call(name, arguments);
+    if (ofArrays != null) {
+      return ofArrays;
+    }
     List<Signature> matches = Functions.best(name, kinds(arguments), false);
     if (matches.size() != 1) {
       throw noFunction(name, arguments, !matches.isEmpty());
@@ -119,10 +127,15 @@ public final class Typing {
     List<Expr> coerced = new ArrayList<>();
     for (Expr argument : arguments) {
       Kind kind = signature.parameter(coerced.size());
+      if (kind == Kind.ARRAY) {
+        throw new SqlException(
+            SqlState.DATATYPE_MISMATCH,
+            "could not determine polymorphic type because input has type unknown");
+      }
       coerced.add(kind == Library.ANY ? resolved(argument) : toKind(argument, kind));
     }
     return new Call(
-        Type.of(signature.result()),
+        signature.result() == Kind.ARRAY ? Type.TEXT.array() : Type.of(signature.result()),
         signature.name(),
         List.copyOf(coerced),
         signature.revision().apply(coerced));
@@ -131,10 +144,10 @@ public final class Typing {
   /** Compares two values. Integers of any width, and text with varchar, compare without a cast. */
   public static Compare compare(Comparison comparison, Expr left, Expr right) {
     List<Expr> operands = List.of(left, right);
-    if (hasEnum(operands)) {
+    if (hasDerived(operands)) {
       Type type =
-          comparedEnum(comparison == Comparison.DISTINCT ? "=" : comparison.symbol(), operands);
-      return new Compare(comparison, coerce(left, type, false), coerce(right, type, false));
+          comparedDerived(comparison == Comparison.DISTINCT ? "=" : comparison.symbol(), operands);
+      return new Compare(comparison, comparable(left, type), comparable(right, type));
     }
     Kind kind =
         comparedAs(left.type().kind(), right.type().kind())
@@ -146,27 +159,33 @@ public final class Typing {
     return new Compare(comparison, comparable(left, kind), comparable(right, kind));
   }
 
-  private static boolean hasEnum(List<Expr> values) {
-    return values.stream().anyMatch(value -> value.type().isEnum());
+  /** Returns whether any is an enum or an array, whose kind does not tell its type. */
+  private static boolean hasDerived(List<Expr> values) {
+    return values.stream().anyMatch(value -> value.type().isEnum() || value.type().isArray());
   }
 
-  private static Type comparedEnum(String symbol, List<Expr> operands) {
-    return oneEnum(operands, (first, other) -> noOperator(symbol, List.of(first, other), false));
+  private static Type comparedDerived(String symbol, List<Expr> operands) {
+    return oneDerived(operands, (first, other) -> noOperator(symbol, List.of(first, other), false))
+        .unlimited();
   }
 
   /**
-   * Returns the type of values among which is an enum, which goes only with itself and with
-   * literals.
+   * Returns the type of values among which is an enum or an array. Beside literals, an enum goes
+   * only with itself, and an array with arrays whose elements go with its own.
    */
-  private static Type oneEnum(List<Expr> values, BiFunction<Expr, Expr, SqlException> mismatch) {
+  private static Type oneDerived(List<Expr> values, BiFunction<Expr, Expr, SqlException> mismatch) {
     List<Expr> typed = values.stream().filter(value -> !isUnknown(value)).toList();
-    Expr first = typed.getFirst();
+    Type type = typed.getFirst().type();
     for (Expr other : typed) {
-      if (!Casts.allowed(other.type(), first.type(), Context.IMPLICIT)) {
+      Expr first = new Constant(type, null);
+      if (type.isArray() && other.type().isArray()) {
+        type =
+            ArrayTyping.commonArray(first, other).orElseThrow(() -> mismatch.apply(first, other));
+      } else if (!Casts.allowed(other.type(), type, Context.IMPLICIT)) {
         throw mismatch.apply(first, other);
       }
     }
-    return first.type();
+    return type;
   }
 
   private static Optional<Kind> comparedAs(Kind left, Kind right) {
@@ -183,8 +202,13 @@ public final class Typing {
   }
 
   private static Expr comparable(Expr operand, Kind kind) {
-    Type type = kind == Kind.VARCHAR ? Type.TEXT : Type.of(kind);
-    return Casts.keepsBytes(operand.type(), type) ? operand : coerce(operand, type, false);
+    return comparable(operand, kind == Kind.VARCHAR ? Type.TEXT : Type.of(kind));
+  }
+
+  private static Expr comparable(Expr operand, Type type) {
+    return !type.isEnum() && Casts.keepsBytes(operand.type(), type)
+        ? operand
+        : coerce(operand, type, false);
   }
 
   /**
@@ -192,7 +216,7 @@ public final class Typing {
    * common with the operand, and each column is compared with the operand on its own.
    */
   public static Expr in(Expr operand, List<Expr> candidates, Predicate<Expr> readsColumn) {
-    if (operand.type().isEnum() || hasEnum(candidates)) {
+    if (hasDerived(List.of(operand)) || hasDerived(candidates)) {
       return anyOf(operand, candidates);
     }
     Set<Kind> kinds = EnumSet.of(operand.type().kind());
@@ -249,10 +273,10 @@ public final class Typing {
 
   /** Builds {@code = ANY}, whose elements keep their type whatever the operand's. */
   public static Expr anyOf(Expr operand, List<Expr> candidates) {
-    if (operand.type().isEnum() || hasEnum(candidates)) {
+    if (hasDerived(List.of(operand)) || hasDerived(candidates)) {
       Type type =
-          comparedEnum("=", Stream.concat(Stream.of(operand), candidates.stream()).toList());
-      return new In(coerce(operand, type, false), coerceAll(candidates, type));
+          comparedDerived("=", Stream.concat(Stream.of(operand), candidates.stream()).toList());
+      return new In(comparable(operand, type), coerceAll(candidates, type));
     }
     Kind kind = operand.type().kind();
     for (Expr candidate : candidates) {
@@ -286,11 +310,11 @@ public final class Typing {
 
   /** Returns the one type that the values of a construct such as CASE or VALUES all take. */
   public static Type commonType(List<Expr> values, String construct) {
-    if (hasEnum(values)) {
-      return oneEnum(
+    if (hasDerived(values)) {
+      return oneDerived(
           values,
           (first, other) ->
-              (first.type().isEnum() && other.type().isEnum())
+              first.type().kind() == other.type().kind()
                   ? new SqlException(
                       SqlState.CANNOT_COERCE,
                       "%s could not convert type %s to %s"
@@ -304,10 +328,12 @@ public final class Typing {
           wider(before, kind)
               .orElseThrow(() -> unmatched(construct, before.sqlName(), kind.sqlName()));
     }
-    boolean allAlike = values.stream().map(Expr::type).distinct().count() == 1;
-    return common == Kind.UNKNOWN
-        ? Type.TEXT
-        : allAlike ? values.getFirst().type() : Type.of(common);
+    List<Type> types = values.stream().map(Expr::type).distinct().toList();
+    List<Type> known = types.stream().filter(type -> !type.equals(Type.UNKNOWN)).toList();
+    if (known.size() != 1) {
+      return known.isEmpty() ? Type.TEXT : Type.of(common);
+    }
+    return types.size() == 1 ? known.getFirst() : known.getFirst().unlimited();
   }
 
   private static SqlException unmatched(String construct, String first, String second) {
@@ -370,11 +396,11 @@ public final class Typing {
     return value.type().kind() == kind ? value : coerce(value, Type.of(kind), false);
   }
 
-  private static List<Expr> coerceAll(List<Expr> values, Type type) {
+  static List<Expr> coerceAll(List<Expr> values, Type type) {
     return values.stream().map(value -> coerce(value, type, false)).toList();
   }
 
-  private static Expr coerce(Expr value, Type type, boolean explicit) {
+  static Expr coerce(Expr value, Type type, boolean explicit) {
     if (value.type().equals(type)) {
       return value;
     }
@@ -390,10 +416,10 @@ public final class Typing {
       // A conversion whose result would differ in another time zone must wait for the session's.
       boolean sameEverywhere =
           isUnknown(value)
-              ? type.kind() != Kind.TIMESTAMPTZ
+              ? type.scalar().kind() != Kind.TIMESTAMPTZ
                   || converted.equals(
                       Casts.convert(value.type(), type, given, explicit, new Zone.Fixed(-3600)))
-              : !Casts.dependsOnSession(value.type().kind(), type.kind());
+              : !Casts.dependsOnSession(value.type(), type);
       if (sameEverywhere) {
         return Exprs.constant(type, converted);
       }
@@ -401,11 +427,11 @@ public final class Typing {
     return new Cast(type, value, explicit);
   }
 
-  private static boolean isUnknown(Expr value) {
+  static boolean isUnknown(Expr value) {
     return value.type().kind() == Kind.UNKNOWN;
   }
 
-  private static List<Kind> kinds(List<Expr> values) {
+  static List<Kind> kinds(List<Expr> values) {
     return values.stream().map(value -> value.type().kind()).toList();
   }
 
@@ -419,7 +445,7 @@ public final class Typing {
         "operator " + (ambiguous ? "is not unique: " : "does not exist: ") + use, ambiguous);
   }
 
-  static SqlException noFunction(String name, List<Expr> arguments, boolean ambiguous) {
+  public static SqlException noFunction(String name, List<Expr> arguments, boolean ambiguous) {
     String use =
         arguments.stream()
             .map(argument -> argument.type().baseName())

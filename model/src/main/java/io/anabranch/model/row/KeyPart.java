@@ -2,6 +2,7 @@ package io.anabranch.model.row;
 
 import com.google.common.primitives.Longs;
 import io.anabranch.base.Bytes;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Interval;
 import io.anabranch.model.type.Json;
 import io.anabranch.model.type.JsonOrder;
@@ -12,6 +13,9 @@ import io.anabranch.model.type.Values;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,7 +147,7 @@ final class KeyPart {
 
   private static boolean storedFormSorts(Type type) {
     return switch (type.kind()) {
-      case NUMERIC, REAL, DOUBLE, JSONB, INTERVAL -> false;
+      case NUMERIC, REAL, DOUBLE, JSONB, INTERVAL, ARRAY -> false;
       default -> true;
     };
   }
@@ -158,8 +162,32 @@ final class KeyPart {
       }
       case JSONB -> ((Json) value).sortKey().array();
       case INTERVAL -> Numerics.sortKey(new BigDecimal(((Interval) value).span()));
+      case ARRAY -> sortableArray((ArrayValue) value);
       default -> Values.encode(type, value).array();
     };
+  }
+
+  /** The elements as parts, a byte below all that start one, and the first subscript. */
+  private byte[] sortableArray(ArrayValue array) {
+    KeyPart element = ascending(type.scalar());
+    Buffer out = new Buffer();
+    for (Object value : array.elements()) {
+      element.put(value, out);
+    }
+    out.put(END);
+    element.putLong(array.first(), out);
+    return out.toBytes().array();
+  }
+
+  private ArrayValue arrayOf(byte[] sortable) {
+    KeyPart element = ascending(type.scalar());
+    List<@Nullable Object> elements = new ArrayList<>();
+    int at = 0;
+    for (; sortable[at] != END; at = element.end(sortable, at)) {
+      elements.add(element.get(sortable, at));
+    }
+    Long first = (Long) Objects.requireNonNull(ascending(Type.INTEGER).get(sortable, at + 1));
+    return new ArrayValue(elements, first.intValue());
   }
 
   static boolean isNull(byte[] key, int from) {
@@ -209,6 +237,7 @@ final class KeyPart {
       case REAL -> (float) floating(in.getLong());
       case DOUBLE -> floating(in.getLong());
       case JSONB -> JsonOrder.read(in);
+      case ARRAY -> arrayOf(sortable);
       case INTERVAL -> Interval.ofSpan(Numerics.fromSortKey(in).toBigInteger());
       default -> Values.decode(type, Bytes.wrap(sortable));
     };

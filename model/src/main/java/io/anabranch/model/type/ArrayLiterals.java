@@ -9,7 +9,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the text of an array of one dimension, such as {@code {1,"a b",NULL}}. */
+/**
+ * Reads a path into jsonb, such as {@code {1,"a b",NULL}}. Stored expressions depend on which texts
+ * it takes, so it cannot give way to {@link ArrayText}.
+ */
 public final class ArrayLiterals {
   private static final Pattern ELEMENT =
       Pattern.compile(

@@ -32,7 +32,11 @@ public final class BinaryFormat {
     Object value =
         switch (type.kind()) {
           case BOOLEAN -> in.get() != 0;
-          case SMALLINT, INTEGER, BIGINT -> Values.readLong(bytes, 0, bytes.length);
+          case SMALLINT, INTEGER, BIGINT ->
+              type.equals(Type.OID)
+                  ? Integer.toUnsignedLong(in.getInt())
+                  : Values.readLong(bytes, 0, bytes.length);
+          case ARRAY -> ArrayFormats.fromBinary(type.scalar(), in);
           case NUMERIC -> parseNumeric(in);
           case REAL -> in.getFloat();
           case DOUBLE -> in.getDouble();
@@ -64,7 +68,11 @@ public final class BinaryFormat {
       case BOOLEAN, TEXT, VARCHAR, CHAR, UNKNOWN -> Values.encode(type, value).array();
       case SMALLINT -> Shorts.toByteArray((short) Values.fitInteger(type, (Long) value));
       case INTEGER -> Ints.toByteArray((int) Values.fitInteger(type, (Long) value));
-      case BIGINT, TIMESTAMP, TIMESTAMPTZ -> Longs.toByteArray((Long) value);
+      case BIGINT, TIMESTAMP, TIMESTAMPTZ ->
+          type.equals(Type.OID)
+              ? Ints.toByteArray(((Long) value).intValue())
+              : Longs.toByteArray((Long) value);
+      case ARRAY -> ArrayFormats.toBinary(type.scalar(), (ArrayValue) value);
       case NUMERIC -> formatNumeric((BigDecimal) value);
       case REAL -> Ints.toByteArray(Float.floatToIntBits((Float) value));
       case DOUBLE -> Longs.toByteArray(Double.doubleToLongBits((Double) value));

@@ -47,6 +47,8 @@ public final class Casts {
     }
   }
 
+  private static final long MAX_OID = 0xFFFF_FFFFL;
+
   private Casts() {}
 
   public static boolean allowed(Kind from, Kind to, Context context) {
@@ -71,13 +73,18 @@ public final class Casts {
 
   /** Like the same for kinds, except that no enum converts to another. */
   public static boolean allowed(Type from, Type to, Context context) {
+    if (from.isArray() && to.isArray()) {
+      return allowed(from.scalar(), to.scalar(), context);
+    }
     return (from.isEnum() && to.isEnum())
         ? from.asEnum().id() == to.asEnum().id()
         : allowed(from.kind(), to.kind(), context);
   }
 
   /** Returns whether PostgreSQL lets a session's settings decide the conversion's result. */
-  public static boolean dependsOnSession(Kind from, Kind to) {
+  public static boolean dependsOnSession(Type source, Type target) {
+    Kind from = source.scalar().kind();
+    Kind to = target.scalar().kind();
     boolean zoned = from == Kind.TIMESTAMPTZ || to == Kind.TIMESTAMPTZ;
     boolean throughText =
         Category.of(from) != Category.of(to) && (isTemporal(from) || isTemporal(to));
@@ -90,8 +97,14 @@ public final class Casts {
 
   /** Returns whether every value converts, and keeps its stored bytes and its key bytes. */
   public static boolean keepsBytes(Type from, Type to) {
+    if (from.isArray() && to.isArray()) {
+      return keepsBytes(from.scalar(), to.scalar());
+    }
+    if (to.alias() != null) {
+      return from.equals(to);
+    }
     if (from.isInteger() && to.isInteger()) {
-      return from.size() <= to.size();
+      return from.width() <= to.width();
     }
     if (from.isEnum() && to.isEnum()) {
       return from.asEnum().isStoredAlikeIn(to.asEnum());
@@ -115,10 +128,31 @@ public final class Casts {
     if (from.isEnum() && to.isEnum()) {
       return to.asEnum().adopt((EnumType.Label) value);
     }
+    if (from.isArray() && to.isArray()) {
+      return ((ArrayValue) value)
+          .map(element -> convert(from.scalar(), to.scalar(), element, explicit, zone));
+    }
+    Object changed =
+        from.kind() == to.kind() ? value : changeKind(from, to.unlimited(), value, zone);
     return Values.fit(
-        to,
-        from.kind() == to.kind() ? value : changeKind(from, to.unlimited(), value, zone),
-        explicit);
+        to, from.alias() == to.alias() ? changed : changeAlias(from, to, changed), explicit);
+  }
+
+  /** An oid has 32 bits and no sign, so it wraps around on its way to and from an integer. */
+  private static Object changeAlias(Type from, Type to, Object value) {
+    if (to.equals(Type.NAME)) {
+      return Identifiers.clip((String) value, Identifiers.MAX_BYTES);
+    }
+    if (to.equals(Type.OID)) {
+      long number = (Long) value;
+      if (number < (from.kind() == Kind.BIGINT ? 0 : Integer.MIN_VALUE) || number > MAX_OID) {
+        throw new SqlException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "OID out of range");
+      }
+      return number & MAX_OID;
+    }
+    return from.equals(Type.OID) && to.equals(Type.INTEGER)
+        ? (Object) (long) ((Long) value).intValue()
+        : value;
   }
 
   /** Converts a value that is not NULL, unless converting it back would give another. */
@@ -149,7 +183,7 @@ public final class Casts {
       case REAL, DOUBLE -> fromFloating(from, ((Number) value).doubleValue(), to);
       case DATE, TIMESTAMP, TIMESTAMPTZ -> fromTime(from, (Long) value, to, zone);
       case JSONB -> fromJson((Json) value, to, zone);
-      case BYTEA, UUID, INTERVAL, ENUM ->
+      case BYTEA, UUID, INTERVAL, ENUM, ARRAY ->
           throw new IllegalArgumentException("no cast from " + from + " to " + to);
     };
   }

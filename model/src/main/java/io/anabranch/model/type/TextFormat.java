@@ -45,6 +45,7 @@ public final class TextFormat {
           case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.parse(type.kind(), text, zone);
           case JSONB -> Json.parse(text);
           case ENUM -> type.asEnum().parse(text);
+          case ARRAY -> ArrayText.parse(type, text, zone);
           case INTERVAL -> IntervalText.parse(text, !(zone instanceof OriginalTimes));
         };
     return type.length() < 0 ? value : Values.fit(type, value, false);
@@ -61,6 +62,7 @@ public final class TextFormat {
       case BYTEA -> "\\x" + HexFormat.of().formatHex(((Bytes) value).array());
       case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.format(type.kind(), (Long) value, zone);
       case INTERVAL -> IntervalText.format((Interval) value);
+      case ARRAY -> ArrayText.format(type, (ArrayValue) value, zone);
     };
   }
 

@@ -4,8 +4,10 @@ import com.google.common.base.Preconditions;
 import io.anabranch.base.WireTag;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +16,16 @@ import org.jspecify.annotations.Nullable;
  * @param length the n of varchar(n) and char(n), the precision of numeric or a timestamp, or -1
  * @param scale the scale of numeric(p,s), or -1
  * @param definition the values of an enum, or null
+ * @param element the type of an array's elements, whose length and scale the array shares, or null
+ * @param alias set for a type of the system catalogs, which behaves as this one but for its name
  */
-public record Type(Kind kind, int length, int scale, @Nullable EnumType definition) {
+public record Type(
+    Kind kind,
+    int length,
+    int scale,
+    @Nullable EnumType definition,
+    @Nullable Type element,
+    @Nullable Alias alias) {
   public static final Type BOOLEAN = of(Kind.BOOLEAN);
   public static final Type SMALLINT = of(Kind.SMALLINT);
   public static final Type INTEGER = of(Kind.INTEGER);
@@ -32,6 +42,12 @@ public record Type(Kind kind, int length, int scale, @Nullable EnumType definiti
   public static final Type JSONB = of(Kind.JSONB);
   public static final Type INTERVAL = of(Kind.INTERVAL);
   public static final Type UNKNOWN = of(Kind.UNKNOWN);
+  public static final Type NAME = TEXT.as(Alias.NAME);
+  public static final Type JSON = TEXT.as(Alias.JSON);
+  public static final Type VOID = TEXT.as(Alias.VOID);
+  public static final Type OID = BIGINT.as(Alias.OID);
+  public static final Type INT2VECTOR = SMALLINT.array().as(Alias.INT2VECTOR);
+  public static final Type OIDVECTOR = OID.array().as(Alias.OIDVECTOR);
 
   /** PostgreSQL counts a value's four-byte header into the modifiers of text and numeric. */
   private static final int MODIFIER_OFFSET = 4;
@@ -39,55 +55,60 @@ public record Type(Kind kind, int length, int scale, @Nullable EnumType definiti
   /** The families of types. {@link Values} lists the Java class of each one's values. */
   public enum Kind {
     @WireTag(0x5fc31e)
-    BOOLEAN("boolean", "bool", 16, 1),
+    BOOLEAN("boolean", "bool", 16, 1000, 1),
     @WireTag(0xd153da)
-    SMALLINT("smallint", "int2", 21, 2),
+    SMALLINT("smallint", "int2", 21, 1005, 2),
     @WireTag(0x4bd2e1)
-    INTEGER("integer", "int4", 23, 4),
+    INTEGER("integer", "int4", 23, 1007, 4),
     @WireTag(0x246014)
-    BIGINT("bigint", "int8", 20, 8),
+    BIGINT("bigint", "int8", 20, 1016, 8),
     @WireTag(0xe81cb1)
-    NUMERIC("numeric", "numeric", 1700, -1),
+    NUMERIC("numeric", "numeric", 1700, 1231, -1),
     @WireTag(0xcb1061)
-    REAL("real", "float4", 700, 4),
+    REAL("real", "float4", 700, 1021, 4),
     @WireTag(0xcf5358)
-    DOUBLE("double precision", "float8", 701, 8),
+    DOUBLE("double precision", "float8", 701, 1022, 8),
     @WireTag(0x47c276)
-    TEXT("text", "text", 25, -1),
+    TEXT("text", "text", 25, 1009, -1),
     @WireTag(0x7bf944)
-    VARCHAR("character varying", "varchar", 1043, -1),
+    VARCHAR("character varying", "varchar", 1043, 1015, -1),
     @WireTag(0xa82881)
-    CHAR("character", "bpchar", 1042, -1),
+    CHAR("character", "bpchar", 1042, 1014, -1),
     @WireTag(0xac4974)
-    BYTEA("bytea", "bytea", 17, -1),
+    BYTEA("bytea", "bytea", 17, 1001, -1),
     @WireTag(0x2834ab)
-    UUID("uuid", "uuid", 2950, 16),
+    UUID("uuid", "uuid", 2950, 2951, 16),
     @WireTag(0x18c77f)
-    DATE("date", "date", 1082, 4),
+    DATE("date", "date", 1082, 1182, 4),
     @WireTag(0x42f394)
-    TIMESTAMP("timestamp without time zone", "timestamp", 1114, 8),
+    TIMESTAMP("timestamp without time zone", "timestamp", 1114, 1115, 8),
     @WireTag(0x874e2c)
-    TIMESTAMPTZ("timestamp with time zone", "timestamptz", 1184, 8),
+    TIMESTAMPTZ("timestamp with time zone", "timestamptz", 1184, 1185, 8),
     @WireTag(0x018549)
-    JSONB("jsonb", "jsonb", 3802, -1),
+    JSONB("jsonb", "jsonb", 3802, 3807, -1),
     @WireTag(0x78cf57)
-    INTERVAL("interval", "interval", 1186, 16),
+    INTERVAL("interval", "interval", 1186, 1187, 16),
     /** Any enum. Its name and number are in the type's definition. */
     @WireTag(0x3e91a7)
-    ENUM("anyenum", "anyenum", 3500, 4),
+    ENUM("anyenum", "anyenum", 3500, 1009, 4),
+    /** Any array, of one dimension. Its name and number follow from the type's element. */
+    @WireTag(0x5a17c4)
+    ARRAY("anyarray", "anyarray", 2277, 0, -1),
     /** A quoted literal or a parameter that its context has not typed yet. */
     @WireTag(0x63a039)
-    UNKNOWN("unknown", "unknown", 705, -2);
+    UNKNOWN("unknown", "unknown", 705, 1009, -2);
 
     private final String sqlName;
     private final String catalogName;
     private final int oid;
+    private final int arrayOid;
     private final int size;
 
-    Kind(String sqlName, String catalogName, int oid, int size) {
+    Kind(String sqlName, String catalogName, int oid, int arrayOid, int size) {
       this.sqlName = sqlName;
       this.catalogName = catalogName;
       this.oid = oid;
+      this.arrayOid = arrayOid;
       this.size = size;
     }
 
@@ -101,7 +122,36 @@ public record Type(Kind kind, int length, int scale, @Nullable EnumType definiti
     }
   }
 
+  /** The types that results and the system catalogs have, and users' tables do not. */
+  public enum Alias {
+    @WireTag(0x1c44e0)
+    NAME(19, 1003, 64),
+    @WireTag(0x92b7a1)
+    JSON(114, 199, -1),
+    @WireTag(0x6d03f2)
+    VOID(2278, 1009, 4),
+    @WireTag(0xe458b3)
+    OID(26, 1028, 4),
+    /** Vectors are written {@code 1 2}, and counted from 0. */
+    @WireTag(0x37ac64)
+    INT2VECTOR(22, 0, -1),
+    @WireTag(0xb9f015)
+    OIDVECTOR(30, 0, -1);
+
+    private final int oid;
+    private final int arrayOid;
+    private final int size;
+
+    Alias(int oid, int arrayOid, int size) {
+      this.oid = oid;
+      this.arrayOid = arrayOid;
+      this.size = size;
+    }
+  }
+
   public Type {
+    Preconditions.checkArgument(
+        (kind == Kind.ARRAY) == (element != null), "only an array has an element, and needs one");
     Preconditions.checkArgument(
         (kind == Kind.ENUM) == (definition != null),
         "only an enum has a definition, and needs one");
@@ -111,10 +161,14 @@ public record Type(Kind kind, int length, int scale, @Nullable EnumType definiti
     this(kind, length, scale, null);
   }
 
-  /** Returns every type that SQL can name without defining it. */
+  public Type(Kind kind, int length, int scale, @Nullable EnumType definition) {
+    this(kind, length, scale, definition, null, null);
+  }
+
+  /** Returns every type of single values that a column can have without defining it. */
   public static List<Type> builtIn() {
     return Arrays.stream(Kind.values())
-        .filter(kind -> kind != Kind.UNKNOWN && kind != Kind.ENUM)
+        .filter(kind -> kind != Kind.UNKNOWN && kind != Kind.ENUM && kind != Kind.ARRAY)
         .map(Type::of)
         .toList();
   }
@@ -133,24 +187,78 @@ public record Type(Kind kind, int length, int scale, @Nullable EnumType definiti
     return TypeNames.resolve(name, modifiers);
   }
 
-  public static Optional<Type> ofOid(int oid) {
-    return Arrays.stream(Kind.values())
-        .filter(kind -> kind.oid == oid && kind != Kind.ENUM)
-        .findFirst()
-        .map(Type::of);
+  /** Returns those, the catalogs' name and oid, and the arrays of all of them. */
+  public static Stream<Type> predefined() {
+    return Stream.concat(builtIn().stream(), Stream.of(NAME, OID))
+        .flatMap(type -> Stream.of(type, type.array()));
   }
 
+  public static Optional<Type> ofOid(int oid) {
+    return Stream.concat(predefined(), Stream.of(UNKNOWN))
+        .filter(type -> type.oid() == oid)
+        .findFirst();
+  }
+
+  private Type as(Alias name) {
+    return new Type(kind, length, scale, definition, element, name);
+  }
+
+  /** Returns the type of arrays of this type. */
+  public Type array() {
+    if (isArray()) {
+      throw ArrayValue.severalDimensions();
+    }
+    return new Type(Kind.ARRAY, length, scale, null, this, null);
+  }
+
+  public boolean isArray() {
+    return element != null;
+  }
+
+  /** Returns the type of an array's elements, and any other type as it is. */
+  public Type scalar() {
+    return element == null ? this : element;
+  }
+
+  /** Returns the name in pg_type, such as int4 or _int4. */
+  public String catalogName() {
+    if (alias != null) {
+      return alias.name().toLowerCase(Locale.ROOT);
+    }
+    if (element != null) {
+      return "_" + element.catalogName();
+    }
+    return definition == null ? kind.catalogName : definition.name();
+  }
+
+  /**
+   * Returns the number by which clients know the type. To them an array of enums is one of text.
+   */
   public int oid() {
+    if (alias != null) {
+      return alias.oid;
+    }
+    if (element != null) {
+      return element.alias == null ? element.kind.arrayOid : element.alias.arrayOid;
+    }
     return definition == null ? kind.oid : definition.oid();
   }
 
   /** Returns pg_type's typlen. */
   public int size() {
+    return alias == null ? kind.size : alias.size;
+  }
+
+  /** Returns how many bytes hold any value of an integer type, with its sign. */
+  int width() {
     return kind.size;
   }
 
   /** Returns length and scale packed as in pg_attribute's atttypmod. */
   public int typmod() {
+    if (element != null) {
+      return element.typmod();
+    }
     if (length < 0 || isTimestamp()) {
       return length;
     }
@@ -159,6 +267,12 @@ public record Type(Kind kind, int length, int scale, @Nullable EnumType definiti
 
   /** Returns the name as PostgreSQL's format_type prints it. */
   public String sqlName() {
+    if (alias != null) {
+      return catalogName();
+    }
+    if (element != null) {
+      return element.sqlName() + "[]";
+    }
     if (definition != null) {
       return Identifiers.quote(definition.name());
     }
@@ -173,7 +287,10 @@ public record Type(Kind kind, int length, int scale, @Nullable EnumType definiti
 
   /** Returns the name without a length or scale, as error messages give it. */
   public String baseName() {
-    return definition == null ? kind.sqlName : sqlName();
+    if (definition != null || alias != null) {
+      return sqlName();
+    }
+    return element == null ? kind.sqlName : element.baseName() + "[]";
   }
 
   public boolean isEnum() {
@@ -204,7 +321,7 @@ public record Type(Kind kind, int length, int scale, @Nullable EnumType definiti
 
   /** Returns this type without its length and scale. */
   public Type unlimited() {
-    return length < 0 ? this : of(kind);
+    return length < 0 ? this : element == null ? of(kind) : element.unlimited().array();
   }
 
   @Override

@@ -112,6 +112,7 @@ final class TypeNames {
     for (Kind kind : Kind.values()) {
       if (kind != Kind.UNKNOWN
           && kind != Kind.ENUM
+          && kind != Kind.ARRAY
           && (kind.sqlName().equals(name)
               || kind.catalogName().equals(name)
               || kind == ALIASES.get(name))) {

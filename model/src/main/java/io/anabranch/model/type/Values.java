@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A boolean is a {@link Boolean}. Every integer is a {@link Long}, as is a date (days since
  * 2000-01-01) and a timestamp (microseconds since then). A numeric is a {@link BigDecimal} whose
  * scale is not negative. The others are {@link Float}, {@link Double}, {@link String}, {@link
- * Bytes}, {@link UUID}, {@link Json}, {@link Interval} and {@link EnumType.Label}. NULL is null.
+ * Bytes}, {@link UUID}, {@link Json}, {@link Interval}, {@link ArrayValue} and {@link
+ * EnumType.Label}. NULL is null.
  */
 public final class Values {
   private Values() {}
@@ -49,6 +50,7 @@ public final class Values {
           case TEXT, VARCHAR, CHAR, UNKNOWN, JSONB -> value.toString().getBytes(UTF_8);
           case REAL, DOUBLE, BYTEA, UUID, INTERVAL -> BinaryFormat.format(type, value);
           case ENUM -> ((EnumType.Label) value).position().array();
+          case ARRAY -> ArrayFormats.encode(type.scalar(), (ArrayValue) value);
         });
   }
 
@@ -70,6 +72,8 @@ public final class Values {
       case Bytes bytes -> bytes.length();
       case BigDecimal number -> Long.BYTES + number.unscaledValue().bitLength() / Byte.SIZE;
       case Json json -> json.toString().length();
+      case ArrayValue array ->
+          array.elements().stream().mapToLong(element -> 1 + weight(element)).sum();
       case null, default -> Long.BYTES;
     };
   }
@@ -90,6 +94,7 @@ public final class Values {
       case TEXT, VARCHAR, CHAR, UNKNOWN -> new String(bytes, from, length, UTF_8);
       case JSONB -> Json.parse(new String(bytes, from, length, UTF_8));
       case ENUM -> type.asEnum().decode(bytes, from, length);
+      case ARRAY -> ArrayFormats.decode(type.scalar(), bytes, from, length);
       case REAL, DOUBLE, BYTEA, UUID, INTERVAL ->
           BinaryFormat.parse(type, Arrays.copyOfRange(bytes, from, from + length));
     };
@@ -135,7 +140,30 @@ public final class Values {
           ((EnumType.Label) left).position().compareTo(((EnumType.Label) right).position());
       case JSONB -> ((Json) left).sortKey().compareTo(((Json) right).sortKey());
       case INTERVAL -> ((Interval) left).span().compareTo(((Interval) right).span());
+      case ARRAY -> compareArrays(type.scalar(), (ArrayValue) left, (ArrayValue) right);
     };
+  }
+
+  /**
+   * Compares values that may be NULL, as the elements of arrays: NULL equals itself, and comes
+   * last.
+   */
+  public static int compareElements(Type type, @Nullable Object left, @Nullable Object right) {
+    return left == null || right == null
+        ? Boolean.compare(left == null, right == null)
+        : compare(type, left, right);
+  }
+
+  private static int compareArrays(Type element, ArrayValue left, ArrayValue right) {
+    for (int i = 0; i < Math.min(left.size(), right.size()); i++) {
+      int order = compareElements(element, left.elements().get(i), right.elements().get(i));
+      if (order != 0) {
+        return order;
+      }
+    }
+    return left.size() != right.size()
+        ? Integer.compare(left.size(), right.size())
+        : Integer.compare(left.first(), right.first());
   }
 
   /**
@@ -152,6 +180,7 @@ public final class Values {
     }
     return switch (type.kind()) {
       case NUMERIC -> fitNumeric(type, (BigDecimal) value);
+      case ARRAY -> ((ArrayValue) value).map(element -> fit(type.scalar(), element, explicit));
       case VARCHAR, CHAR -> fitText(type, (String) value, explicit);
       case TIMESTAMP, TIMESTAMPTZ -> DateTimes.round((Long) value, type.length());
       default -> value;
@@ -159,7 +188,7 @@ public final class Values {
   }
 
   public static long fitInteger(Type type, long value) {
-    if (longWidth(value) > type.size()) {
+    if (longWidth(value) > type.width()) {
       throw outOfRange(type);
     }
     return value;

@@ -101,12 +101,17 @@ class FailuresAreSqlErrorsTest {
     for (Signature signature : Functions.all()) {
       boolean anyTextOrTime =
           signature.parameters().stream()
-              .anyMatch(kind -> !Type.of(kind).isInteger() && kind != Kind.NUMERIC);
+              .anyMatch(kind ->
+                  kind == Kind.ARRAY || (!Type.of(kind).isInteger() && kind != Kind.NUMERIC));
       for (int i = 0; i < (anyTextOrTime ? 400 : 100); i++) {
         Type any = random.oneOf(RandomValues.TYPES);
         List<Expr> arguments =
             signature.parameters().stream()
-                .map(kind -> constant(kind == Library.ANY ? any : Type.of(kind)))
+                .map(kind ->
+                    constant(
+                        kind == Library.ANY
+                            ? any
+                            : kind == Kind.ARRAY ? any.scalar().array() : Type.of(kind)))
                 .toList();
         attempt(
             signature.name() + signature.parameters(),

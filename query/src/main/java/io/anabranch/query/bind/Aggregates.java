@@ -8,12 +8,11 @@ import io.anabranch.model.expr.Aggregate;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.Json;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.algebra.AggregateCall;
-import io.anabranch.query.run.ArrayText;
-import io.anabranch.query.run.CatalogType;
 import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.Fold;
 import io.anabranch.query.run.Formula;
@@ -74,17 +73,11 @@ record Aggregates(Names names, Binder binder) {
     }
     Expr value = arguments.getLast();
     if (call.name().equals("array_agg")) {
-      GatewayTerms.requireCatalogs(names);
-      CatalogType array =
-          GatewayTerms.arrayOf(
-              value.type(), GatewayTerms.catalogType(call.arguments().getFirst(), value, slots));
       return ofAll(
           call,
           arguments,
-          slots.holding(array, slots.register(Type.TEXT)),
-          (rows, execution) ->
-              ArrayText.format(
-                  Lists.transform(rows, List::getFirst), value.type(), execution.zone()));
+          slots.register(value.type().unlimited().array()),
+          (rows, _) -> ArrayValue.of(Lists.transform(rows, List::getFirst)));
     }
     Expr.Parameter each = slots.register(value.type());
     var asJson = new Formula(Typing.function("to_jsonb", List.of(each)));
@@ -232,7 +225,7 @@ record Aggregates(Names names, Binder binder) {
 
   /** A key is written as jsonb writes that value, which for a time is not its plain text. */
   private static Expr keyOf(Expr key) {
-    if (key.type().equals(Type.JSONB)) {
+    if (key.type().equals(Type.JSONB) || key.type().isArray()) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
           "key value must be scalar, not array, composite, or json");

@@ -1,15 +1,15 @@
 package io.anabranch.query.bind;
 
-import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Type;
+import io.anabranch.query.run.Formula;
 import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.SubqueryValues;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Term;
-import io.anabranch.sql.syntax.TypeName;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,11 +18,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans {@code value op ANY ($1)} and {@code ALL}. Shards know no arrays, so a plan has a slot for
- * each element, and finds its shards and keys as it would for a list.
+ * Plans {@code value = ANY ($1)} with a slot for each element, so that it finds its shards and keys
+ * as it would for a list.
  */
 final class ArrayParameters {
-  private static final long MOST_TERMS = 1_000_000;
 
   private final Slots slots;
   private final Map<Integer, Integer> capacities;
@@ -34,72 +33,51 @@ final class ArrayParameters {
     this.capacities = capacities;
   }
 
-  /** Returns the parameters that are arrays. The type of each is that of its elements. */
+  /** Returns the parameters whose lengths the plan depends on. */
   Set<Integer> used() {
     return Set.copyOf(used);
   }
 
   /** Returns null if the array is not a parameter. */
   @Nullable Expr bind(Term.Quantified term, Binder binder) {
-    Term array =
+    Term bare =
         term.array() instanceof Term.Cast cast && cast.type().array()
             ? cast.operand()
             : term.array();
-    if (!(array instanceof Term.Parameter(int index))) {
+    if (!(bare instanceof Term.Parameter(int index))) {
       return null;
     }
-    Term elementTerm =
-        term.array() instanceof Term.Cast(_, TypeName type)
-            ? new Term.Cast(array, new TypeName(type.name(), type.modifiers(), false))
-            : array;
-    // Comparing with one element gives the parameter its type.
-    binder.condition(
-        new Term.Operator(term.symbol(), List.of(term.value(), elementTerm)), "ANY or ALL");
+    Expr value = binder.bindOpen(term.value());
+    Expr given = binder.bindOpen(term.array());
+    // Some drivers declare every string as text.
+    Expr whole =
+        binder.quantified(
+            term, value, given.type().isText() ? Typing.cast(given, given.type().array()) : given);
+    if (term.all() || !term.symbol().equals("=")) {
+      return whole;
+    }
     used.add(index);
-    slots.holdsArray(index);
-
-    Expr element = binder.bind(elementTerm);
+    List<Expr> operands = Exprs.children(whole);
+    var array = new Formula(operands.get(1));
+    Slots.Computation computation = array::evaluate;
+    Slots.Computation once =
+        execution -> SubqueryValues.Attempt.once(computation, execution).orFail();
     List<Expr> elements =
         IntStream.range(0, capacities.getOrDefault(index, 1))
-            .mapToObj(position ->
-                Exprs.rewrite(
-                    element,
-                    part ->
-                        part instanceof Expr.Parameter parameter
-                            ? slots.computed(
-                                parameter.type(),
-                                execution -> elementAt(execution.array(index), position))
-                            : part))
+            .<Expr>mapToObj(position ->
+                slots.computed(
+                    array.type().scalar(),
+                    execution -> elementAt(once.compute(execution), position)))
             .toList();
-    Expr compared = compare(term, binder.bindOpen(term.value()), elements);
     Expr empty =
-        slots.computed(Type.BOOLEAN, execution -> List.of().equals(execution.array(index)));
-    return term.all()
-        ? new Expr.Or(List.of(empty, compared))
-        : new Expr.And(List.of(new Expr.Not(empty), compared));
-  }
-
-  private static Expr compare(Term.Quantified term, Expr value, List<Expr> elements) {
-    if (term.symbol().equals(term.all() ? "<>" : "=")) {
-      Expr member = Typing.anyOf(value, elements);
-      return term.all() ? new Expr.Not(member) : member;
-    }
-    term.value().requireNotRandom("this comparison with a list");
-    if (Exprs.walk(value).count() * elements.size() > MOST_TERMS) {
-      throw new SqlException(
-          SqlState.STATEMENT_TOO_COMPLEX, "the statement's expressions are too large");
-    }
-    List<Expr> each =
-        elements.stream()
-            .map(element -> Typing.operator(term.symbol(), List.of(value, element)))
-            .toList();
-    return term.all() ? new Expr.And(each) : new Expr.Or(each);
+        slots.computed(Type.BOOLEAN, execution -> ArrayValue.EMPTY.equals(once.compute(execution)));
+    return new Expr.And(List.of(new Expr.Not(empty), Typing.anyOf(operands.getFirst(), elements)));
   }
 
   /** Spare slots repeat the last element, which changes no answer. */
-  private static @Nullable Object elementAt(@Nullable List<?> array, int position) {
-    return array == null || array.isEmpty()
-        ? null
-        : array.get(Math.min(position, array.size() - 1));
+  private static @Nullable Object elementAt(@Nullable Object value, int position) {
+    return value instanceof ArrayValue array && array.size() > 0
+        ? array.elements().get(Math.min(position, array.size() - 1))
+        : null;
   }
 }

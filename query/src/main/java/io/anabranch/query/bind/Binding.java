@@ -66,7 +66,7 @@ public final class Binding {
     return parameters;
   }
 
-  /** Returns the parameters that are arrays. The type of each is that of its elements. */
+  /** Returns the parameters that are arrays whose lengths the plan depends on. */
   public Set<Integer> arrayParameters() {
     return arrays.used();
   }
@@ -109,7 +109,7 @@ public final class Binding {
     return arrays;
   }
 
-  /** Returns whether arrays are allowed, as they are in queries of the system catalogs. */
+  /** Returns whether it reads a system catalog, whose clients may use a few more forms. */
   boolean readsCatalogs() {
     return readsCatalogs;
   }

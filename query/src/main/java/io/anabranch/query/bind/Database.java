@@ -26,7 +26,6 @@ public interface Database {
       List<Type> parameters,
       int required,
       boolean hasEffect,
-      boolean isVoid,
       BiFunction<Execution, List<Object>, @Nullable Object> body) {}
 
   Schema schema();

@@ -181,7 +181,6 @@ public final class FromClause {
                             column.type(),
                             new ResultColumn.Origin(
                                 table.id(), column.id(), table.number(column.id())),
-                            null,
                             new ResultColumn.Place(List.of(item), column.id())),
                         variable,
                         table.isRowId(column.id())))
@@ -267,10 +266,7 @@ public final class FromClause {
     List<Expr.Parameter> variables = query.node().columns();
     for (int i = 0; i < variables.size(); i++) {
       ResultColumn column = query.columns().get(i);
-      attributes.add(
-          new Names.Attribute(
-              column.placedAt(i).within(items),
-              slots.holding(column.catalogType(), variables.get(i))));
+      attributes.add(new Names.Attribute(column.placedAt(i).within(items), variables.get(i)));
     }
     items++;
     List<Expr> key =
@@ -376,7 +372,7 @@ public final class FromClause {
     return new Names.Attribute(
         value.equals(left.value())
             ? left.column()
-            : new ResultColumn(left.name(), type, null, null, left.column().place()),
+            : new ResultColumn(left.name(), type, null, left.column().place()),
         value);
   }
 }

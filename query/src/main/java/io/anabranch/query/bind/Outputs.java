@@ -73,13 +73,7 @@ public final class Outputs {
               ? names.find(name).map(attribute -> attribute.column().origin()).orElse(null)
               : null;
       written.putIfAbsent(term, values.size());
-      columns.add(
-          new ResultColumn(
-                  output.name(),
-                  value.type(),
-                  origin,
-                  GatewayTerms.catalogType(term, value, names.slots()))
-              .placedAt(item));
+      columns.add(new ResultColumn(output.name(), value.type(), origin).placedAt(item));
       values.add(value);
     }
     laterClauses.run();
@@ -109,7 +103,7 @@ public final class Outputs {
     }
     ResultColumn column = columns.get(position);
     values.set(position, value);
-    columns.set(position, new ResultColumn(column.name(), type, null, null, column.place()));
+    columns.set(position, new ResultColumn(column.name(), type, null, column.place()));
   }
 
   public List<ResultColumn> columns() {

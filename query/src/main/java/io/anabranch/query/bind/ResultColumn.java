@@ -3,7 +3,6 @@ package io.anabranch.query.bind;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.Type;
-import io.anabranch.query.run.CatalogType;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -13,15 +12,9 @@ import org.jspecify.annotations.Nullable;
  * One column of a result.
  *
  * @param origin the table column that it shows unchanged, if any
- * @param catalogType what clients are told in place of its type, if anything
  * @param place null until it is part of a select list or a FROM item
  */
-public record ResultColumn(
-    String name,
-    Type type,
-    @Nullable Origin origin,
-    @Nullable CatalogType catalogType,
-    @Nullable Place place) {
+public record ResultColumn(String name, Type type, @Nullable Origin origin, @Nullable Place place) {
   /** A column of a table, and its number there from 1. */
   public record Origin(TableId table, ColumnId column, int number) {}
 
@@ -39,21 +32,20 @@ public record ResultColumn(
   }
 
   public ResultColumn(String name, Type type) {
-    this(name, type, null, null);
+    this(name, type, null);
   }
 
-  public ResultColumn(
-      String name, Type type, @Nullable Origin origin, @Nullable CatalogType catalogType) {
-    this(name, type, origin, catalogType, null);
+  public ResultColumn(String name, Type type, @Nullable Origin origin) {
+    this(name, type, origin, null);
   }
 
   public ResultColumn withName(String newName) {
-    return new ResultColumn(newName, type, origin, catalogType, place);
+    return new ResultColumn(newName, type, origin, place);
   }
 
   /** Gives a column that has no place yet that of this item. */
   public ResultColumn placedAt(int item) {
-    return place == null ? new ResultColumn(name, type, origin, catalogType, Place.of(item)) : this;
+    return place == null ? new ResultColumn(name, type, origin, Place.of(item)) : this;
   }
 
   /** Returns the column as one of those that an item of a select list, or of FROM, stands for. */
@@ -61,7 +53,7 @@ public record ResultColumn(
     Place inner = Objects.requireNonNull(place);
     var outer =
         new Place(Stream.concat(Stream.of(item), inner.items().stream()).toList(), inner.column());
-    return new ResultColumn(name, type, origin, catalogType, outer);
+    return new ResultColumn(name, type, origin, outer);
   }
 
   public static List<Type> types(List<ResultColumn> columns) {

@@ -6,18 +6,15 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Typing;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.algebra.Node;
-import io.anabranch.query.run.ArrayText;
-import io.anabranch.query.run.CatalogType;
 import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.Formula;
 import io.anabranch.query.run.RowSource;
 import io.anabranch.sql.bind.Binder;
-import io.anabranch.sql.bind.Expansions;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
-import io.anabranch.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -28,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
-import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -78,19 +74,14 @@ final class SetFunctions {
   }
 
   BoundQuery values(List<List<Term>> rows) {
-    return rowsOf(rows, column -> "column" + (column + 1)).bound("Values", inputs, names.slots());
+    return rowsOf(rows).bound("Values", inputs, names.slots());
   }
 
   /** Binds the calls of a select list, which give their rows side by side. */
   Node bindAsValues(List<Term.Call> calls) {
-    BoundQuery rows =
-        sideBySide(calls.stream().map(this::planAsValue).toList())
-            .bound("Functions of the select list", inputs, names.slots());
-    Streams.forEachPair(
-        rows.columns().stream(),
-        rows.node().columns().stream(),
-        (column, variable) -> names.slots().holding(column.catalogType(), variable));
-    return rows.node();
+    return sideBySide(calls.stream().map(this::planAsValue).toList())
+        .bound("Functions of the select list", inputs, names.slots())
+        .node();
   }
 
   static SqlException wrongArgumentCount(Term.Call call) {
@@ -112,7 +103,9 @@ final class SetFunctions {
       case String function when function.equals("generate_series") && (count == 2 || count == 3) ->
           series(call, name, binder);
       case String function when function.equals("_pg_expandarray") && count == 1 ->
-          expanded(input(binder.bindAs(call.arguments().getFirst(), Type.TEXT, function)), name);
+          expanded(
+              input(binder.bindAs(call.arguments().getFirst(), Type.INTEGER.array(), function)),
+              name);
       case String function when function.equals("unnest") && count > 0 ->
           sideBySide(
               call.arguments().stream()
@@ -290,33 +283,15 @@ final class SetFunctions {
   }
 
   private Listing unnest(Term term, String name) {
-    if (GatewayTerms.isWrittenOut(term)) {
-      return unnestWrittenOut(term, name, names.binder());
-    }
-    Expr array = catalogArray(term, "unnest");
-    ResultColumn column =
-        names.slots().catalogType(array) instanceof CatalogType.Array type
-            ? new ResultColumn(name, type.element(), null, type.elementCatalogType())
-            : new ResultColumn(name, Type.TEXT);
+    Formula array = array(term, "unnest");
     return elements(
-        input(array), column, (found, execution) -> found.values(column.type(), execution.zone()));
-  }
-
-  private Listing unnestWrittenOut(Term array, String name, Binder binder) {
-    List<Term> elements = Expansions.elements(array);
-    if (!elements.isEmpty()) {
-      return rowsOf(elements.stream().map(List::of).toList(), _ -> name);
-    }
-    if (!(array instanceof Term.Cast(_, TypeName type))) {
-      throw SqlException.unsupported("unnest of an empty array with no type");
-    }
-    Term none = new Term.Cast(new Term.Null(), new TypeName(type.name(), type.modifiers(), false));
-    return new Listing(
-        List.of(new ResultColumn(name, binder.bind(none).type())), _ -> RowSource.EMPTY);
+        array,
+        new ResultColumn(name, array.type().scalar().unlimited()),
+        (found, _) -> Arrays.asList(found.elements().toArray()));
   }
 
   private Listing subscripts(Term.Call call, String name) {
-    Formula array = input(catalogArray(call.arguments().getFirst(), call.name()));
+    Formula array = array(call.arguments().getFirst(), call.name());
     Formula dimension =
         input(names.binder().bindAs(call.arguments().getLast(), Type.INTEGER, call.name()));
     return elements(
@@ -326,39 +301,38 @@ final class SetFunctions {
             LongStream.range(
                     0,
                     Objects.equals(dimension.evaluate(execution), 1L) ? found.elements().size() : 0)
-                .<Object>mapToObj(i -> i + found.firstIndex())
+                .<Object>mapToObj(i -> i + found.first())
                 .toList());
   }
 
   private static Listing expanded(Formula array, String name) {
     return elements(
         array,
-        new ResultColumn(name, Type.TEXT),
+        new ResultColumn(name, Type.INTEGER.array()),
         (found, _) ->
             IntStream.range(0, found.elements().size())
                 .<Object>mapToObj(
-                    i -> ArrayText.format(Arrays.asList(found.elements().get(i), i + 1)))
+                    i -> ArrayValue.of(Arrays.asList(found.elements().get(i), i + 1L)))
                 .toList());
   }
 
-  private Expr catalogArray(Term term, String function) {
-    if (!names.binding().readsCatalogs()
-        && !(term instanceof Term.Name name
-            && names.slots().catalogType(names.column(name)) != null)) {
-      throw SqlException.unsupported(function + " of such an array, outside the system catalogs,");
+  private Formula array(Term term, String function) {
+    Expr array = names.binder().bindOpen(term);
+    if (!array.type().isArray()) {
+      throw Typing.noFunction(function, List.of(array), array.type().equals(Type.UNKNOWN));
     }
-    return names.binder().bindAs(term, Type.TEXT, function);
+    return input(array);
   }
 
   /** Plans a row for each of the values that are made from an array. */
   private static Listing elements(
-      Formula array, ResultColumn column, BiFunction<ArrayText, Execution, List<Object>> values) {
+      Formula array, ResultColumn column, BiFunction<ArrayValue, Execution, List<Object>> values) {
     return new Listing(
         List.of(column),
         execution ->
-            array.evaluate(execution) instanceof String text
+            array.evaluate(execution) instanceof ArrayValue found
                 ? RowSource.of(
-                    values.apply(ArrayText.parse(text), execution).stream()
+                    values.apply(found, execution).stream()
                         .map(Collections::singletonList)
                         .toList())
                 : RowSource.EMPTY);
@@ -368,7 +342,7 @@ final class SetFunctions {
     return call.name().replace("information_schema.", "");
   }
 
-  private Listing rowsOf(List<List<Term>> rows, IntFunction<String> columnName) {
+  private Listing rowsOf(List<List<Term>> rows) {
     Binder binder = names.binder();
     // Binding a term twice would double the work at each level of nested VALUES.
     List<List<Expr>> bound =
@@ -377,7 +351,7 @@ final class SetFunctions {
         IntStream.range(0, rows.getFirst().size())
             .mapToObj(i ->
                 new ResultColumn(
-                    columnName.apply(i),
+                    "column" + (i + 1),
                     Typing.commonType(bound.stream().map(row -> row.get(i)).toList(), "VALUES")))
             .toList();
     List<List<Formula>> formulas =

@@ -7,7 +7,6 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Typing;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.algebra.Node;
-import io.anabranch.query.run.CatalogType;
 import io.anabranch.query.run.Recursion;
 import io.anabranch.query.run.RowOrder;
 import io.anabranch.query.run.Slots;
@@ -18,11 +17,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Binds UNION, INTERSECT and EXCEPT, whose columns take the common types of their parts. */
 final class SetOperations {
@@ -222,7 +219,7 @@ final class SetOperations {
                   ? binder.bindAs(term, types.apply(column).unlimited(), "UNION")
                   : binder.bind(term);
           values.set(column, value);
-          columns.set(column, retyped(columns.get(column), value.type(), null));
+          columns.set(column, retyped(columns.get(column), value.type()));
         });
     return new BoundQuery(columns, part.query().node().projected(values, slots));
   }
@@ -232,12 +229,11 @@ final class SetOperations {
         left,
         Typing.commonType(
             List.of(new Expr.Constant(left.type(), null), new Expr.Constant(right.type(), null)),
-            kind.name()),
-        Objects.equals(left.catalogType(), right.catalogType()) ? left.catalogType() : null);
+            kind.name()));
   }
 
-  private static ResultColumn retyped(ResultColumn column, Type type, @Nullable CatalogType shown) {
-    return new ResultColumn(column.name(), type, null, shown, column.place());
+  private static ResultColumn retyped(ResultColumn column, Type type) {
+    return new ResultColumn(column.name(), type, null, column.place());
   }
 
   private Node converted(BoundQuery query, List<Type> types) {

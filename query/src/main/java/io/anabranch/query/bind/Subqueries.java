@@ -31,18 +31,10 @@ record Subqueries(Names outer) {
     BoundQuery query = bind(subquery.query(), 1);
     ResultColumn column = query.columns().getFirst();
     if (subquery.use() == Term.Subquery.Use.SCALAR) {
-      return outer
-          .slots()
-          .holding(
-              column.catalogType(),
-              variables.subquery(column.type(), Subquery.Whole.SCALAR, query.node()));
+      return variables.subquery(column.type(), Subquery.Whole.SCALAR, query.node());
     }
-    GatewayTerms.requireCatalogs(outer);
-    return outer
-        .slots()
-        .holding(
-            GatewayTerms.arrayOf(column.type(), column.catalogType()),
-            variables.subquery(Type.TEXT, Subquery.Whole.ARRAY, query.node()));
+    return variables.subquery(
+        column.type().unlimited().array(), Subquery.Whole.ARRAY, query.node());
   }
 
   /** Binds {@code value op ANY (query)}. ALL holds where the opposite holds for none. */

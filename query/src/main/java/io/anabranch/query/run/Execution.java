@@ -144,10 +144,6 @@ public final class Execution implements AutoCloseable {
     return slots.computation(slot) != null;
   }
 
-  public @Nullable List<?> array(int parameter) {
-    return (List<?>) values[parameter];
-  }
-
   public void load(List<Expr.Parameter> registers, List<Object> row) {
     for (int i = 0; i < registers.size(); i++) {
       int slot = registers.get(i).index();

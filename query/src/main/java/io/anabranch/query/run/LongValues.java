@@ -2,6 +2,7 @@ package io.anabranch.query.run;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Heap;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Json;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ final class LongValues {
       case String text -> Heap.ofArray(text.length());
       case Bytes binary -> Heap.ofArray(binary.length());
       case Json json -> json.heapBytes();
+      case ArrayValue array -> array.heapBytes();
       case null, default -> 0;
     };
   }

@@ -1,7 +1,9 @@
 package io.anabranch.query.run;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Json;
+import io.anabranch.model.type.Values;
 import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,12 @@ public final class RowSizes {
     long bytes = ROW_OVERHEAD;
     for (Object value : row) {
       bytes +=
-          VALUE_OVERHEAD + (value instanceof Json json ? json.heapBytes() : 2 * content(value));
+          VALUE_OVERHEAD
+              + switch (value) {
+                case Json json -> json.heapBytes();
+                case ArrayValue array -> array.heapBytes();
+                case null, default -> 2 * content(value);
+              };
     }
     return bytes;
   }
@@ -28,6 +35,7 @@ public final class RowSizes {
       case String text -> text.length();
       case Bytes binary -> binary.length();
       case Json json -> json.toString().length();
+      case ArrayValue array -> Values.weight(array);
       case BigDecimal number -> number.precision();
       case null, default -> 0;
     };

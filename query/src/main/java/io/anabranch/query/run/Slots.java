@@ -15,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +44,7 @@ public final class Slots {
   private record Recipe(List<? extends Expr> inputs, Set<Trait> traits) {}
 
   private final List<@Nullable Computation> computations;
-  private final Map<Expr.Parameter, CatalogType> catalogTypes = new HashMap<>();
+
   private final Map<Expr.Parameter, Recipe> recipes = new HashMap<>();
   private final int parameterCount;
 
@@ -177,52 +176,6 @@ public final class Slots {
     Expr.Parameter slot = add(type, computation);
     recipes.put(slot, new Recipe(List.copyOf(inputs), Set.copyOf(traits)));
     return slot;
-  }
-
-  /** Notes that a new slot holds the text of such a type, if one is given, and returns the slot. */
-  public Expr.Parameter holding(@Nullable CatalogType type, Expr.Parameter slot) {
-    if (type != null) {
-      catalogTypes.put(slot, type);
-    }
-    return slot;
-  }
-
-  /** Returns the type of a slot's text, or the one that all results of a CASE or COALESCE share. */
-  public @Nullable CatalogType catalogType(Expr value) {
-    return switch (value) {
-      case Expr.Parameter slot -> catalogTypes.get(slot);
-      case Expr.Case choice ->
-          shared(
-              Stream.concat(
-                  choice.branches().stream().map(Expr.When::result),
-                  Stream.of(choice.otherwise())));
-      case Expr.Coalesce coalesce -> shared(coalesce.operands().stream());
-      default -> null;
-    };
-  }
-
-  private @Nullable CatalogType shared(Stream<Expr> results) {
-    List<Optional<CatalogType>> types =
-        results
-            .filter(
-                result -> !(result instanceof Expr.Constant constant && constant.value() == null))
-            .map(result -> Optional.ofNullable(catalogType(result)))
-            .distinct()
-            .toList();
-    return types.size() == 1 ? types.getFirst().orElse(null) : null;
-  }
-
-  /** Marks a client's parameter as an array, which only {@link Execution#array} may read. */
-  public void holdsArray(int parameter) {
-    computations.set(
-        parameter,
-        _ -> {
-          throw misplacedArray();
-        });
-  }
-
-  public static SqlException misplacedArray() {
-    return SqlException.unsupported("an array parameter outside ANY and ALL");
   }
 
   public boolean computeNothing() {

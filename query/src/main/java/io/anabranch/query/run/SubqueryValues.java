@@ -2,6 +2,7 @@ package io.anabranch.query.run;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Values;
 import java.util.ArrayList;
@@ -62,7 +63,7 @@ public final class SubqueryValues {
     }
   }
 
-  public static String array(Input query, Execution execution) {
+  public static ArrayValue array(Input query, Execution execution) {
     List<Object> values = new ArrayList<>();
     try (var room = new Room(execution)) {
       query
@@ -71,7 +72,7 @@ public final class SubqueryValues {
             room.hold(row, "an array");
             values.add(row.getFirst());
           });
-      return ArrayText.format(values, query.types().getFirst(), execution.zone());
+      return ArrayValue.of(values);
     }
   }
 

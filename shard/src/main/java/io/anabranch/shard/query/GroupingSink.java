@@ -71,7 +71,8 @@ final class GroupingSink implements Sink {
     return aggregate.distinct()
         || type.isText()
         || type.kind() == Type.Kind.BYTEA
-        || type.kind() == Type.Kind.JSONB;
+        || type.kind() == Type.Kind.JSONB
+        || type.isArray();
   }
 
   private void count(long more) {

@@ -3,11 +3,14 @@ package io.anabranch.sql.bind;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.expr.Aggregate;
+import io.anabranch.model.expr.ArrayTyping;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.parse.Parser;
@@ -141,9 +144,14 @@ public final class Binder {
     return type(name, _ -> Optional.empty());
   }
 
+  /** Resolves a type that a column can have. */
   public static Type type(TypeName name, Enums enums) {
+    return EnumVersions.requireStorable(anyType(name, enums));
+  }
+
+  private static Type anyType(TypeName name, Enums enums) {
     if (name.array()) {
-      throw SqlException.unsupported("an array type");
+      return anyType(name.element(), enums).array();
     }
     // The parser has turned the keyword CHAR into bpchar, so this one was quoted.
     if (name.name().equals("char")) {
@@ -186,8 +194,11 @@ public final class Binder {
       case Term.Form form -> form(form);
       case Term.Quantified quantified -> quantified(quantified);
       case Term.Call call -> call(call);
+      case Term.Cast(Term array, TypeName name) when name.array() ->
+          castToArray(array, anyType(name, enums));
       case Term.Cast cast -> {
-        Type type = isPlainLetter(cast) ? Type.named("char", List.of()) : type(cast.type(), enums);
+        Type type =
+            isPlainLetter(cast) ? Type.named("char", List.of()) : anyType(cast.type(), enums);
         yield apply(cast.children(), operands -> Typing.cast(operands.getFirst(), type));
       }
       case Term.Collate collate -> {
@@ -205,9 +216,41 @@ public final class Binder {
       case Term.Star _ -> throw SqlException.unsupported("a whole row as a value");
       case Term.Subquery _ -> throw SqlException.unsupported("a subquery");
       case Term.Window _ -> throw SqlException.unsupported("a window function");
-      case Term.Subscript _ -> throw SqlException.unsupported("a subscript");
+      case Term.Subscript _ -> subscripted(ArrayTyping.ELEMENT, term.children());
+      case Term.Slice _ -> subscripted(ArrayTyping.SLICE, term.children());
       case Term.Field _ -> throw SqlException.unsupported("a field of a composite value");
     };
+  }
+
+  /** Binds a cast to an array type. That of {@code ARRAY[...]} applies to each element. */
+  public Expr castToArray(Term array, Type type) {
+    if (!Expansions.isConstructor(array)) {
+      return apply(List.of(array), operands -> Typing.cast(operands.getFirst(), type));
+    }
+    return apply(
+        array.children(),
+        elements ->
+            ArrayTyping.construct(
+                type.scalar(),
+                elements.stream()
+                    .map(element -> Typing.cast(requireScalar(element), type.scalar()))
+                    .toList()));
+  }
+
+  private static Expr requireScalar(Expr element) {
+    if (element.type().isArray()) {
+      throw ArrayValue.severalDimensions();
+    }
+    return element;
+  }
+
+  private Expr subscripted(String function, List<Term> terms) {
+    return Typing.function(
+        function,
+        Stream.concat(
+                Stream.of(bind(terms.getFirst())),
+                terms.stream().skip(1).map(term -> bindAs(term, Type.INTEGER, "a subscript")))
+            .toList());
   }
 
   private Expr form(Term.Form form) {
@@ -230,7 +273,7 @@ public final class Binder {
               : apply(terms, operands -> in(terms, operands));
       case CASE -> apply(terms, Retyping::caseOf);
       case ROW -> throw SqlException.unsupported("a row value");
-      case ARRAY -> throw SqlException.unsupported("an array");
+      case ARRAY -> apply(terms, elements -> Typing.function(ArrayTyping.CONSTRUCTOR, elements));
     };
   }
 
@@ -268,7 +311,18 @@ public final class Binder {
         || (term instanceof Term.Parameter && bindOpen(term).type().equals(Type.UNKNOWN));
   }
 
+  /** Binds ANY or ALL over an array that has been bound. */
+  public Expr quantified(Term.Quantified term, Expr value, Expr array) {
+    return parameters.learn(
+        Typing.function(
+            term.all() ? ArrayTyping.ALL : ArrayTyping.ANY,
+            List.of(value, array, Exprs.literal(term.symbol()))));
+  }
+
   private Expr quantified(Term.Quantified term) {
+    if (!Expansions.isWrittenOut(term.array())) {
+      return quantified(term, bindOpen(term.value()), bindOpen(term.array()));
+    }
     List<Term> elements = Expansions.elements(term.array());
     if (elements.isEmpty()) {
       return term.all() ? Exprs.TRUE : Exprs.FALSE;
@@ -293,7 +347,8 @@ public final class Binder {
       term.value().requireNotRandom("this comparison with a list");
       count((long) (termsBound.get() - before) * (elements.size() - 1));
     }
-    List<Expr> candidates = Typing.elements(elements.stream().map(this::bindOpen).toList());
+    List<Expr> candidates =
+        Typing.elements(elements.stream().map(this::bindOpen).map(Binder::requireScalar).toList());
     if (membership) {
       Expr member = Typing.anyOf(value, candidates);
       return parameters.learn(term.all() ? new Expr.Not(member) : member);

@@ -2,7 +2,7 @@ package io.anabranch.sql.bind;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.model.type.ArrayLiterals;
+import io.anabranch.model.type.ArrayText;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Term.Form.Kind;
 import io.anabranch.sql.syntax.TypeName;
@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 /** Writes comparisons of rows, and with arrays, out as comparisons of single values. */
 public final class Expansions {
   private static final int MAX_ROW_FIELDS = 32;
-  private static final int MAX_ELEMENTS = 500_000;
 
   private Expansions() {}
 
@@ -74,6 +73,17 @@ public final class Expansions {
         joined, others.stream().map(other -> compare(symbol, value, other)).toList());
   }
 
+  /** Returns whether the text shows an array's elements. */
+  public static boolean isWrittenOut(Term array) {
+    return array instanceof Term.Cast cast
+        ? cast.type().array() && isWrittenOut(cast.operand())
+        : array instanceof Term.Text || isConstructor(array);
+  }
+
+  static boolean isConstructor(Term term) {
+    return term instanceof Term.Form form && form.kind() == Kind.ARRAY;
+  }
+
   public static List<Term> elements(Term array) {
     return switch (array) {
       case Term.Form form when form.kind() == Kind.ARRAY ->
@@ -82,8 +92,9 @@ public final class Expansions {
               ? cast(form.operands(), new TypeName("text", List.of(), false))
               : form.operands();
       case Term.Text text ->
-          ArrayLiterals.elements(text.value(), MAX_ELEMENTS).stream()
-              .<Term>map(element -> element == null ? new Term.Null() : new Term.Text(element))
+          ArrayText.parse(text.value()).elements().stream()
+              .<Term>map(
+                  element -> element == null ? new Term.Null() : new Term.Text((String) element))
               .toList();
       case Term.Cast(Term operand, TypeName type) when type.array() ->
           cast(
@@ -92,13 +103,7 @@ public final class Expansions {
                   : elements(operand),
               type);
 
-      case Term.Subquery _ -> throw SqlException.unsupported("IN, ANY or ALL with a subquery");
-      default ->
-          throw new SqlException(
-              SqlState.FEATURE_NOT_SUPPORTED,
-              "ANY or ALL on an array that is neither written out nor a parameter is not supported",
-              null,
-              "Use IN ($1, $2, ...).");
+      default -> throw new IllegalArgumentException("the array is not written out");
     };
   }
 

@@ -36,6 +36,7 @@ public final class OutputNames {
       case Term.Cast cast -> own(cast.operand());
       case Term.Collate collate -> own(collate.value());
       case Term.Subscript subscript -> own(subscript.array());
+      case Term.Slice slice -> own(slice.array());
       case Term.Subquery(var use, Query query) ->
           Optional.of(
               use == Term.Subquery.Use.SCALAR

@@ -35,10 +35,11 @@ final class PrimaryParser {
         }
         term = new Term.Field(term, in.label());
       } else if (in.accept("[")) {
-        refuseSlice();
-        term = new Term.Subscript(term, in.nested(terms::inner));
-        refuseSlice();
+        term = subscript(term);
         in.expect("]");
+        if (in.at("[")) {
+          throw SqlException.unsupported("a second subscript");
+        }
       } else {
         break;
       }
@@ -46,10 +47,16 @@ final class PrimaryParser {
     return term;
   }
 
-  private void refuseSlice() {
-    if (in.at(":")) {
-      throw SqlException.unsupported("an array slice");
+  private Term subscript(Term array) {
+    Term from =
+        in.at(":") ? new Term.Numeral(String.valueOf(Integer.MIN_VALUE)) : in.nested(terms::inner);
+    if (!in.accept(":")) {
+      return new Term.Subscript(array, from);
     }
+    return new Term.Slice(
+        array,
+        from,
+        in.at("]") ? new Term.Numeral(String.valueOf(Integer.MAX_VALUE)) : in.nested(terms::inner));
   }
 
   private Term atom() {

@@ -1,5 +1,6 @@
 package io.anabranch.sql.print;
 
+import io.anabranch.model.expr.ArrayTyping;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Table;
@@ -58,7 +59,10 @@ final class ExpressionPrinter {
 
   static boolean isClosed(Expr expr) {
     return switch (expr) {
-      case Expr.Call call -> !Retyping.isOperator(call);
+      case Expr.Call call ->
+          !Retyping.isOperator(call)
+              && !call.function().equals(ArrayTyping.ANY)
+              && !call.function().equals(ArrayTyping.ALL);
       case Expr.Constant _,
           Expr.ColumnRef _,
           Expr.Parameter _,
@@ -108,9 +112,29 @@ final class ExpressionPrinter {
       return "extract(%s FROM %s)"
           .formatted(SqlPrinter.literal(Retyping.text(field)), print(operands.getLast()));
     }
-    return WITHOUT_PARENTHESES.contains(name)
-        ? name.toUpperCase(Locale.ROOT)
-        : name + list(operands);
+    return switch (name) {
+      case ArrayTyping.CONSTRUCTOR ->
+          operands.stream().map(this::print).collect(Collectors.joining(", ", "ARRAY[", "]"));
+      case ArrayTyping.ELEMENT, ArrayTyping.SLICE ->
+          (operands.getFirst() instanceof Expr.ColumnRef column
+                  ? print(column)
+                  : list(operands.subList(0, 1)))
+              + operands.stream()
+                  .skip(1)
+                  .map(this::print)
+                  .collect(Collectors.joining(":", "[", "]"));
+      case ArrayTyping.ANY, ArrayTyping.ALL ->
+          "%s %s %s (%s)"
+              .formatted(
+                  operand(operands.getFirst()),
+                  Retyping.text((Expr.Constant) operands.getLast()),
+                  name.equals(ArrayTyping.ANY) ? "ANY" : "ALL",
+                  print(operands.get(1)));
+      default ->
+          WITHOUT_PARENTHESES.contains(name)
+              ? name.toUpperCase(Locale.ROOT)
+              : name + list(operands);
+    };
   }
 
   private String choice(List<Expr> operands) {

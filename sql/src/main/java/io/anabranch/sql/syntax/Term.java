@@ -169,6 +169,14 @@ public sealed interface Term {
     }
   }
 
+  /** {@code array[from:to]}. A bound that is left out is the least or the greatest integer. */
+  record Slice(Term array, Term from, Term to) implements Term {
+    @Override
+    public List<Term> children() {
+      return List.of(array, from, to);
+    }
+  }
+
   /** {@code (value).name}. */
   record Field(Term value, String name) implements Term {
     @Override

@@ -75,7 +75,7 @@ class ParserTest {
           SELECT COLLATION FOR (a) | COLLATION FOR
           SELECT xmlelement(NAME a) | XMLELEMENT
           SELECT ARRAY[[1], [2]] | dimensions
-          SELECT a[:1] | slice
+          SELECT a[:1][2] | second subscript
           SELECT ROW() | empty row
           SELECT (a).* | composite
           SELECT f(a := 1) | named argument

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -59,6 +60,61 @@ class PreparedAcrossMergesTest {
       prepare(client, "small", "UPDATE charges SET small = $1 RETURNING small::text");
       merge("larger", "ALTER TABLE charges ALTER small TYPE bigint");
       assertThat(run(client, "small 5000000000")).isEqualTo("5000000000");
+    }
+  }
+
+  @Test
+  void arraysFollowAMergeAndItsRevert() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE posts (id int PRIMARY KEY, ns int[] DEFAULT '{7}' CHECK (0 < ALL (ns)), tags varchar(3)[], topic text)",
+        "CREATE INDEX ON posts (ns)",
+        "CREATE INDEX ON posts ((ns[1]), (ns[2:] || id)) WHERE ARRAY[id] <@ ns",
+        "INSERT INTO posts VALUES (1, '{1,NULL}', '{\"a,b\"}', 'x y')");
+    try (var client = new RawClient(cluster.url(PRODUCTION));
+        var jdbc = cluster.connect(PRODUCTION);
+        var insert =
+            jdbc.prepareStatement(
+                "INSERT INTO posts (id, ns, tags) VALUES (2, ?, ?) RETURNING ns")) {
+      prepare(client, "has", "SELECT ns, tags FROM posts WHERE ns @> $1");
+      merge(
+          "lists",
+          "ALTER TABLE posts ALTER ns TYPE numeric[], ALTER tags TYPE text[], ALTER topic TYPE text[] USING string_to_array(topic, ' '), ADD days date[] NOT NULL DEFAULT '{}'");
+
+      assertThat(cluster.query(PRODUCTION, "SELECT * FROM posts"))
+          .containsExactly("1|{1,NULL}|{\"a,b\"}|{x,y}|{}");
+      assertThat(run(client, "has {1}")).isEqualTo("{1,NULL}|{\"a,b\"}");
+      assertThat(run(client, "has 0x00000001000000000000001700000001000000010000000400000001"))
+          .isEqualTo("{1,NULL}|{\"a,b\"}");
+      insert.setObject(1, new long[] {2, 3});
+      insert.setArray(2, jdbc.createArrayOf("text", new String[] {"\"", null}));
+      try (var row = insert.executeQuery()) {
+        row.next();
+        assertThat((Object[]) row.getArray(1).getArray())
+            .containsExactly(new BigDecimal(2), new BigDecimal(3));
+      }
+
+      cluster.ok("merge", "revert", "lists");
+      assertThat(
+              cluster.query(
+                  PRODUCTION, "SELECT *, pg_typeof(ns) FROM posts WHERE ns > '{}' ORDER BY ns"))
+          .containsExactly(
+              "1|{1,NULL}|{\"a,b\"}|x y|integer[]", "2|{2,3}|{\"\\\"\",NULL}|null|integer[]");
+    }
+  }
+
+  @Test
+  void anArrayOfAnEnumIsOnlyForQueries() throws Exception {
+    cluster.execute(PRODUCTION, "CREATE TYPE hue AS ENUM ('red', 'blue')");
+    assertThat(
+            cluster.query(
+                PRODUCTION, "SELECT array_agg(h ORDER BY h) FROM unnest('{blue,red}'::hue[]) h"))
+        .containsExactly("{red,blue}");
+    for (String column : List.of("h hue[]", "h hue CHECK (ARRAY[h] <@ '{red}')")) {
+      Sql.assertFails(
+          "0A000",
+          "an array of an enum",
+          () -> cluster.execute(PRODUCTION, "CREATE TABLE hues (" + column + ")"));
     }
   }
 

@@ -62,9 +62,9 @@ class StatementsMatchPostgresTest {
           List.of(
               with + "SELECT (SELECT sum(l.id)) FROM l",
               with + "SELECT DISTINCT ON (id) id, generate_series(1, 2) FROM l",
-              "SELECT ARRAY[1.0] = ARRAY[1.00]",
-              "SELECT ARRAY[10] > ARRAY[9] FROM pg_class",
-              "SELECT ARRAY[1, 2] || 3",
+              "SELECT ARRAY[ARRAY[1]]",
+              "SELECT '{{1}}'::int[]",
+              "SELECT array_agg(ARRAY[1])",
               "SELECT random() < ANY (ARRAY[0.1, 0.2])")) {
         Sql.assertFails("0A000", "not supported", () -> Sql.execute(ours, sql));
       }
@@ -271,7 +271,9 @@ class StatementsMatchPostgresTest {
       assertThat(withArray(ours, "DELETE FROM listed WHERE k = ANY(?) RETURNING k", "int4", two))
           .containsExactlyInAnyOrder("1", "2");
       Sql.assertFails(
-          "0A000", "array", () -> withArray(ours, "SELECT k FROM listed WHERE k = ?", "int4", two));
+          "42883",
+          "integer = integer[]",
+          () -> withArray(ours, "SELECT k FROM listed WHERE k = ?", "int4", two));
     }
   }
 

@@ -1,0 +1,26 @@
+# Arrays as types
+
+Real schemas have array columns: 19 of Lago's tables could not be created. Arrays existed three times over, never as a type: as text with a side table
+of "what clients are told" in the catalogs, as parameters split into elements, and as lists written out. Each place that passed a value on had to pass its note on too.
+
+## The type
+
+An array type holds its element's type, and shares its length and scale, as PostgreSQL's type modifier does. Code that asks "has this a modifier" then needed no change.
+The new fields of `Type` are nullable and last, so every stored type keeps its bytes.
+
+`name`, `oid`, `json`, `void` and the vectors became aliases: a base type under another name. Kinds of their own would have added a case to twenty switches, for no other behaviour.
+The side table went. So did a special case for `oid::int`, which had worked only where both casts were written together.
+
+Elements are stored as rows store them, so `int[]` to `bigint[]` and `varchar(3)[]` to `text[]` keep their bytes, and merge without a copy. In a key, an array is its elements' key parts and a low byte.
+
+## What was left out
+
+| form | decision |
+| --- | --- |
+| a first subscript other than 1 | Kept. The plan was to refuse it, but `indkey::int2[]` counts from 0 in PostgreSQL, and tools subscript it. |
+| several dimensions | Refused: every function would need a second meaning. |
+| arrays of enums in a table | Refused. A `USING` keeps the labels' texts of the time it was written by a `CASE` over the value, and there is no such expression for each element. |
+| `int[] @> bigint[]` | Allowed, though PostgreSQL refuses it. Otherwise widening a column would break the application that is still running. |
+
+`= ANY($1)` still plans a slot for each element, because keys and shards are found that way. Other operators now loop over the array.
+Paths into `jsonb` stay texts and keep their old reader, since stored indexes depend on it. That reader strips Unicode spaces, which would lose data in a column, so arrays have their own.
