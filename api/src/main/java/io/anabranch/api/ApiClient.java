@@ -56,6 +56,10 @@ public final class ApiClient {
     return call(Endpoint.URL, database);
   }
 
+  public Messages.DatabaseUrl migrationUrl(String branch, List<String> historyTables) {
+    return call(Endpoint.MIGRATION_URL, branch, new Messages.Migrate(historyTables));
+  }
+
   public Messages.SchemaText schema(String database) {
     return call(Endpoint.SCHEMA, database);
   }

@@ -39,6 +39,12 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
   public static final Endpoint<Empty, WriteLatency> LATENCY = get("/latency", WriteLatency.class);
   public static final Endpoint<Empty, DatabaseUrl> URL =
       get("/databases/{name}/url", DatabaseUrl.class);
+  public static final Endpoint<Messages.Migrate, DatabaseUrl> MIGRATION_URL =
+      new Endpoint<>(
+          Method.POST,
+          "/databases/{name}/migration-url",
+          Messages.Migrate.class,
+          DatabaseUrl.class);
   public static final Endpoint<Empty, SchemaText> SCHEMA =
       get("/databases/{name}/schema", SchemaText.class);
   public static final Endpoint<Empty, Operation> OPERATION =

@@ -16,6 +16,11 @@ public final class Messages {
   /** Creates a branch, which is dropped by itself if it has an expiry. */
   public record CreateBranch(boolean paused, @Nullable Long expiresInSeconds) {}
 
+  /**
+   * Asks for the URL of migration sessions, whose tool has these tables if they have unusual names.
+   */
+  public record Migrate(@Nullable List<String> historyTables) {}
+
   /** Discards a branch's own writes in these tables, or without a list in all. */
   public record Reset(@Nullable List<String> tables) {}
 

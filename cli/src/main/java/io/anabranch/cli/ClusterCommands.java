@@ -3,10 +3,12 @@ package io.anabranch.cli;
 import io.anabranch.api.Messages;
 import io.anabranch.cli.local.Monitors;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.AutoComplete;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Commands that report on any cluster. */
@@ -28,9 +30,26 @@ final class ClusterCommands {
     @Parameters(paramLabel = "DATABASE", description = "production, or a branch.")
     String database = "";
 
+    @Option(
+        names = "--migration",
+        description =
+            "For a migration tool: an UPDATE of each row from its own columns merges, and other writes fail.")
+    boolean migration;
+
+    @Option(
+        names = "--history-table",
+        paramLabel = "TABLE",
+        description =
+            "The tool's own table, if its name is unusual. Implies --migration. May be repeated.")
+    List<String> historyTables = new ArrayList<>();
+
     @Override
     public void run() {
-      tool.print(tool.client().url(database), Messages.DatabaseUrl::url);
+      tool.print(
+          migration || !historyTables.isEmpty()
+              ? tool.client().migrationUrl(database, historyTables)
+              : tool.client().url(database),
+          Messages.DatabaseUrl::url);
     }
   }
 

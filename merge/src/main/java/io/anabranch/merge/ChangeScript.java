@@ -39,7 +39,8 @@ public final class ChangeScript {
         NamespaceChange.between(schema.namespaces(), change.applyTo(schema).namespaces());
     namespaces.stream().filter(NamespaceChange::created).forEach(this::namespace);
     var types = new TypeScript(schema, change, script);
-    for (TableChange table : types.restate(change).tables()) {
+    SchemaChange restated = types.restate(change);
+    for (TableChange table : restated.tables()) {
       switch (table) {
         case TableChange.Dropped(Table before) ->
             script.add(
@@ -61,7 +62,7 @@ public final class ChangeScript {
     types.addRenames(renames);
     renames.run();
     types.createAndAlter();
-    altered.forEach(TableScript::changeColumns);
+    altered.forEach(table -> table.changeColumns(restated));
     altered.forEach(TableScript::addRules);
     created.forEach(table ->
         SqlPrinter.createTable(table)

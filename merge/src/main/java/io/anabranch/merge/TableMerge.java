@@ -52,6 +52,7 @@ final class TableMerge {
   Optional<Merged> merge() {
     Table.PrimaryKey key = primaryKey();
     int known = conflicts.count();
+    var updated = new UpdatedColumns(production, branch);
     Stream.of(production, branch)
         .flatMap(side -> side.table().columns().stream())
         .map(Column::id)
@@ -59,10 +60,12 @@ final class TableMerge {
         .forEach(id ->
             conflicts.attempt(
                 () -> subject(id),
-                () ->
-                    new ColumnMerge(production, branch, restored)
-                        .merge(id)
-                        .ifPresent(column -> columns.put(id, column))));
+                () -> {
+                  new ColumnMerge(production, branch, restored)
+                      .merge(id)
+                      .ifPresent(column -> columns.put(id, column));
+                  updated.requireUnchanged(id);
+                }));
     if (conflicts.count() == known) {
       SharedSteps.requireCertain(production, branch);
     }

@@ -1,6 +1,7 @@
 package io.anabranch.merge;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.IndexZones;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /**
@@ -135,7 +137,7 @@ final class TableScript {
     }
   }
 
-  void changeColumns() {
+  void changeColumns(SchemaChange all) {
     var keys =
         new ColumnScript.KeyActions(
             rekeys() && before.hasPrimaryKey()
@@ -144,7 +146,17 @@ final class TableScript {
             rekeys() && after.hasPrimaryKey()
                 ? List.of("ADD " + SqlPrinter.primaryKey(after))
                 : List.of());
-    new ColumnScript(change, keys, (object, action) -> add(object, alter(action))).write();
+    BiConsumer<String, String> statements = (object, action) -> add(object, alter(action));
+    var updates = new UpdateScript(change, all.lineageOf(change));
+    List<String> dropKey = keys.drop();
+    for (UpdateScript.Step step : updates.steps()) {
+      new ColumnScript(step.before(), new ColumnScript.KeyActions(dropKey, List.of()), statements)
+          .write();
+      dropKey = List.of();
+      add("table " + after.name(), step.update());
+    }
+    new ColumnScript(updates.rest(), new ColumnScript.KeyActions(dropKey, keys.add()), statements)
+        .write();
     if (keys.isEmpty() && !before.rowId().equals(after.rowId())) {
       add(
           "table " + after.name(),

@@ -49,7 +49,9 @@ public final class Fallibility {
       case Expr.Cast cast -> convertsAll(cast.operand().type(), cast.type());
       case Expr.Call call -> TOTAL_FUNCTIONS.contains(call.function()) || dividesSafely(call);
       case Expr.ExactCast _, Expr.Parameter _, Expr.Bounded _ -> false;
+      case Expr.Updated update -> update.guards().isEmpty();
       case Expr.Constant _,
+          Expr.Input _,
           Expr.ColumnRef _,
           Expr.Compare _,
           Expr.And _,

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Finds the migration that has run twice: a change that rewrites a column's values as an earlier
@@ -112,10 +113,25 @@ public final class Rewrites {
   private static long formula(Expr value, Column self, Set<Long> parts) {
     Expr expr = bare(value);
     Hasher hasher = Hashing.sha256().newHasher().putString(label(expr, self), UTF_8);
-    Exprs.children(expr).forEach(child -> hasher.putLong(formula(child, self, parts)));
+    operands(expr).forEach(child -> hasher.putLong(formula(child, self, parts)));
     long hash = hasher.hash().asLong();
     parts.add(hash);
     return hash;
+  }
+
+  /** An update is the same under other constraints, which add inputs after its own. */
+  private static List<Expr> operands(Expr expr) {
+    if (!(expr instanceof Expr.Updated update)) {
+      return Exprs.children(expr);
+    }
+    List<Expr> written = List.of(update.condition(), update.value());
+    int last =
+        written.stream()
+            .flatMap(Exprs::walk)
+            .mapToInt(node -> node instanceof Expr.Input input ? input.index() : 0)
+            .max()
+            .orElse(0);
+    return Stream.concat(update.inputs().stream().limit(last + 1L), written.stream()).toList();
   }
 
   private static Expr bare(Expr expr) {
@@ -145,6 +161,8 @@ public final class Rewrites {
       case Expr.In _ -> "in";
       case Expr.Case _ -> "case";
       case Expr.Coalesce _ -> "coalesce";
+      case Expr.Updated _ -> "update";
+      case Expr.Input input -> "input " + input.index();
       default -> "other";
     };
   }

@@ -294,10 +294,9 @@ final class SchemaDriver implements SwitchDriver.Owner {
   }
 
   private static Ddl asDdl(Parsed parsed) {
-    if (parsed.statement() instanceof Ddl ddl) {
-      return ddl;
-    }
-    throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a schema change may hold only DDL");
+    return Ddl.of(parsed)
+        .orElseThrow(() ->
+            new SqlException(SqlState.PROTOCOL_VIOLATION, "a schema change may hold only DDL"));
   }
 
   /** A branch computes each row from production's alone, so it cannot number them. */

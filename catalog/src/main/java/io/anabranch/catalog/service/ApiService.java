@@ -64,6 +64,11 @@ public final class ApiService {
           Endpoint.URL,
           ANYONE,
           (caller, name, _) -> Databases.url(term.state(), nodes, caller, name));
+      routes.add(
+          Endpoint.MIGRATION_URL,
+          DEVELOPERS,
+          (caller, name, request) ->
+              Databases.migrationUrl(term.state(), nodes, caller, name, request));
       routes.add(Endpoint.SCHEMA, ANYONE, (_, name, _) -> Databases.schema(term.state(), name));
       addBranches(routes, new BranchCommands(leader), new BranchReports(leader, staleness));
       addMerges(routes, new MergeCommands(leader), new MergeReports(leader));

@@ -120,7 +120,8 @@ final class Reviewer {
             || Objects.requireNonNull(review.rows()).own().stream()
                 .map(MergeStatus.OwnRows::table)
                 .anyMatch(MigrationTables::isKnown);
-    return "On a new branch, fill columns with a USING, and leave other changes of rows to be run on production"
+    return "On a new branch, run the migration through anabranch url BRANCH --migration, where an UPDATE of each row from its own columns merges."
+        + " Make other changes of rows on production, with anabranch backfill"
         + (hasHistory
             ? ""
             : "; or, if tests wrote the rows, discard them: anabranch branch reset "

@@ -7,6 +7,7 @@ import io.anabranch.gateway.copy.CopyOut;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.introspect.Oids;
 import io.anabranch.gateway.plan.Planned;
+import io.anabranch.gateway.session.Migration;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Work;
 import io.anabranch.gateway.wire.MessageReader;
@@ -227,6 +228,9 @@ final class PortalRunner {
     batch.noteStatement();
     if (statement.statement().writes() || statement.statement() instanceof Copy.In) {
       objects.shieldPortalsFromWrite();
+    }
+    if (Migration.makesEditOf(statement.statement(), session)) {
+      return UpdateEdits.run(portal, session, alone);
     }
     // No shard sees an EXPLAIN, so none could say that its plan is stale.
     if (statement.statement() instanceof SessionStatement.Explain) {

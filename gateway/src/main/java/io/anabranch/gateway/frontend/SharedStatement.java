@@ -6,6 +6,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.gateway.copy.CopyOut;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.plan.Planner;
+import io.anabranch.gateway.session.Migration;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -108,7 +109,8 @@ final class SharedStatement {
       }
       return plan;
     } catch (SqlException e) {
-      if (e.state() == SqlState.UNDEFINED_TABLE || e.state() == SqlState.UNDEFINED_COLUMN) {
+      if ((e.state() == SqlState.UNDEFINED_TABLE || e.state() == SqlState.UNDEFINED_COLUMN)
+          && !Migration.makesEditOf(statement(), session)) {
         session.work().requireNoDdl();
       }
       Schema newest = session.refreshSchema();
@@ -126,7 +128,7 @@ final class SharedStatement {
 
   Planned planOn(Schema schema, Session session) {
     // Such a plan may use tables that no other session has.
-    if (session.work().hasDdl()) {
+    if (session.work().hasDdl() || Migration.isOn(session)) {
       return make(schema, Map.of(), session);
     }
     Planned known = planned.get();
@@ -143,7 +145,7 @@ final class SharedStatement {
    */
   Planned planFor(Map<Integer, Integer> lengths, Session session) {
     Schema schema = session.schema();
-    boolean shared = !session.work().hasDdl();
+    boolean shared = !session.work().hasDdl() && !Migration.isOn(session);
     Sized known = shared ? sized.get() : null;
     Map<Integer, Integer> capacities = new HashMap<>(known == null ? Map.of() : known.capacities());
     lengths.forEach((parameter, length) ->
@@ -179,9 +181,11 @@ final class SharedStatement {
           case Copy.TableOut copy -> CopyOut.query(copy, schema);
           default -> statement();
         };
+    // An edit's plan is never run, and gives only the types of its parameters.
+    boolean edits = Migration.makesEditOf(toPlan, session);
     // A plan that sessions share must not keep this one alive.
     Function<RelationName, Optional<Table>> newTables =
-        session.work().hasDdl() ? session.work()::newTable : _ -> Optional.empty();
+        session.work().hasDdl() && !edits ? session.work()::newTable : _ -> Optional.empty();
     return Binder.checkedBy(
         session.cancellation()::check,
         () ->
@@ -189,7 +193,7 @@ final class SharedStatement {
                 toPlan,
                 declaredTypes,
                 arrayCapacities,
-                session.work().withOwnTypes(schema),
+                edits ? session.work().visibleSchema() : session.work().withOwnTypes(schema),
                 newTables,
                 session.services().cluster().shardCount()));
   }

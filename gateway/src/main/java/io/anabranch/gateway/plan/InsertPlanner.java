@@ -28,6 +28,7 @@ import io.anabranch.query.run.RowLists;
 import io.anabranch.query.run.RowOrder;
 import io.anabranch.query.run.RowSource;
 import io.anabranch.query.run.Sorter;
+import io.anabranch.sql.bind.Assignments;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
@@ -262,7 +263,7 @@ final class InsertPlanner {
         && insert.overriding() != Write.Overriding.NONE) {
       return insert.overriding() == Write.Overriding.SYSTEM_VALUE;
     }
-    if (WritePlanner.isAlwaysGenerated(column)) {
+    if (Assignments.isAlwaysGenerated(column)) {
       throw new SqlException(
           SqlState.GENERATED_ALWAYS,
           "cannot insert a non-DEFAULT value into column \"" + column.name() + "\"",

@@ -1,7 +1,6 @@
 package io.anabranch.gateway.plan;
 
 import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Access;
 import io.anabranch.gateway.exec.Defaults;
 import io.anabranch.gateway.exec.Outcome;
@@ -18,6 +17,7 @@ import io.anabranch.query.bind.Outputs;
 import io.anabranch.query.run.RowOrder;
 import io.anabranch.query.run.RowSource;
 import io.anabranch.query.run.Slots;
+import io.anabranch.sql.bind.Assignments;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
@@ -156,15 +156,14 @@ final class WritePlanner {
             .assignAll(
                 given.stream().map(Write.Assignment::value).toList(),
                 given.stream()
-                    .map(assignment -> settable(table.column(assignment.column())))
+                    .map(assignment -> Assignments.settable(table.column(assignment.column())))
                     .toList())
             .iterator();
     List<Operation.Assignment> assignments = new ArrayList<>();
     for (Write.Assignment assignment : written) {
       Column column = table.column(assignment.column());
       if (!assigned.add(column.name())) {
-        throw new SqlException(
-            SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + column.name() + "\"");
+        throw Assignments.repeated(column);
       }
       Expr value = assignment.value() instanceof Term.Default ? defaultOf(column) : values.next();
 
@@ -181,24 +180,10 @@ final class WritePlanner {
         .toList();
   }
 
-  static boolean isAlwaysGenerated(Column column) {
-    return column.generated() != null
-        || (column.identity() != null && column.identity().kind() == Column.Identity.Kind.ALWAYS);
-  }
-
   private static Expr defaultOf(Column column) {
     if (column.identity() != null) {
       throw SqlException.unsupported("setting a serial or identity column to DEFAULT in an update");
     }
     return Defaults.of(column, new Slots(0));
-  }
-
-  private static Column settable(Column column) {
-    if (isAlwaysGenerated(column)) {
-      throw new SqlException(
-          SqlState.GENERATED_ALWAYS,
-          "column \"" + column.name() + "\" can only be updated to DEFAULT");
-    }
-    return column;
   }
 }

@@ -268,7 +268,7 @@ final class PendingDdl {
         SqlState.FEATURE_NOT_SUPPORTED,
         construct + " is not supported",
         null,
-        "Commit the DDL by itself. A merge carries no rows: to fill a new column, use ADD COLUMN ... USING expression.");
+        "Commit the DDL by itself. A merge carries no rows: to fill a column, use one UPDATE in a migration session (anabranch url BRANCH --migration), or ADD COLUMN ... USING expression.");
   }
 
   private void count(long added) {

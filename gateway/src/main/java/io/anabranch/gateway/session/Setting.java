@@ -40,6 +40,7 @@ public enum Setting {
       "default_transaction_isolation", Isolation.READ_COMMITTED, false, isolationLevels()),
   DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", true, Setting::onOrOff),
   EXTRA_FLOAT_DIGITS("extra_float_digits", "1", false, only("1", "2", "3")),
+  HISTORY_TABLES("anabranch.history_tables", "", false, value -> value),
   IDLE_IN_TRANSACTION_SESSION_TIMEOUT(
       "idle_in_transaction_session_timeout", "0", false, Setting::time),
   IN_HOT_STANDBY("in_hot_standby", "off", true, null),
@@ -50,6 +51,7 @@ public enum Setting {
   MAX_CONNECTIONS("max_connections", String.valueOf(Limits.CONNECTIONS), false, null),
   MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", false, null),
   MAX_INDEX_KEYS("max_index_keys", "32", false, null),
+  MIGRATION("anabranch.migration", "off", false, Setting::onOrOff),
   PLACEMENT(
       "anabranch.placement",
       TablePlacement.SHARDED.label(),

@@ -183,6 +183,7 @@ public final class EnumVersions {
                   ? type.asEnum().adopt(label)
                   : null);
       case Expr.ColumnRef reference -> new Expr.ColumnRef(type, reference.column());
+      case Expr.Input input -> new Expr.Input(type, input.index());
       case Expr.Cast cast -> new Expr.Cast(type, cast.operand(), cast.explicit());
       case Expr.ExactCast cast -> new Expr.ExactCast(type, cast.operand(), cast.revision());
       case Expr.Call call ->

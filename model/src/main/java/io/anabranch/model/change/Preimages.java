@@ -1,16 +1,22 @@
 package io.anabranch.model.change;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.model.expr.CostlyExpressions;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
+import io.anabranch.model.expr.Updates;
+import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.type.Type;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Works out backwards a value that was written after its column was rewritten. It undoes casts and
@@ -22,6 +28,12 @@ public final class Preimages {
 
   /** Returns an old column's value over the present one. It fails where there is none. */
   static Expr of(Expr forward, Column old, Column present) {
+    if (Updates.anyIn(forward)) {
+      Optional<Expr> back = beforeUpdates(forward, old, present);
+      if (back.isPresent()) {
+        return back.get();
+      }
+    }
     Expr nothing = Exprs.constant(old.type(), null);
     if (!readsOnly(forward, old)) {
       return require(
@@ -36,6 +48,58 @@ public final class Preimages {
         ? solve(forward, present.reference(), UnaryOperator.identity())
             .map(candidate -> checked(candidate, forward, old, present))
         : Optional.empty();
+  }
+
+  /**
+   * An update that only overwrites a column leaves its meaning alone, so a later value stays. After
+   * one that computes the column from itself, a value stays if the update would not change it.
+   */
+  private static Optional<Expr> beforeUpdates(Expr forward, Column old, Column present) {
+    Expr converted = withoutOverwrites(forward);
+    if (Exprs.volatility(converted) != Volatility.IMMUTABLE) {
+      return Optional.empty();
+    }
+    Optional<Expr> solved = find(converted, old, present);
+    if (!readsOnly(converted, old) || !old.type().equals(present.type())) {
+      return solved;
+    }
+    Expr same = checked(present.reference(), converted, old, present);
+    return Optional.of(solved.<Expr>map(back -> new Expr.OnError(back, same)).orElse(same));
+  }
+
+  private static Expr withoutOverwrites(Expr forward) {
+    return Exprs.rewrite(
+        Exprs.unseeded(forward),
+        node -> {
+          if (node instanceof Expr.Bounded(Expr operand)
+              && CostlyExpressions.bound(operand).equals(operand)
+              && !Updates.anyIn(operand)) {
+            return operand;
+          }
+          if (!(node instanceof Expr.Updated update)) {
+            return node;
+          }
+          return Exprs.walk(update.value()).anyMatch(new Expr.Input(update.type(), 0)::equals)
+              ? unguarded(update)
+              : update.inputs().getFirst();
+        });
+  }
+
+  /** The revert checks the old constraints itself, so what only the guards read does not count. */
+  private static Expr unguarded(Expr.Updated update) {
+    Set<Expr> read =
+        Stream.of(update.condition(), update.value())
+            .flatMap(Exprs::walk)
+            .collect(Collectors.toSet());
+    List<Expr> inputs = new ArrayList<>();
+    for (Expr input : update.inputs()) {
+      inputs.add(
+          read.contains(new Expr.Input(input.type(), inputs.size()))
+              ? input
+              : Exprs.constant(input.type(), null));
+    }
+    return new Expr.Updated(
+        update.statement(), update.names(), inputs, update.condition(), update.value(), List.of());
   }
 
   private static boolean readsOnly(Expr forward, Column old) {
@@ -69,6 +133,10 @@ public final class Preimages {
     try {
       return switch (forward) {
         case Expr.ColumnRef _ -> Optional.of(result);
+        case Expr.Bounded bounded when Updates.anyIn(bounded) ->
+            solve(bounded.operand(), result, pin);
+        case Expr.Updated update ->
+            solve(Updates.opened(update.value(), update.inputs()), result, pin);
         case Expr.Pinned pinned ->
             solve(pinned.operand(), result, back -> new Expr.Pinned(pinned.environment(), back));
         case Expr.Cast cast ->

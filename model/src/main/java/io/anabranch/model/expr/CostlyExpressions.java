@@ -35,7 +35,10 @@ public final class CostlyExpressions {
   /** Returns the most such values that are on the heap together. */
   private static int atOnce(Expr expr) {
     boolean keepsOperands =
-        expr instanceof Expr.Call || expr instanceof Expr.Compare || expr instanceof Expr.In;
+        expr instanceof Expr.Call
+            || expr instanceof Expr.Compare
+            || expr instanceof Expr.In
+            || expr instanceof Expr.Updated;
     int most = mayBeLong(expr) ? 1 : 0;
     int kept = 0;
     for (Expr operand : Exprs.children(expr)) {

@@ -1,11 +1,13 @@
 package io.anabranch.model.expr;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlState;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.RecordedZones;
 import io.anabranch.model.type.Type;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,6 +185,41 @@ public sealed interface Expr {
     @Override
     public Type type() {
       return operand.type();
+    }
+  }
+
+  /**
+   * A column after a migration's UPDATE. Each input is computed once, and the other parts read only
+   * {@link Input}s, so a series of updates grows by addition where substitution would double it.
+   *
+   * @param statement as it was written
+   * @param names of the inputs, as the statement knew them
+   * @param inputs columns of the row before the statement. The first is the one that it sets
+   * @param guards what a row that meets the condition must not break
+   */
+  @WireTag(0x5d31c8)
+  record Updated(
+      String statement,
+      List<String> names,
+      List<Expr> inputs,
+      Expr condition,
+      Expr value,
+      List<Guard> guards)
+      implements Expr {
+    @Override
+    public Type type() {
+      return value.type();
+    }
+  }
+
+  /** An input of the {@link Updated} around it. One past the last is that update's new value. */
+  @WireTag(0x9a47e2)
+  record Input(Type type, int index) implements Expr {}
+
+  /** A constraint as it stood at an update, and the error where its condition is false. */
+  record Guard(Expr condition, SqlState state, String message) {
+    public Guard map(UnaryOperator<Expr> change) {
+      return new Guard(change.apply(condition), state, message);
     }
   }
 

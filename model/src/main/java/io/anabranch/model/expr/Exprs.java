@@ -95,7 +95,7 @@ public final class Exprs {
 
   public static Expr mapChildren(Expr expr, UnaryOperator<Expr> map) {
     return switch (expr) {
-      case Constant _, ColumnRef _, Parameter _ -> expr;
+      case Constant _, ColumnRef _, Parameter _, Expr.Input _ -> expr;
       case Cast cast ->
           new Cast(cast.type(), map.apply(cast.operand()), cast.explicit(), cast.revision());
       case ExactCast cast -> new ExactCast(cast.type(), map.apply(cast.operand()), cast.revision());
@@ -125,6 +125,14 @@ public final class Exprs {
           new OnError(map.apply(onError.attempt()), map.apply(onError.fallback()));
       case Pinned pinned -> new Pinned(pinned.environment(), map.apply(pinned.operand()));
       case Expr.Bounded bounded -> new Expr.Bounded(map.apply(bounded.operand()));
+      case Expr.Updated update ->
+          new Expr.Updated(
+              update.statement(),
+              update.names(),
+              mapAll(update.inputs(), map),
+              map.apply(update.condition()),
+              map.apply(update.value()),
+              update.guards().stream().map(guard -> guard.map(map)).toList());
       case Seeded seeded ->
           new Seeded(seeded.seed(), mapAll(seeded.key(), map), map.apply(seeded.operand()));
     };

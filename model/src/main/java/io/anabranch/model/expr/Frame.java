@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** What expressions are evaluated against: a row, parameters and a session. For one thread. */
 public final class Frame {
   private static final RandomGenerator SECURE = new SecureRandom();
+  private static final @Nullable Object[] NO_INPUTS = {};
 
   private final RowView view;
   private final List<? extends @Nullable Object> parameters;
@@ -21,6 +22,7 @@ public final class Frame {
   Environment environment;
   @Nullable RandomGenerator seeded;
 
+  @Nullable Object[] inputs = NO_INPUTS;
   boolean wasNull;
   private @Nullable Steps steps;
 

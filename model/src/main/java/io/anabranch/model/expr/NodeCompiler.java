@@ -69,6 +69,8 @@ final class NodeCompiler {
       case Pinned pinned -> pinned(pinned.environment(), compile(pinned.operand()));
       case Seeded seeded -> seeded(seeded);
       case Expr.Bounded bounded -> bounded(compile(bounded.operand()));
+      case Expr.Updated update -> new UpdateNode(update, this);
+      case Expr.Input(Type _, int index) -> frame -> frame.inputs[index];
     };
   }
 
@@ -76,7 +78,7 @@ final class NodeCompiler {
     return frame -> frame.bounded(operand);
   }
 
-  private Node[] compileAll(List<Expr> exprs) {
+  Node[] compileAll(List<Expr> exprs) {
     return exprs.stream().map(this::compile).toArray(Node[]::new);
   }
 

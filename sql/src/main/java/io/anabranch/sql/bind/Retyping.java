@@ -5,13 +5,16 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
+import io.anabranch.model.expr.Updates;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,11 +42,38 @@ public final class Retyping {
     if (expr instanceof Expr.ColumnRef reference) {
       return Objects.requireNonNull(columns.get(reference.column()));
     }
+    if (expr instanceof Expr.Updated update) {
+      return rebind(update, update.inputs().stream().map(input -> rebind(input, columns)).toList());
+    }
     return rebuild(
         expr,
         operands(expr, Retyping::withoutCoercion).stream()
             .map(operand -> rebind(operand, columns))
             .toList());
+  }
+
+  private static Expr rebind(Expr.Updated update, List<Expr> inputs) {
+    List<ColumnId> places = new ArrayList<>();
+    List<Expr> old = new ArrayList<>();
+    Map<ColumnId, Expr> retyped = new HashMap<>();
+    for (int i = 0; i <= inputs.size(); i++) {
+      var place = new ColumnId(i);
+      places.add(place);
+      // The place after the inputs is the new value's, which has the type of the first.
+      old.add(new Expr.ColumnRef(update.inputs().get(i % inputs.size()).type(), place));
+      retyped.put(place, new Expr.ColumnRef(inputs.get(i % inputs.size()).type(), place));
+    }
+    retyped.values().removeAll(old);
+    UnaryOperator<Expr> again =
+        part -> Updates.closed(rebind(Updates.opened(part, old), retyped), places);
+    return new Expr.Updated(
+        update.statement(),
+        update.names(),
+        inputs,
+        again.apply(update.condition()),
+        Typing.assign(
+            again.apply(update.value()), inputs.getFirst().type(), update.names().getFirst()),
+        update.guards().stream().map(guard -> guard.map(again)).toList());
   }
 
   /** Rebinds a value that is stored in a column, whose own type may be new too. */
@@ -203,6 +233,8 @@ public final class Retyping {
           Expr.OnError _,
           Expr.Pinned _,
           Expr.Seeded _,
+          Expr.Updated _,
+          Expr.Input _,
           Expr.Bounded _ ->
           Exprs.withChildren(node, operands);
     };

@@ -79,10 +79,9 @@ public final class SchemaEditor {
   }
 
   private static Ddl ddl(Parsed parsed) {
-    if (parsed.statement() instanceof Ddl ddl) {
-      return ddl;
-    }
-    throw SqlException.unsupported("a statement other than DDL in a schema change");
+    return Ddl.of(parsed)
+        .orElseThrow(
+            () -> SqlException.unsupported("a statement other than DDL in a schema change"));
   }
 
   private void run(Ddl statement) {
@@ -92,6 +91,7 @@ public final class SchemaEditor {
   private void edit(Ddl statement) {
     switch (statement) {
       case Ddl.CreateTable create -> createTable(create);
+      case Ddl.Update update -> new RowUpdate(schema, update).run();
       case Ddl.CreateType create -> new EnumEdits(schema).create(create);
       case Ddl.AddEnumValue add -> new EnumEdits(schema).addValue(add);
       case Ddl.RenameEnumValue rename -> new EnumEdits(schema).renameValue(rename);

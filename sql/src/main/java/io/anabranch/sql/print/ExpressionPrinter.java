@@ -17,10 +17,19 @@ final class ExpressionPrinter {
   private static final Set<String> WITHOUT_PARENTHESES =
       Set.of("current_date", "current_timestamp", "localtimestamp");
 
+  /** A longer input of an update is left out, or each update in a series would double the text. */
+  private static final int LONGEST_INPUT = 500;
+
   private final Table table;
+  private final List<String> inputs;
 
   ExpressionPrinter(Table table) {
+    this(table, List.of());
+  }
+
+  private ExpressionPrinter(Table table, List<String> inputs) {
     this.table = table;
+    this.inputs = inputs;
   }
 
   /** Writes a value that is stored in a column of its type. */
@@ -48,7 +57,24 @@ final class ExpressionPrinter {
       case Expr.Coalesce _ -> "COALESCE" + list(operands);
       case Expr.ExactCast cast -> print(new Expr.Cast(cast.type(), cast.operand(), false));
       case Expr.OnError _, Expr.Pinned _, Expr.Seeded _, Expr.Bounded _ -> print(unwrapped(expr));
+      case Expr.Updated update -> update(update);
+      case Expr.Input input -> inputs.get(input.index());
     };
+  }
+
+  /** This is for messages. A diff has the statement itself. */
+  private String update(Expr.Updated update) {
+    var inner =
+        new ExpressionPrinter(
+            table,
+            update.inputs().stream()
+                .map(this::operand)
+                .map(text -> text.length() > LONGEST_INPUT ? "(...)" : text)
+                .toList());
+    return update.condition().equals(Exprs.TRUE)
+        ? inner.assigned(update.value())
+        : inner.choice(
+            List.of(update.condition(), update.value(), new Expr.Input(update.type(), 0)));
   }
 
   /** Writes an expression so that no operator beside it can take it apart. */
@@ -84,7 +110,7 @@ final class ExpressionPrinter {
     };
   }
 
-  private static String constant(Expr.Constant constant) {
+  static String constant(Expr.Constant constant) {
     Type type = constant.type();
     String cast = type.equals(Type.UNKNOWN) ? "" : "::" + type.sqlName();
     if (constant.value() == null) {

@@ -347,4 +347,10 @@ public final class SqlPrinter {
   public static String literal(String text) {
     return "'" + text.replace("'", "''") + "'";
   }
+
+  /** Writes a constant so that no operator beside it can take it apart. */
+  public static String operand(Expr.Constant constant) {
+    String text = ExpressionPrinter.constant(constant);
+    return text.startsWith("-") ? "(" + text + ")" : text;
+  }
 }

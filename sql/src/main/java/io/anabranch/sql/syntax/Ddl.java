@@ -4,6 +4,7 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.TablePlacement;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that edits the schema. */
@@ -24,8 +25,21 @@ public sealed interface Ddl extends Statement {
       case AddEnumValue _, RenameEnumValue _, RenameType _ -> "ALTER TYPE";
       case DropType _ -> "DROP TYPE";
       case Comment _ -> "COMMENT";
+      case Update _ -> "UPDATE";
     };
   }
+
+  /** Returns a statement as the edit that it is in a schema change, if it can be one. */
+  static Optional<Ddl> of(Parsed parsed) {
+    return switch (parsed.statement()) {
+      case Ddl ddl -> Optional.of(ddl);
+      case Write.Update update -> Optional.of(new Update(update, parsed.text()));
+      default -> Optional.empty();
+    };
+  }
+
+  /** A migration's UPDATE. */
+  record Update(Write.Update write, String text) implements Ddl {}
 
   /** CREATE TABLE. Constraints written on a column are listed with the table's. */
   record CreateTable(

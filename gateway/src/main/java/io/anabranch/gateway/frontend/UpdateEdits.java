@@ -1,0 +1,53 @@
+package io.anabranch.gateway.frontend;
+
+import io.anabranch.base.SqlNotice;
+import io.anabranch.gateway.exec.Outcome;
+import io.anabranch.gateway.plan.Planned;
+import io.anabranch.gateway.session.Session;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.type.Type;
+import io.anabranch.query.run.RowSource;
+import io.anabranch.sql.parse.Parser;
+import io.anabranch.sql.parse.StatementText;
+import io.anabranch.sql.print.SqlPrinter;
+import io.anabranch.sql.syntax.Ddl;
+import io.anabranch.sql.syntax.Parsed;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a migration's UPDATE as DDL. The catalog takes only text, so its parameters are written in.
+ */
+final class UpdateEdits {
+  private UpdateEdits() {}
+
+  static Portal.Started run(Portal portal, Session session, boolean alone) {
+    SharedStatement statement = portal.typedStatement(session);
+    Planned plan = statement.plan(session);
+    List<Object> values = portal.parameters.values(plan);
+    String text =
+        StatementText.withParameters(
+            statement.parsed().text(),
+            index -> literal(plan.parameterTypes().get(index).unlimited(), values.get(index)));
+    Parsed parsed = Parser.parse(text).getFirst();
+    session
+        .work()
+        .addDdl(new Parsed(Ddl.of(parsed).orElseThrow(), text, 0, parsed.tokens()), alone);
+    session.isolation().statementStarts(alone);
+    session.notice(
+        SqlNotice.plain("this UPDATE is an edit of the branch, so its rows are not counted"));
+    return new Portal.Started(new Outcome("UPDATE", 0, RowSource.EMPTY));
+  }
+
+  private static String literal(Type type, @Nullable Object value) {
+    if (value instanceof List<?> elements) {
+      return elements.isEmpty()
+          ? "'{}'"
+          : elements.stream()
+              .map(each -> literal(type, each))
+              .collect(Collectors.joining(", ", "ARRAY[", "]"));
+    }
+    return SqlPrinter.operand(Exprs.constant(type, value));
+  }
+}

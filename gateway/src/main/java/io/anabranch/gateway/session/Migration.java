@@ -1,0 +1,88 @@
+package io.anabranch.gateway.session;
+
+import com.google.common.base.Splitter;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TablePurpose;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.sql.edit.UpdateRules;
+import io.anabranch.sql.syntax.Copy;
+import io.anabranch.sql.syntax.Query;
+import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.SessionStatement;
+import io.anabranch.sql.syntax.Statement;
+import io.anabranch.sql.syntax.Write;
+import java.util.Optional;
+
+/** Decides what a write does in a session that runs migrations on a branch. */
+public final class Migration {
+  private static final Splitter NAMES = Splitter.on(',').trimResults();
+
+  private Migration() {}
+
+  public static boolean isOn(Session session) {
+    return !session.databaseId().equals(DatabaseId.PRODUCTION)
+        && session.settings().get(Setting.MIGRATION).equals("on");
+  }
+
+  /**
+   * Returns whether the statement is an edit here, and throws if it would write the branch's rows.
+   */
+  public static boolean makesEditOf(Statement statement, Session session) {
+    if (!isOn(session)) {
+      return false;
+    }
+    if (statement instanceof Write.Update update) {
+      Optional<Table> table = dataTable(update.table().name(), session);
+      table.ifPresent(found -> UpdateRules.requireEdit(update, found));
+      return table.isPresent();
+    }
+    refuseWrites(statement, session);
+    return false;
+  }
+
+  private static void refuseWrites(Statement statement, Session session) {
+    switch (statement) {
+      case Write.Insert insert ->
+          refuse("INSERT into", insert.table().name(), UpdateRules.ON_PRODUCTION, session);
+      case Write.Update update ->
+          refuse("WITH in an UPDATE of", update.table().name(), UpdateRules.BACKFILL, session);
+      case Write.Delete delete ->
+          refuse("DELETE from", delete.table().name(), UpdateRules.BACKFILL, session);
+      case Copy.In copy -> refuse("COPY into", copy.table(), UpdateRules.ON_PRODUCTION, session);
+      case Write.Truncate truncate ->
+          truncate
+              .tables()
+              .forEach(name -> refuse("TRUNCATE of", name, UpdateRules.ON_PRODUCTION, session));
+      case Write.With with -> {
+        with.commons().forEach(common -> refuseWrites(common.body(), session));
+        refuseWrites(with.write(), session);
+      }
+      case Query query -> query.with().forEach(common -> refuseWrites(common.body(), session));
+      case Copy.QueryOut copy -> refuseWrites(copy.query(), session);
+      case SessionStatement.Declare declare -> refuseWrites(declare.query(), session);
+      default -> {}
+    }
+  }
+
+  private static void refuse(String write, RelationName name, String hint, Session session) {
+    if (dataTable(name, session).isPresent()) {
+      throw UpdateRules.refusal(
+          write + " \"" + name + "\"",
+          hint
+              + " If that is the migration tool's own table, name it in anabranch.history_tables.");
+    }
+  }
+
+  private static Optional<Table> dataTable(RelationName name, Session session) {
+    return session
+        .work()
+        .visibleSchema()
+        .findTable(name.name())
+        .filter(name::standsFor)
+        .filter(table -> TablePurpose.of(table) == TablePurpose.DATA)
+        .filter(table ->
+            !NAMES
+                .splitToList(session.settings().get(Setting.HISTORY_TABLES))
+                .contains(table.name()));
+  }
+}

@@ -1,0 +1,49 @@
+# A migration's UPDATE as an edit
+
+## The problem
+
+Of 1,203 migration files in three real applications, 96 change data, and 50 of those update a row from its own columns. A merge carries no rows, so each had to be rewritten as a `USING`, which no tool emits.
+The guard on merge requests made those migrations safe by refusing them. They still could not ship.
+
+## How to hold the statement
+
+| option | result |
+| --- | --- |
+| Rewrite it in the gateway to `ALTER c TYPE t USING CASE WHEN ... ELSE c END`, as the guard's hint does | Not built. Edits compose by substitution, and `SET s = 'b' WHERE s = 'a'` mentions `s` twice, so each statement doubles the expression. By count, the limit of 256 long values comes at the seventh. It also loses the text, and the constraints in between |
+| Keep a list of statements and requirements beside the mapping | Not built. Placement on branches and production, the check at arming, rebases and reverts would each need to know of it |
+| A new kind of expression, `Updated`, which computes its inputs once and carries its text and its guards | Chosen. Nothing below the schema editor changes: a broken guard is a value that cannot be converted, which is a misfit already |
+
+With `Updated`, a series on one column grows by addition. A second column that depends on each step of the first grows by the square, since each column's value is still its own expression.
+I expected 40 such statements to fit, and they passed the limit of 10,000 nodes; 30 fit. Two columns that read each other still double. Sharing steps between columns would need a mapping with stages.
+
+Computing the inputs eagerly has a second use. `SET a = 60 / b` followed by `SET a = 0` fails in PostgreSQL where `b` is 0, and substitution would have dropped the division.
+
+A small expression can now double a text at each step, so an update that touches long values always has its work bounded.
+
+## Constraints half way
+
+PostgreSQL checks each statement. A merge checks the last schema. So each fill carries the `NOT NULL`s and checks that read its column, for the row before and after, and every `NOT VALID` check for the row after.
+The check before is for `SET NOT NULL; UPDATE ... WHERE c IS NULL`: a NULL that production writes later fails the first statement in PostgreSQL, and would have been mended here.
+
+Three things stay different, all on the side of merging rows that satisfy the final schema:
+
+- Uniqueness is no function of one row, so it is checked at the end, as if deferred. PostgreSQL's own verdict there depends on the order of rows.
+- A check that is added and dropped with no update of the row in between is not run. The random comparison met this at its 66th seed, through a dropped generated column. It is the old rule that edits which cancel out leave no trace,
+  and dropping a constraint is how a branch gets rid of its misfits, so the rule stayed and the generator no longer draws that pair.
+- An update of a column that is then dropped unread goes with it, for the same reason.
+
+## The diff
+
+The diff is a script that runs, and a statement's text has the names of its moment. `UpdateScript` cuts a table's lineage at each update, makes up the table as it then was, and has the existing writer go from one such table to the next.
+The random comparison runs each diff in PostgreSQL too.
+
+A `USING` survives a rename or a widening by production. An update conflicts with those: its text would be untrue, and its guards could outlive a constraint that production has dropped.
+
+## Reverts
+
+A rewritten value that was written after the merge is worked out backwards, or blocks the revert. For `SET currency = 'EUR' WHERE ...` that would block on every new row. Such an update does not change what the column means, so a later value stays.
+One that reads its own column, such as `n * 100`, keeps the old rule, and `lower(email)` keeps a value that it would not change.
+
+## What counts as listing keys
+
+Equality or `IN` on all parts of any unique key, in any alternative. A range is not refused, since `id < 1000` is a fair description of rows. A loop over ranges up to the highest id is therefore not caught, unless it is long enough to meet the limit on size.

@@ -1,0 +1,275 @@
+package io.anabranch.system.edits;
+
+import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.anabranch.api.ApiClient;
+import io.anabranch.api.MergeStatus;
+import io.anabranch.api.Messages;
+import io.anabranch.bench.workload.Database;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * In a migration session an UPDATE is an edit, and no other write of the application's rows runs.
+ */
+class MigrationSessionsTest {
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
+  private static final AtomicInteger tests = new AtomicInteger();
+  private static ApiClient api;
+
+  /** Of this test's branch and its table. It stands for "@" in statements. */
+  private final String name = "m" + tests.incrementAndGet();
+
+  @BeforeAll
+  static void start() throws Exception {
+    api = Control.client(cluster);
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE django_migrations (id serial PRIMARY KEY, name text)",
+        "CREATE TABLE \"our log\" (name text PRIMARY KEY)");
+    create("keeps-the-mirror");
+  }
+
+  @BeforeEach
+  void branch() throws SQLException {
+    onProduction(
+        "CREATE TABLE @ (id int PRIMARY KEY, n int, s text, code text UNIQUE, seq serial) WITH (placement = 'single')",
+        "INSERT INTO @ SELECT g, g, 's0', 'c' || g FROM generate_series(1, 3) g");
+    create(name);
+  }
+
+  @Test
+  void anUpdateFollowsProductionAndIsMergedAndReverted() throws SQLException {
+    String update = "update @ set cents = n*100 where s <> 'free'";
+    migrate(
+        name,
+        "BEGIN",
+        "ALTER TABLE @ ADD cents bigint NOT NULL DEFAULT 0",
+        update,
+        "ALTER TABLE @ DROP n",
+        "ALTER TABLE @ RENAME cents TO n",
+        "INSERT INTO django_migrations (name) VALUES ('@')",
+        "COMMIT");
+    assertThat(api.diff(name).changes())
+        .extracting(change -> change.sql().replace(name, "@"))
+        .containsExactly(
+            "ALTER TABLE @ ADD COLUMN cents bigint NOT NULL DEFAULT 0",
+            update,
+            "ALTER TABLE @ DROP COLUMN n",
+            "ALTER TABLE @ RENAME COLUMN cents TO n");
+    assertThat(api.diff(name).ownRows())
+        .containsExactly(new MergeStatus.OwnRows("django_migrations", 1));
+    onProduction("UPDATE @ SET n = 7 WHERE id = 1", "UPDATE @ SET s = 'free' WHERE id = 2");
+    cluster.killAll();
+    cluster.up();
+    api.waitForBranch(name);
+    assertThat(rows(name, "n")).containsExactly("700", "0", "300");
+    merge(name);
+    assertThat(rows(PRODUCTION, "n")).containsExactly("700", "0", "300");
+    assertThat(api.diff(name).changes()).isEmpty();
+    revert();
+    assertThat(rows(PRODUCTION, "n")).containsExactly("7", "2", "3");
+  }
+
+  @Test
+  void aRevertKeepsWhatWasWrittenSince() throws SQLException {
+    migrate(
+        name, "UPDATE @ SET s = 'big' WHERE n > 1", "UPDATE @ SET n = n * 100, code = upper(code)");
+    merge(name);
+    onProduction(
+        "INSERT INTO @ VALUES (4, 900, 'new', 'C4')", "UPDATE @ SET s = 'later' WHERE id = 3");
+    revert();
+    assertThat(rows(PRODUCTION, "n, s, code"))
+        .containsExactly("1|s0|c1", "2|s0|c2", "3|later|c3", "9|new|C4");
+  }
+
+  @Test
+  void everyOtherWriteFailsWithAHintAndLeavesNothing() {
+    for (String write :
+        List.of(
+            "INSERT INTO @ VALUES (9)",
+            "DELETE FROM @ WHERE n > 1",
+            "TRUNCATE @",
+            "COPY @ FROM STDIN",
+            "WITH u AS (UPDATE @ SET n = 1 RETURNING id) SELECT * FROM u",
+            "WITH d AS (DELETE FROM @) UPDATE django_migrations SET name = ''",
+            "CREATE TABLE seeds (id int PRIMARY KEY); INSERT INTO seeds VALUES (1)",
+            "ALTER TABLE @ ADD x int; INSERT INTO @ (id, x) VALUES (9, 9)",
+            "UPDATE @ SET n = 1 WHERE id = 1",
+            "UPDATE @ SET n = 1 WHERE id IN (1, 2) AND n > 0",
+            "UPDATE @ SET n = 1 WHERE id = ANY ('{1,2}') OR n < 0",
+            "UPDATE @ SET n = 1 WHERE 'c1' = code",
+            "UPDATE @ SET n = 1 WHERE (code, s) IN (('c1', 's0'), ('c2', 's0'))",
+            "UPDATE @ SET n = 1 WHERE seq = 1",
+            "UPDATE @ SET id = id + 10",
+            "UPDATE @ SET seq = DEFAULT",
+            "UPDATE @ SET n = nextval('@_seq_seq')",
+            "UPDATE @ SET n = 1 WHERE random() < 0.5",
+            "UPDATE @ SET n = 1 RETURNING id",
+            "UPDATE @ SET n = (SELECT max(n) FROM @)",
+            "UPDATE @ SET n = d.id FROM django_migrations d")) {
+      assertThatThrownBy(
+              () -> migrate(name, "BEGIN", "INSERT INTO django_migrations DEFAULT VALUES", write),
+              write)
+          .hasMessageContainingAll("not supported in a migration", "Hint: ")
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("0A000"));
+    }
+    assertThat(api.diff(name).changes()).isEmpty();
+    assertThat(api.diff(name).ownRows()).isEmpty();
+  }
+
+  @Test
+  void aMistakeAfterDdlIsNamed() {
+    assertThatThrownBy(
+            () -> migrate(name, "BEGIN", "ALTER TABLE @ ADD x int", "UPDATE @ SET y = 1"))
+        .hasMessageContaining("column \"y\"");
+  }
+
+  @Test
+  void aToolsTableOfAnotherNameIsWrittenOnceItIsNamed() throws SQLException {
+    String insert = "INSERT INTO \"our log\" VALUES ('ran')";
+    assertThatThrownBy(() -> migrate(name, insert)).hasMessageContaining("history_tables");
+    String url =
+        cluster.ok("url", name, "--migration", "--history-table", "our log").get("url").asText();
+    Database.of(url, List.of()).execute(insert, "UPDATE " + name + " SET n = 0");
+    assertThat(api.diff(name).ownRows()).containsExactly(new MergeStatus.OwnRows("our log", 1));
+  }
+
+  @Test
+  void parametersAreWrittenIntoTheEditOfAStatementPreparedBeforeTheSetting() throws SQLException {
+    try (Connection connection = cluster.connect(name);
+        Statement plain = connection.createStatement();
+        PreparedStatement update =
+            connection.prepareStatement(
+                "UPDATE " + name + " SET n = n -?, s = ? WHERE n = ANY (?)")) {
+      update.setInt(1, -5);
+      update.setString(2, "it's $1");
+      update.setObject(3, new int[] {});
+      for (int run = 0; run < 6; run++) {
+        update.execute();
+      }
+      plain.execute("SET anabranch.migration = on");
+      update.setObject(3, new int[] {1, 3});
+      update.execute();
+    }
+    api.await(api.resetBranch(name), _ -> {});
+    merge(name);
+    assertThat(rows(PRODUCTION, "n, s")).containsExactly("6|it's $1", "2|s0", "8|it's $1");
+  }
+
+  @Test
+  void aLongSeriesOfUpdatesOfOneColumnMerges() throws SQLException {
+    migrate(
+        name,
+        IntStream.range(0, 30)
+            .mapToObj(i -> "UPDATE @ SET s = 's%d', n = n + 1 WHERE s = 's%d'".formatted(i + 1, i))
+            .collect(Collectors.joining(";", "ALTER TABLE @ ALTER s SET NOT NULL;", "")));
+    assertThat(api.diff(name).changes()).hasSize(31);
+    merge(name);
+    assertThat(rows(PRODUCTION, "n, s")).containsExactly("31|s30", "32|s30", "33|s30");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          ALTER TABLE @ DROP n                    | true
+          ALTER TABLE @ RENAME n TO m             | true
+          ALTER TABLE @ ALTER n TYPE bigint       | true
+          UPDATE @ SET n = 0                      | true
+          UPDATE @ SET s = 'other'                | true
+          ALTER TABLE @ DROP s                    | true
+          ALTER TABLE @ ALTER s SET NOT NULL      | true
+          ALTER TABLE @ ADD CHECK (s <> 'big')    | true
+          ALTER TABLE @ ADD x int, DROP seq       | false
+          UPDATE @ SET code = upper(code)         | false
+          UPDATE @ SET s = 'big' WHERE n > 1      | false
+          """)
+  void itConflictsWithAChangeOfItsColumns(String change, boolean conflicts) throws SQLException {
+    create(name + "-other");
+    migrate(name + "-other", change);
+    migrate(name, "UPDATE @ SET s = 'big' WHERE n > 1");
+    merge(name + "-other");
+    assertThat(api.diff(name).conflicts().isEmpty()).isEqualTo(!conflicts);
+    if (!conflicts) {
+      merge(name);
+      assertThat(rows(PRODUCTION, "s")).containsExactly("s0", "big", "big");
+    }
+  }
+
+  @Test
+  void aMergedUpdateReachesTheOwnRowsOfABranchThatWidenedItsInput() throws SQLException {
+    String other = name + "-other";
+    create(other);
+    cluster.execute(
+        other,
+        "ALTER TABLE " + name + " ALTER n TYPE bigint",
+        "INSERT INTO " + name + " VALUES (9, 5000000000)");
+    migrate(name, "UPDATE @ SET s = n + 1 WHERE n > 2");
+    merge(name);
+    api.await(api.rebaseBranch(other), _ -> {});
+    assertThat(rows(other, "s")).containsExactly("s0", "s0", "4", "5000000001");
+  }
+
+  @Test
+  void anUpdateThatWasMergedBeforeIsRefusedAsARepeat() throws SQLException {
+    migrate(name, "UPDATE @ SET n = n * 100", "ALTER TABLE @ ADD CHECK (n > seq)");
+    merge(name);
+    migrate(name, "UPDATE @ SET n = n * 100");
+    assertThatThrownBy(() -> api.requestMerge(name)).hasMessageContaining("--repeat");
+  }
+
+  private static void create(String branch) {
+    api.await(api.createBranch(branch, false, null), _ -> {});
+    api.waitForBranch(branch);
+  }
+
+  private void migrate(String branch, String... statements) throws SQLException {
+    try (Connection connection =
+            Database.of(api.migrationUrl(branch, List.of()).url(), List.of()).connect();
+        Statement statement = connection.createStatement()) {
+      for (String sql : statements) {
+        statement.execute(sql.replace("@", name));
+      }
+    }
+  }
+
+  private void onProduction(String... statements) throws SQLException {
+    for (String sql : statements) {
+      cluster.execute(PRODUCTION, sql.replace("@", name));
+    }
+  }
+
+  private List<String> rows(String database, String columns) throws SQLException {
+    return cluster.query(database, "SELECT " + columns + " FROM " + name + " ORDER BY id");
+  }
+
+  private static void merge(String branch) {
+    api.requestMerge(branch);
+    api.approveMerge(branch, null);
+    api.applyMerge(branch, false);
+    assertThat(api.awaitMerge(branch, _ -> {}).state()).isEqualTo(MergeStatus.State.MERGED);
+  }
+
+  private void revert() {
+    api.await(api.revertMerge(name, new Messages.Revert(List.of(), false)), _ -> {});
+  }
+}
