@@ -97,6 +97,7 @@ public final class Reads {
     StagedWrites staged = transaction == null ? null : transaction.staging().writes();
     return scans.open(
         statement.database(),
+        compiled.plan().operation().locks(),
         staged == null
             ? view.snapshot()
             : () ->

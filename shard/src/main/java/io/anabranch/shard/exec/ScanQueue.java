@@ -12,20 +12,34 @@ import io.anabranch.store.Snapshot;
 import io.anabranch.store.StoreReader;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
  * Runs scans off the loop. Each database has few slices running at once and the others take turns,
  * so one branch's runaway queries cannot take the threads that the feed and other branches need.
+ *
+ * <p>Each {@link Kind} has a line of its own, which can always run one slice. So a write never
+ * waits for a query, nor a short scan for a long one.
  */
 public final class ScanQueue {
   private static final int MAX_OPEN_PER_DATABASE = 2048;
   private static final int RUNNING_PER_DATABASE =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+
+  /** What a slice is for. Earlier kinds get a free turn first. */
+  enum Kind {
+    WRITERS_GLANCE,
+    READERS_GLANCE,
+    WRITERS_SLICE,
+    READERS_SLICE
+  }
 
   private static final class Line {
     final Deque<Runnable> waiting = new ArrayDeque<>();
@@ -34,7 +48,7 @@ public final class ScanQueue {
 
   private final LocalShard shard;
   private final Multiset<DatabaseId> open = HashMultiset.create();
-  private final Map<DatabaseId, Line> lines = new HashMap<>();
+  private final Map<DatabaseId, Map<Kind, Line>> lines = new HashMap<>();
 
   public ScanQueue(LocalShard shard) {
     this.shard = shard;
@@ -42,7 +56,10 @@ public final class ScanQueue {
 
   /** Starts a scan of a snapshot, which it opens and later closes. */
   BackgroundScan open(
-      DatabaseId database, Supplier<Snapshot> rows, Function<StoreReader, Scan> scanOf) {
+      DatabaseId database,
+      boolean locks,
+      Supplier<Snapshot> rows,
+      Function<StoreReader, Scan> scanOf) {
     if (open.count(database) >= MAX_OPEN_PER_DATABASE) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,
@@ -53,7 +70,7 @@ public final class ScanQueue {
     }
     Snapshot snapshot = rows.get();
     try {
-      var scan = new BackgroundScan(this, database, snapshot, scanOf.apply(snapshot));
+      var scan = new BackgroundScan(this, database, locks, snapshot, scanOf.apply(snapshot));
       open.add(database);
       return scan;
     } catch (RuntimeException e) {
@@ -67,17 +84,20 @@ public final class ScanQueue {
   }
 
   /** Completes on the loop, even after the term, so that the scan can be closed. */
-  CompletableFuture<Scan.Slice> run(DatabaseId database, Scan scan) {
-    Line line = lines.computeIfAbsent(database, _ -> new Line());
+  CompletableFuture<Scan.Slice> run(
+      DatabaseId database, Kind kind, Function<LongSupplier, Scan.Slice> slice) {
+    Map<Kind, Line> all = lines.computeIfAbsent(database, _ -> new EnumMap<>(Kind.class));
+    Line line = all.computeIfAbsent(kind, _ -> new Line());
     var result = new CompletableFuture<Scan.Slice>();
     line.waiting.add(() ->
         shard
             .scheduler()
-            .offload(() -> MemoryAccount.LARGE_SCANS.run(() -> scan.next(shard.scheduler()::nanos)))
+            .offload(
+                () -> MemoryAccount.LARGE_SCANS.run(() -> slice.apply(shard.scheduler()::nanos)))
             .whenCompleteAsync(
                 (value, failure) -> {
                   line.running--;
-                  advance(database, line);
+                  advance(database, all);
                   if (failure == null) {
                     result.complete(value);
                   } else {
@@ -85,17 +105,24 @@ public final class ScanQueue {
                   }
                 },
                 shard.loop()));
-    advance(database, line);
+    advance(database, all);
     return result;
   }
 
-  private void advance(DatabaseId database, Line line) {
-    while (line.running < RUNNING_PER_DATABASE && !line.waiting.isEmpty()) {
-      line.running++;
-      line.waiting.remove().run();
+  private void advance(DatabaseId database, Map<Kind, Line> all) {
+    for (Line line : List.copyOf(all.values())) {
+      while (!line.waiting.isEmpty()
+          && (line.running == 0 || running(all) < RUNNING_PER_DATABASE)) {
+        line.running++;
+        line.waiting.remove().run();
+      }
     }
-    if (line.running == 0) {
+    if (running(all) == 0) {
       lines.remove(database);
     }
+  }
+
+  private static int running(Map<Kind, Line> all) {
+    return all.values().stream().mapToInt(line -> line.running).sum();
   }
 }

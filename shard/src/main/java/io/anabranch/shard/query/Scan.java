@@ -30,6 +30,8 @@ public final class Scan implements AutoCloseable {
   private static final int LARGE_PAGE_BYTES = 2 << 20;
   private static final int ROW_COST_BYTES = 64;
   private static final long SLICE_NANOS = Duration.ofMillis(25).toNanos();
+  private static final int GLANCE_BYTES = 128 << 10;
+  private static final long GLANCE_NANOS = Duration.ofMillis(5).toNanos();
   private static final int ROWS_PER_CLOCK_READ = 8;
 
   /** The results of one slice. */
@@ -66,7 +68,18 @@ public final class Scan implements AutoCloseable {
 
   /** Runs a slice. The clock ends it early if the plan's expressions are costly. */
   public Slice next(LongSupplier nanos) {
-    return MemoryAccount.LARGE_ROWS.run(() -> slice(nanos));
+    return MemoryAccount.LARGE_ROWS.run(() -> {
+      read(nanos, SLICE_BYTES, SLICE_NANOS);
+      return take();
+    });
+  }
+
+  /** Runs a very short slice, which gives no results unless they are all, or a whole page. */
+  public Slice glance(LongSupplier nanos) {
+    return MemoryAccount.LARGE_ROWS.run(() -> {
+      read(nanos, GLANCE_BYTES, GLANCE_NANOS);
+      return ended || sink.full() ? take() : new Slice(List.of(), true);
+    });
   }
 
   /** Makes the running slice, or the next, fail soon. Any thread may call it. */
@@ -80,7 +93,7 @@ public final class Scan implements AutoCloseable {
     }
   }
 
-  private Slice slice(LongSupplier nanos) {
+  private void read(LongSupplier nanos, int mostBytes, long mostNanos) {
     requireWanted();
     if (!planCounted) {
       plan.scanOpened();
@@ -88,9 +101,9 @@ public final class Scan implements AutoCloseable {
     }
     long start = nanos.getAsLong();
     long scanned = 0;
-    for (int count = 1; !ended && scanned < SLICE_BYTES && !sink.full(); count++) {
+    for (int count = 1; !ended && scanned < mostBytes && !sink.full(); count++) {
       if ((count % ROWS_PER_CLOCK_READ == 0 || (count > 1 && frame.wasCostly()))
-          && nanos.getAsLong() - start > SLICE_NANOS) {
+          && nanos.getAsLong() - start > mostNanos) {
         break;
       }
       Bytes row = rows.next();
@@ -105,6 +118,9 @@ public final class Scan implements AutoCloseable {
       }
     }
     frame.view().release();
+  }
+
+  private Slice take() {
     List<Tuple> results = sink.take(ended);
     long bytes = results.stream().mapToLong(tuple -> Heap.ofArray(tuple.weight())).sum();
     // A large last page is counted too, until its reader asks for the next and finds the end.

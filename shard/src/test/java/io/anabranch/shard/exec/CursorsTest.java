@@ -86,12 +86,37 @@ class CursorsTest implements Loop {
     assertThat(fetch(1).getNow(late.join())).isInstanceOf(Reply.Failed.class);
   }
 
+  @Test
+  void neitherAWriteNorAShortQueryWaitsForLongQueries() {
+    var queue = new ScanQueue(shard);
+    var nothingYet = new Scan.Slice(List.of(), true);
+    var found = new Scan.Slice(rows("found"), true);
+    for (int i = 0; i < 64; i++) {
+      scan(queue, false).next();
+      slices.removeLast().complete(nothingYet);
+    }
+    assertThat(slices).hasSizeBetween(1, 16);
+    slices.clear();
+
+    CompletableFuture<Scan.Slice> query = scan(queue, false).next();
+    CompletableFuture<Scan.Slice> write = scan(queue, true).next();
+    slices.removeLast().complete(nothingYet);
+    slices.removeLast().complete(found);
+    assertThat(write).isCompletedWithValue(found);
+    slices.removeLast().complete(found);
+    assertThat(query).isCompletedWithValue(found);
+  }
+
   @SuppressWarnings("NullAway") // The scan itself never runs.
+  private static BackgroundScan scan(ScanQueue queue, boolean locks) {
+    return new BackgroundScan(queue, DatabaseId.PRODUCTION, locks, null, null);
+  }
+
   private CompletableFuture<Reply> open() {
     return cursors
         .open(
             new Step(ID, 0, 1, 0),
-            () -> new BackgroundScan(new ScanQueue(shard), DatabaseId.PRODUCTION, null, null),
+            () -> scan(new ScanQueue(shard), false),
             reply -> new Queried(reply, 0),
             false)
         .thenApply(Queried::reply);
