@@ -14,14 +14,17 @@ import org.slf4j.event.Level;
  * page, which took a fifth of a build's time (journal/direct-builds.md).
  */
 public enum Caching {
+  @WireTag(0x41d7b9)
   CACHED,
 
   /**
    * Syncing each cached piece of a growing file takes a commit of the file system's journal, for
    * which a log's sync then waits. Reading the file back brings it into the cache.
    */
+  @WireTag(0x8e03f6)
   DIRECT_WRITES,
 
+  @WireTag(0xd5629a)
   DIRECT;
 
   private static final Logger LOG = LoggerFactory.getLogger(Caching.class);

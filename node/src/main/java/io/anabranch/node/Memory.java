@@ -8,7 +8,10 @@ import io.anabranch.net.Topology;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Splits a node's memory between the Java heap, storage and the rest, and sets up its JVM. */
+/**
+ * Splits a node's memory between the Java heap, storage, the worker and the rest, and sets up its
+ * JVM.
+ */
 public final class Memory {
   /**
    * Keeps the just-in-time compiler out of the way of a shard's writes. A gateway runs no seed or
@@ -41,7 +44,7 @@ public final class Memory {
    */
   private static final long FIXED_BYTES = 160 << 20;
 
-  /** A node with less has no room for more than the fewest compiler threads. */
+  /** A node with less has no room for more than the fewest compiler threads, nor for a worker. */
   private static final long SMALL_BYTES = 1 << 30;
 
   private Memory() {}
@@ -51,7 +54,14 @@ public final class Memory {
    * on the heap, so their quarter pays for the gaps that malloc leaves between the others' blocks.
    */
   static long storageBytes(NodeConfig node) {
-    return (node.memory().bytes() - FIXED_BYTES) * 2 / 5;
+    long free = node.memory().bytes() - FIXED_BYTES;
+    return Math.min(free * 2 / 5, free * 95 / 100 - heapBytes(node) - workerBytes(node));
+  }
+
+  /** Returns what a shard node's worker process may take, or zero if it has none. */
+  static long workerBytes(NodeConfig node) {
+    long memory = node.memory().bytes();
+    return memory < SMALL_BYTES ? 0 : Math.clamp(memory / 8, 160L << 20, 2L << 30);
   }
 
   /** Returns the heap for one shard's schema where that is least. Schemas may take half a heap. */

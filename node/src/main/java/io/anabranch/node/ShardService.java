@@ -8,6 +8,7 @@ import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Budget;
+import io.anabranch.base.worker.WorkerSetup;
 import io.anabranch.branching.BranchRole;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.branching.production.ProductionRole;
@@ -154,6 +155,13 @@ record ShardService(
       throws IOException {
     // By default each start would leave a copy of the library in /tmp whenever it is killed.
     NativeLibraryLoader.getInstance().loadLibrary(folder.scratch().toString());
-    return Storage.start(Memory.storageBytes(node), scheduler);
+    long workerBytes = Memory.workerBytes(node);
+    if (workerBytes == 0) {
+      return Storage.start(Memory.storageBytes(node), scheduler);
+    }
+    var worker =
+        new WorkerSetup(
+            folder.scratch().resolve("worker"), workerBytes, scheduler.budget().processors());
+    return Storage.start(Memory.storageBytes(node), scheduler, worker);
   }
 }

@@ -5,6 +5,7 @@ import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Budget;
 import io.anabranch.base.budget.Unused;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -158,7 +159,7 @@ public final class SimulatedProcess implements Scheduler {
   @Override
   public Budget budget() {
     if (budget == null) {
-      budget = Budget.start(this, PROCESSORS, () -> new Unused(world.random().nextDouble(), 0));
+      budget = Budget.start(this, PROCESSORS, () -> new Unused(world.random().nextDouble(), 0, 0));
     }
     return budget;
   }

@@ -116,7 +116,8 @@ final class RocksStore implements Store, Ledger.Listener {
   }
 
   private void rehearse(Priority priority) {
-    if (storage.claimRehearsal()) {
+    if (storage.worker().claimWarmUp()) {
+      Optional.ofNullable(rehearsal).ifPresent(BuildRehearsal::close);
       var started =
           new BuildRehearsal(rehearsalFolder(), storage.tuning(), storage.workers(), priority);
       rehearsal = started;

@@ -7,27 +7,32 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Budget;
 import io.anabranch.base.budget.Cost;
 import io.anabranch.base.budget.Priority;
-import io.anabranch.store.build.BuildMemory;
-import io.anabranch.store.build.Threads;
+import io.anabranch.base.worker.NodeWorker;
+import io.anabranch.base.worker.ProcessWorker;
+import io.anabranch.base.worker.SimulatedWorker;
+import io.anabranch.base.worker.Worker;
+import io.anabranch.base.worker.WorkerSetup;
 import io.anabranch.store.build.Workers;
 import io.anabranch.store.rocks.Checksums;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Tuning;
 import io.anabranch.store.sst.TableCheck;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
-/** What the stores of one node share: a memory budget, and the threads that build trees. */
+/** What the stores of one node share: a memory budget, and the worker that builds trees. */
 public final class Storage implements AutoCloseable {
   private static final long KIB = 1 << 10;
   private static final long MIB = 1 << 20;
-  private static final int MOST_BUILDERS = 16;
 
   /** Flushing more than this would delay a checkpoint, and replaying it a restart. */
   private static final long MOST_BUFFERED_BYTES = 128 * MIB;
@@ -42,7 +47,6 @@ public final class Storage implements AutoCloseable {
   private final Workers workers;
   private final long writeBufferBytes;
   private final Runnable stopThreads;
-  private final AtomicBoolean rehearsed = new AtomicBoolean();
   private final Set<RocksStore> stores = ConcurrentHashMap.newKeySet();
 
   private Storage(
@@ -63,28 +67,54 @@ public final class Storage implements AutoCloseable {
    * flushing), and a quarter for sorts. Sorts use the Java heap, and at most a quarter of it.
    */
   public static Storage start(long memoryBytes, Scheduler scheduler) {
-    // The budget decides how many work at once. One more works while another waits for the disk.
-    int count = Math.min(Runtime.getRuntime().availableProcessors() + 1, MOST_BUILDERS);
-    Threads threads = new Threads(count);
-    // A sorter's arrays double as they grow, so they may take twice what they hold.
-    long sortBytes = Math.min(memoryBytes, Runtime.getRuntime().maxMemory()) / 4 / count / 2;
+    return start(memoryBytes, scheduler, inNode(memoryBytes, scheduler));
+  }
+
+  /** Starts storage whose bulk work runs in a process of its own. */
+  public static Storage start(long memoryBytes, Scheduler scheduler, WorkerSetup setup) {
+    return start(
+        memoryBytes,
+        scheduler,
+        new ProcessWorker(scheduler.budget(), inNode(memoryBytes, scheduler), setup));
+  }
+
+  private static Storage start(long memoryBytes, Scheduler scheduler, Worker worker) {
+    ExecutorService chores =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("store-chore-", 0).factory());
     long writeBufferBytes = Math.max(MIB, memoryBytes / 8);
     Tuning tuning =
         new Tuning(memoryBytes / 2, Math.min(writeBufferBytes, MOST_BUFFERED_BYTES), false);
     Workers workers =
         new Workers(
             scheduler,
-            threads,
-            threads::chore,
-            count,
-            Math.clamp(sortBytes, (int) MIB, (int) (64 * MIB)),
-            new BuildMemory(Runtime.getRuntime().maxMemory() / 6),
+            worker,
+            new Workers.Pool() {
+              @Override
+              public <T> CompletableFuture<T> submit(Supplier<T> task) {
+                return CompletableFuture.supplyAsync(task, chores);
+              }
+            },
+            ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
             SMALL_ROWS,
             16 * MIB,
             Folders::freeBytes);
-    var storage = new Storage(tuning, writeBufferBytes, BATCH_BYTES, workers, threads::close);
+    var storage = new Storage(tuning, writeBufferBytes, BATCH_BYTES, workers, chores::shutdown);
     storage.followBudget();
     return storage;
+  }
+
+  private static NodeWorker inNode(long memoryBytes, Scheduler scheduler) {
+    Runtime runtime = Runtime.getRuntime();
+    return new NodeWorker(
+        scheduler.budget(),
+        runtime.availableProcessors(),
+        Math.min(memoryBytes, runtime.maxMemory()) / 4);
+  }
+
+  /** Returns where the node's bulk work runs. */
+  public Worker worker() {
+    return workers.worker();
   }
 
   /** Goes on until this storage is closed. */
@@ -109,11 +139,9 @@ public final class Storage implements AutoCloseable {
     Workers workers =
         new Workers(
             scheduler,
-            Workers.Builders.offloadingTo(scheduler),
+            new SimulatedWorker(scheduler, (int) (2 * KIB)),
             scheduler::offload,
-            2,
-            (int) (2 * KIB),
-            new BuildMemory(64 * MIB),
+            () -> 0,
             50,
             4 * KIB,
             freeBytes);
@@ -192,11 +220,6 @@ public final class Storage implements AutoCloseable {
     return Math.min(MOST_BUFFERED_BYTES, writeBufferBytes / Math.max(1, stores.size()));
   }
 
-  /** Returns true once, since compiled code serves the whole process. */
-  boolean claimRehearsal() {
-    return !rehearsed.getAndSet(true);
-  }
-
   void closed(RocksStore store) {
     stores.remove(store);
   }
@@ -205,6 +228,7 @@ public final class Storage implements AutoCloseable {
   @Override
   public void close() {
     stores.forEach(RocksStore::close);
+    worker().close();
     stopThreads.run();
     tuning.close();
   }

@@ -48,6 +48,9 @@ public final class Budget {
   /** How long the effects of background work outlast it, with the reports of them. */
   private static final long CALM_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** How long {@link #giveWay} and {@link #workerRuns} hold. */
+  private static final long NOTICE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final int STEPS_A_SECOND = 10;
 
   /** A timer costs more than so short a wait would save. The time is still owed. */
@@ -69,7 +72,7 @@ public final class Budget {
 
     @Override
     public double idleShare() {
-      return idleShare;
+      return spareShare();
     }
 
     @Override
@@ -94,6 +97,10 @@ public final class Budget {
   private volatile Tail.Beside beside = Tail.Beside.NOTHING;
   private volatile double granted;
   private volatile double idleShare = 1;
+  private volatile double yieldingShare;
+  private volatile long askedToGiveWayAt;
+  private volatile long workerRanAt;
+  private volatile long workerAwaitedAt;
 
   // The rest belongs to the chain of timers.
   private long steppedAt;
@@ -113,6 +120,9 @@ public final class Budget {
     writtenAt = steppedAt - WRITES_REMEMBERED_NANOS;
     workedAt = steppedAt - CALM_NANOS;
     aboveFloorAt = steppedAt;
+    askedToGiveWayAt = steppedAt - NOTICE_NANOS;
+    workerRanAt = askedToGiveWayAt;
+    workerAwaitedAt = askedToGiveWayAt;
     shares = new Shares(processors, steppedAt);
     allowance = new Allowance(processors);
     turns = new Turns(scheduler, processors, new Readings());
@@ -161,6 +171,42 @@ public final class Budget {
   public long meter(Priority priority, Cost cost, long bytes) {
     shares.count(priority, cost.nanos(bytes));
     return cost.bytesPerSecond(shares.granted(priority));
+  }
+
+  /** Holds all background work at its floor for the next second, since writes need the machine. */
+  public void giveWay() {
+    askedToGiveWayAt = scheduler.nanos();
+  }
+
+  public boolean givesWay() {
+    return isRecent(askedToGiveWayAt);
+  }
+
+  /** Hears that the worker process has a task. It pays nothing, but lesser work makes way. */
+  public void workerRuns(Priority priority) {
+    workerRanAt = scheduler.nanos();
+    if (priority == Priority.AWAITED) {
+      workerAwaitedAt = workerRanAt;
+    }
+  }
+
+  /** Returns whether the worker may start on a task that nobody waits for. */
+  public boolean hasRoom() {
+    return !hasWrites(scheduler.nanos()) || !machineIsFull();
+  }
+
+  /** It is known only beside writes or a worker's task. */
+  public boolean machineIsFull() {
+    return idleShare < Allowance.reserve(true);
+  }
+
+  private boolean isRecent(long nanos) {
+    return scheduler.nanos() - nanos < NOTICE_NANOS;
+  }
+
+  /** A worker takes all that is idle, which must not slow the steps that its build has here. */
+  private double spareShare() {
+    return isRecent(workerAwaitedAt) ? idleShare + yieldingShare : idleShare;
   }
 
   /** Returns where steps wait that cost much the same for each shard, however small it is. */
@@ -259,10 +305,13 @@ public final class Budget {
     steppedAt = now;
     double used = shares.measure(length);
     boolean guarding = hasWrites(now);
-    if (guarding && (used > 0 || ++stepsWithoutWork % STEPS_A_SECOND == 0)) {
+    if (isRecent(workerRanAt)
+        || (guarding && (used > 0 || ++stepsWithoutWork % STEPS_A_SECOND == 0))) {
       Unused lately = unused.get();
       double before = idleShare;
       idleShare = before + WEIGHT_OF_AN_IDLE_SHARE * (lately.idle() - before);
+      double yielded = yieldingShare;
+      yieldingShare = yielded + WEIGHT_OF_AN_IDLE_SHARE * (lately.yielding() - yielded);
       stolenShare += WEIGHT_OF_A_STOLEN_SHARE * (lately.stolen() - stolenShare);
     }
     // A wait on this machine is slow if it alone would use up what a write may lose.
@@ -274,7 +323,7 @@ public final class Budget {
             neighborWrites.getAndSet(Tail.Count.NONE),
             wakeUps.endStep(now, slack),
             syncs.endStep(now, slack),
-            idleShare,
+            spareShare(),
             stolenShare,
             guarding ? used : 0,
             shares.isUsed(Priority.AWAITED),
@@ -283,8 +332,11 @@ public final class Budget {
       listener.wrote(
           written.all(), allowance.blamedHere(written).slow(), shares.isUsed(Priority.AWAITED));
     }
-    double total = guarding ? allowance.processors() : processors;
-    shares.divide(total, !guarding);
+    double total = givesWay() ? 0 : guarding ? allowance.processors() : processors;
+    if (givesWay() || isRecent(workerAwaitedAt)) {
+      shares.reserveForAwaited();
+    }
+    shares.divide(total, !guarding && !givesWay());
     granted = total;
     noteWork(used, now);
   }
@@ -298,7 +350,7 @@ public final class Budget {
   }
 
   private void noteWork(double used, long now) {
-    if (used > Shares.floor(Priority.HOUSEKEEPING) / 2) {
+    if (used > Shares.floor(Priority.HOUSEKEEPING) / 2 || isRecent(workerRanAt)) {
       workedAt = now;
     }
     if (!allowance.heldBesideIdleProcessors(idleShare)) {

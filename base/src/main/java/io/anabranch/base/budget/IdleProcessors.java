@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 public final class IdleProcessors implements Supplier<Unused> {
   private static final String ALLOWED = "Cpus_allowed_list:";
   private static final Splitter WORDS = Splitter.on(' ').omitEmptyStrings();
+  private static final int NICE_COLUMN = 2;
   private static final int IDLE_COLUMN = 4;
   private static final int DISK_WAIT_COLUMN = 5;
 
@@ -31,6 +32,7 @@ public final class IdleProcessors implements Supplier<Unused> {
   private long idleTicks;
   private long allTicks;
   private long stolenTicks;
+  private long niceTicks;
   private Unused shares = Unused.ALL_IDLE;
 
   public IdleProcessors(Path proc) {
@@ -68,6 +70,7 @@ public final class IdleProcessors implements Supplier<Unused> {
   private void readTicks(boolean comparable) throws IOException {
     long idle = 0;
     long stolen = 0;
+    long nice = 0;
     long all = 0;
     try (var lines = Files.newBufferedReader(proc.resolve("stat"))) {
       // The first line is the sum of the others.
@@ -81,6 +84,7 @@ public final class IdleProcessors implements Supplier<Unused> {
             long ticks = Long.parseLong(words.get(column));
             all += ticks;
             idle += column == IDLE_COLUMN || column == DISK_WAIT_COLUMN ? ticks : 0;
+            nice += column == NICE_COLUMN ? ticks : 0;
             stolen += column == STOLEN_COLUMN ? ticks : 0;
           }
         }
@@ -91,9 +95,11 @@ public final class IdleProcessors implements Supplier<Unused> {
       shares =
           new Unused(
               Math.clamp((idle - idleTicks) / ticks, 0, 1),
-              Math.clamp((stolen - stolenTicks) / ticks, 0, 1));
+              Math.clamp((stolen - stolenTicks) / ticks, 0, 1),
+              Math.clamp((nice - niceTicks) / ticks, 0, 1));
     }
     stolenTicks = stolen;
+    niceTicks = nice;
     idleTicks = idle;
     allTicks = all;
   }

@@ -66,6 +66,8 @@ final class Shares {
 
   private final Map<Priority, Share> shares = new EnumMap<>(Priority.class);
 
+  private boolean reserved;
+
   Shares(double allowance, long now) {
     for (Priority priority : Priority.values()) {
       var share = new Share();
@@ -121,6 +123,11 @@ final class Shares {
     return used;
   }
 
+  /** Makes the next division leave only their least to the priorities below awaited work. */
+  void reserveForAwaited() {
+    reserved = true;
+  }
+
   /** With {@code flatOut}, work that somebody will wait for is bounded only by work above it. */
   void divide(double allowance, boolean flatOut) {
     double claimed = 0;
@@ -128,16 +135,17 @@ final class Shares {
     for (Priority priority : Priority.values()) {
       Share share = of(priority);
       share.noteWorkAbove(workAbove);
-      workAbove |= share.stepsOfClaimLeft > 0;
+      workAbove |= reserved || share.stepsOfClaimLeft > 0;
       share.granted =
           flatOut && claimed == 0 && priority != Priority.HOUSEKEEPING
               ? UNBOUNDED
               : Math.max(share.deferred ? WHILE_DEFERRED : floor(priority), allowance - claimed);
-      claimed += HEADROOM * share.used;
+      claimed += reserved ? UNBOUNDED : HEADROOM * share.used;
       if (flatOut && of(Priority.AWAITED).stepsOfClaimLeft > 0) {
         claimed = Math.max(claimed, LEAST_AWAITED_CLAIM);
       }
     }
+    reserved = false;
   }
 
   private Share of(Priority priority) {

@@ -97,6 +97,17 @@ class BudgetTest {
   }
 
   @Test
+  void askedToGiveWayAllWorkDropsToItsFloorForASecond() {
+    var awaited = new Work(budget, AWAITED, 8);
+    budget.giveWay();
+    time.run(Duration.ofMillis(500));
+    budget.giveWay();
+    assertThat(awaited.processorsOver(1)).isCloseTo(0.25, within(0.05));
+    run(1);
+    assertThat(awaited.processorsOver(1)).isCloseTo(8, within(0.01));
+  }
+
+  @Test
   void workThatHarmsNothingSoonGetsMostOfTheMachine() {
     chanceOfWaiting = _ -> 0;
     usualP99();
@@ -301,7 +312,8 @@ class BudgetTest {
         () ->
             new Unused(
                 Math.max(0, 1 - stolenShare - (recentlyBusy + othersBusy) / PROCESSORS),
-                stolenShare));
+                stolenShare,
+                0));
   }
 
   /** Starts a thousand writes a second, and returns their p99 with nothing beside them. */

@@ -19,7 +19,7 @@ class IdleProcessorsTest {
     writeTicks(0);
     assertThat(idle.get()).isEqualTo(Unused.ALL_IDLE);
     writeTicks(10);
-    assertThat(idle.get()).isEqualTo(new Unused(0.5, 1.0 / 6));
+    assertThat(idle.get()).isEqualTo(new Unused(0.5, 1.0 / 6, 1.0 / 6));
   }
 
   @Test
@@ -27,13 +27,16 @@ class IdleProcessorsTest {
     assertThat(new IdleProcessors(proc).get()).isEqualTo(Unused.ALL_IDLE);
   }
 
-  /** Of the three, one is busy, one waits for the disk, and the host takes half of the last. */
+  /**
+   * Of the three, one is busy and half of that nice, one waits for the disk, and the host takes
+   * half of the last.
+   */
   private void writeTicks(int ticks) throws IOException {
     Files.writeString(
         proc.resolve("stat"),
         """
         cpu  1 1 1 1 1 1 1 1 0 0
-        cpu0 %1$d 0 0 7 0 0 0 0 0 0
+        cpu0 %2$d %2$d 0 7 0 0 0 0 0 0
         cpu1 0 0 0 %1$d 0 0 0 0 0 0
         cpu2 0 0 0 7 %1$d 0 0 0 0 0
         cpu3 0 0 0 %2$d 0 0 0 %2$d 0 0

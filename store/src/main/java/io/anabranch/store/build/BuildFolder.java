@@ -9,11 +9,11 @@ import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.TableFile;
-import io.anabranch.store.sst.MergeScan;
+import io.anabranch.store.tree.Build;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
 
 /**
@@ -22,8 +22,7 @@ import java.util.function.ToLongFunction;
  *
  * @param markBytes how finely a merge can be split
  */
-record BuildFolder(
-    Path folder, Caching caching, int sortBytes, long markBytes, ToLongFunction<Path> freeBytes) {
+record BuildFolder(Path folder, Caching caching, long markBytes, ToLongFunction<Path> freeBytes) {
   /** A build must not take the room that writes and compactions need. */
   private static final long RESERVE_BYTES = 1L << 30;
 
@@ -33,37 +32,45 @@ record BuildFolder(
 
   static BuildFolder of(Path folder, Workers workers) {
     return new BuildFolder(
-        folder,
-        Caching.CACHED,
-        workers.sortBytes(),
-        workers.leastRangeBytes() / MARKS_PER_RANGE,
-        workers.freeBytes());
+        folder, Caching.CACHED, workers.leastRangeBytes() / MARKS_PER_RANGE, workers.freeBytes());
   }
 
   BuildFolder with(Caching other) {
-    return new BuildFolder(folder, other, sortBytes, markBytes, freeBytes);
+    return new BuildFolder(folder, other, markBytes, freeBytes);
   }
 
-  /** Reads tables that lie, or are linked, in this folder. */
-  MergeScan scan(List<TableFile> files, Space space, KeyRange range, long sequence) {
-    return new MergeScan(folder, caching, files, space, range, sequence);
+  /** Names entries of tables that lie, or are linked, in this folder. */
+  FileRange range(List<TableFile> files, Space space, KeyRange range, long sequence) {
+    List<TableFile> needed = files.stream().filter(file -> file.overlaps(space, range)).toList();
+    return new FileRange(folder.toString(), caching, needed, space, range, sequence);
+  }
+
+  Task.Spec spec(Build build, String task) {
+    return new Task.Spec(build, task, caching, markBytes);
   }
 
   Path file(String name) {
     return folder.resolve(name);
   }
 
-  <T> T once(String task, Class<T> type, Supplier<T> work) {
+  <T> Optional<T> recorded(String task, Class<T> type) {
     Path record = file(task + ".done");
-    if (Files.exists(record)) {
-      return Wire.decode(type, Bytes.wrap(Failures.call(() -> Files.readAllBytes(record))));
-    }
-    T result = work.get();
-    Failures.run(() -> DurableFiles.write(record, Wire.encode(type, result).array()));
+    return Files.exists(record)
+        ? Optional.of(
+            Wire.decode(type, Bytes.wrap(Failures.call(() -> Files.readAllBytes(record)))))
+        : Optional.empty();
+  }
+
+  <T> T record(String task, Class<T> type, T result) {
+    Failures.run(() -> DurableFiles.write(file(task + ".done"), Wire.encode(type, result).array()));
     return result;
   }
 
   void requireRoom(long bytes) {
+    requireRoom(folder, bytes, freeBytes);
+  }
+
+  static void requireRoom(Path folder, long bytes, ToLongFunction<Path> freeBytes) {
     long needed =
         bytes + Math.min(RESERVE_BYTES, folder.toFile().getTotalSpace() / RESERVE_AT_MOST_ONE_IN);
     long free = freeBytes.applyAsLong(folder);

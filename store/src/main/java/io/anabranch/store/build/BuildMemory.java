@@ -7,8 +7,10 @@ import io.anabranch.base.SqlState;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
-/** The heap that all builds of a node take beyond their sorts. Any thread. */
-public final class BuildMemory {
+/** The heap that all builds in a process take beyond their sorts. Any thread. */
+final class BuildMemory {
+  static final BuildMemory OF_PROCESS = new BuildMemory(Runtime.getRuntime().maxMemory() / 6);
+
   /** Keys up to this length cost too little to count. */
   private static final int SHORT_KEY_BYTES = 1 << 10;
 
@@ -18,17 +20,13 @@ public final class BuildMemory {
   private final long mostKeyBytes;
   private final AtomicLong keyBytes = new AtomicLong();
 
-  public BuildMemory(long mostKeyBytes) {
+  BuildMemory(long mostKeyBytes) {
     this.mostKeyBytes = mostKeyBytes;
   }
 
-  /** One build's part. */
+  /** The part of one task, or of the results that one build has. */
   final class Share implements AutoCloseable {
     private final AtomicLong held = new AtomicLong();
-
-    <T> T run(Supplier<T> task) {
-      return largeEntries.run(task);
-    }
 
     /** Counts a key that bounds a file or a part of one, and so is held until the build ends. */
     Bytes keep(Bytes key) {
@@ -49,6 +47,11 @@ public final class BuildMemory {
     public void close() {
       keyBytes.addAndGet(-held.getAndSet(0));
     }
+  }
+
+  /** Runs a task, which waits for its turn if it meets a large entry. */
+  <T> T run(Supplier<T> task) {
+    return largeEntries.run(task);
   }
 
   Share share() {

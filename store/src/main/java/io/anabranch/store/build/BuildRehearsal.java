@@ -46,9 +46,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Builds a made-up table a few times, so that the JVM has compiled the builder before a merge needs
- * it. Left to the merge, compiling takes two processors for its first seconds, in which writes wait
- * and rows cost twice as much.
+ * Builds a made-up table a few times, so that the worker has compiled the builder before a merge
+ * needs it. Left to the merge, compiling takes two processors for its first seconds, in which rows
+ * cost twice as much.
  */
 public final class BuildRehearsal implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BuildRehearsal.class);
@@ -77,8 +77,8 @@ public final class BuildRehearsal implements AutoCloseable {
   /** Prepares a rehearsal in a folder, which closing deletes. Blocks. */
   public BuildRehearsal(Path folder, Tuning tuning, Workers workers, Priority priority) {
     rocks = new Rocks(folder.resolve("source"), tuning, Rocks.Use.COPY);
-    runner = new TaskRunner(rocks, workers, () -> priority);
     buildFolder = BuildFolder.of(folder, workers);
+    runner = new TaskRunner(rocks, workers, buildFolder, (long) ROWS * ROUNDS, () -> priority);
   }
 
   /** Runs in the background, and then closes. */
@@ -100,7 +100,7 @@ public final class BuildRehearsal implements AutoCloseable {
       List<TableFile> source = runner.workers().chore(this::writeSource);
       for (int round = 0; round < ROUNDS; round++) {
         KeyRange range = new KeyRange(group(round), group(ROWS / ROWS_PER_GROUP - round));
-        runner.run(() -> readBack(build(source, range), source, range));
+        readBack(build(range), source, range);
       }
       return true;
     } finally {
@@ -200,26 +200,21 @@ public final class BuildRehearsal implements AutoCloseable {
     public void reshaped(boolean leftGarbage) {}
   }
 
-  private Product build(List<TableFile> source, KeyRange range) {
-    Build build = change();
+  private Product build(KeyRange range) {
     Meter meter = new Meter(ROWS, new SimpleMeterRegistry().counter("rows"));
-    MergeScan live = buildFolder.scan(source, INPUT.live(), range, MergeScan.LATEST);
-    try (View view = runner.view();
-        Task task = new Task(buildFolder, "built", build.members().size(), runner.pacer());
-        MergeScan scan = INPUT.over(live, view, range)) {
-      return task.run(scan, meter.part().counting(new Pipeline(build, task).source()));
-    }
+    return new BulkLoad(rocks, change(), buildFolder, runner, meter)
+        .scan("built", range, meter.part());
   }
 
-  private Tally readBack(Product product, List<TableFile> source, KeyRange range) {
+  private void readBack(Product product, List<TableFile> source, KeyRange range) {
     for (SortedFile file : product.files()) {
       read(List.of(file.table()), file.space(), range, MergeScan.LATEST);
     }
-    return read(source, INPUT.live(), range, ROWS);
+    read(source, INPUT.live(), range, ROWS);
   }
 
-  private Tally read(List<TableFile> files, Space space, KeyRange range, long sequence) {
-    return Verifier.tally(buildFolder.scan(files, space, range, sequence), runner.pacer());
+  private void read(List<TableFile> files, Space space, KeyRange range, long sequence) {
+    runner.run(new TallyTask(buildFolder.range(files, space, range, sequence)));
   }
 
   private Bytes group(long number) {

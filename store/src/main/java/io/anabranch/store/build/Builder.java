@@ -178,7 +178,7 @@ public final class Builder {
     BuildFolder buildFolder = BuildFolder.of(folder.resolve(Long.toString(build.id())), workers);
     Meter meter = new Meter(build.input().tally().count(), builtRows);
     var runner =
-        new TaskRunner(rocks, workers.forRows(build.input().tally().count()), () -> priority);
+        new TaskRunner(rocks, workers, buildFolder, build.input().tally().count(), () -> priority);
     Job job = new Job(rocks, ledger, loop, buildFolder, runner, meter, build);
     jobs.put(build.id(), job);
     workers

@@ -4,12 +4,14 @@ import com.google.common.collect.Lists;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
+import io.anabranch.base.worker.TaskContext;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.SpaceScan;
 import io.anabranch.store.rocks.TableFile;
@@ -24,7 +26,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Makes a build's members, as of its start, as SST files, and puts them in a column family of their
@@ -56,24 +57,18 @@ final class BulkLoad {
    * member order.
    */
   Product write() {
-    Plan plan = runner.run(() -> buildFolder.once("plan", Plan.class, this::plan));
+    Plan plan = runner.once("plan", Plan.class, () -> runner.runInNode(_ -> plan()));
     Product scanned =
         Product.sum(
             runner.runAll(plan.ranges().size(), i -> scan("scan." + i, plan.ranges().get(i))));
     Verifier.requireEqual("the rows that were scanned", build.input().tally(), scanned.consumed());
     Failpoints.reach("build.scanned");
-    Merger merger = new Merger(buildFolder, runner, plan.rangeBytes(), build.members().size());
+    Merger merger = new Merger(build, buildFolder, runner, plan.rangeBytes());
     Product made = scanned;
     for (int i = 0; i < build.members().size(); i++) {
       Build.Member member = build.members().get(i);
       Output candidates = new Output(i, Output.Kind.CANDIDATES);
-      Product judged =
-          merger.merge(
-              "judge-" + i,
-              candidates,
-              made.files(candidates),
-              Set.of(),
-              task -> new Pipeline(build, task).judge(member));
+      Product judged = merger.judge(candidates, made.files(candidates));
       Verifier.requireEqual(
           "the sorted entries of " + member.id(), made.tally(candidates), judged.consumed());
       made = Product.sum(List.of(made, judged));
@@ -130,23 +125,31 @@ final class BulkLoad {
 
   private Product scan(String name, KeyRange range) {
     Meter.Part part = meter.part();
-    Product product = buildFolder.once(name, Product.class, () -> scan(name, range, part));
+    Product product = runner.makeOnce(name, () -> scan(name, range, part));
     part.finish(product);
     Failpoints.reach("build.range-done");
     return product;
   }
 
-  private Product scan(String name, KeyRange range, Meter.Part part) {
+  /** Makes the members of one range, and records nothing. */
+  Product scan(String name, KeyRange range, TaskContext.Progress progress) {
     Space source = build.input().live();
-    List<TableFile> links = link(name, source, range);
-    MergeScan live = buildFolder.scan(links, source, range, MergeScan.LATEST);
-    // The view comes after the links, so it has an image for every write that the files have.
-    try (View view = runner.view();
-        Task task = new Task(buildFolder, name, build.members().size(), runner.pacer());
-        MergeScan scan = build.input().over(live, view, range)) {
-      return task.run(scan, part.counting(new Pipeline(build, task).source()));
+    List<TableFile> links = runner.guard(() -> link(name, source, range));
+    String images = name + ".images";
+    try {
+      // The view comes after the links, so it has an image for every write that the files have.
+      runner.runInNode(context -> {
+        try (View view = runner.view();
+            Scan scan = view.scan(build.input().images(), range, SpaceScan.Order.BULK)) {
+          ImageFile.write(buildFolder.file(images), scan, context);
+          return true;
+        }
+      });
+      FileRange live = buildFolder.range(links, source, range, MergeScan.LATEST);
+      return runner.run(new ScanTask(buildFolder.spec(build, name), live, images), progress);
     } finally {
-      links.forEach(link -> Folders.delete(buildFolder.file(link.name())));
+      runner.delete(Lists.transform(links, TableFile::name));
+      runner.delete(List.of(images));
     }
   }
 

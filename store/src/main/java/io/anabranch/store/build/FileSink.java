@@ -1,6 +1,8 @@
 package io.anabranch.store.build;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Folders;
+import io.anabranch.base.worker.TaskContext;
 import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Span;
 import io.anabranch.store.sst.TableWriter;
@@ -16,10 +18,10 @@ final class FileSink implements Sink, AutoCloseable {
   /** Only long keys that start alike bring a file's index to this size. */
   private static final long MOST_HELD_BYTES = 512 << 10;
 
-  private final BuildFolder buildFolder;
-  private final String task;
+  private final Task.Spec spec;
   private final Output output;
-  private final TaskPacer pacer;
+  private final TaskContext context;
+  private final BuildMemory.Share memory;
   private final Span last = new Span();
   private final List<SortedFile> finished = new ArrayList<>();
   private final List<SortedFile.Mark> marks = new ArrayList<>();
@@ -29,10 +31,10 @@ final class FileSink implements Sink, AutoCloseable {
   private long fileBytes;
   private int lastGroupLength;
 
-  FileSink(BuildFolder buildFolder, String task, Output output, TaskPacer pacer) {
-    this.pacer = pacer;
-    this.buildFolder = buildFolder;
-    this.task = task;
+  FileSink(Task.Spec spec, Output output, TaskContext context, BuildMemory.Share memory) {
+    this.spec = spec;
+    this.context = context;
+    this.memory = memory;
     this.output = output;
   }
 
@@ -46,16 +48,16 @@ final class FileSink implements Sink, AutoCloseable {
       Objects.requireNonNull(writer).add(chunk, from, to);
       lastGroupLength = output.groupLength(chunk, to - 1);
       markBytes += chunk.start(to) - chunk.start(from);
-      if (markBytes >= buildFolder.markBytes()) {
+      if (markBytes >= spec.markBytes()) {
         endMark();
       }
     }
-    pacer.worked(chunk.bytes());
+    context.worked(chunk.bytes());
   }
 
   /** Returns the first entry that the present mark has no room for. */
   private int endOfMark(Chunk chunk, int from) {
-    long end = chunk.start(from) + buildFolder.markBytes() - markBytes;
+    long end = chunk.start(from) + spec.markBytes() - markBytes;
     int to = chunk.count();
     while (to - 1 > from && chunk.start(to - 1) >= end) {
       to--;
@@ -80,19 +82,19 @@ final class FileSink implements Sink, AutoCloseable {
       endFile();
     }
     if (writer == null) {
-      buildFolder.requireRoom(0);
+      BuildFolder.requireRoom(context.folder(), 0, Folders::freeBytes);
       writer =
           new TableWriter(
-              buildFolder.file(name()),
+              context.folder().resolve(name()),
               output.slot(),
               output.kind() != Output.Kind.INDEX && output.kind() != Output.Kind.CANDIDATES,
-              buildFolder.caching());
+              spec.caching());
     }
-    mark = pacer.memory().keep(chunk.key(entry, last).copy(0, output.groupLength(chunk, entry)));
+    mark = memory.keep(chunk.key(entry, last).copy(0, output.groupLength(chunk, entry)));
   }
 
   private String name() {
-    return task + "." + output.slot() + "." + finished.size() + ".sst";
+    return spec.name() + "." + output.slot() + "." + finished.size() + ".sst";
   }
 
   private void endMark() {
@@ -113,7 +115,7 @@ final class FileSink implements Sink, AutoCloseable {
         new SortedFile(
             output,
             name(),
-            pacer.memory().keep(writer.lastKey(last).copy(0, lastGroupLength)),
+            memory.keep(writer.lastKey(last).copy(0, lastGroupLength)),
             List.copyOf(marks),
             writer.readerBytes()));
     close();

@@ -185,7 +185,7 @@ final class Job {
   /** The listener hears each slice's processor time, before the next starts. */
   private void inSlices(Slice slice, long shortestNanos, LongConsumer used) {
     record Sliced(@Nullable Bytes next, long processorNanos) {}
-    LongSupplier processorNanos = runner.workers().builders()::processorNanos;
+    LongSupplier processorNanos = runner.workers().processorNanos();
     for (Bytes next = Bytes.EMPTY; next != null; ) {
       Bytes from = next;
       long queued = scheduler.nanos();

@@ -3,9 +3,9 @@ package io.anabranch.store.build;
 import com.google.common.collect.Lists;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
-import io.anabranch.base.Folders;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.sst.MergeScan;
+import io.anabranch.store.tree.Build;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -13,23 +13,22 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
 
 /** Merges sorted files in parallel, by key range, with a bounded number open at once. */
 final class Merger {
   private static final int MOST_RUNS = 64;
   private static final int OPEN_BLOCKS_BYTES = 2 << 20;
 
+  private final Build build;
   private final BuildFolder buildFolder;
   private final TaskRunner runner;
   private final long pieceBytes;
-  private final int sortShares;
 
-  Merger(BuildFolder buildFolder, TaskRunner runner, long pieceBytes, int sortShares) {
+  Merger(Build build, BuildFolder buildFolder, TaskRunner runner, long pieceBytes) {
     this.buildFolder = buildFolder;
     this.runner = runner;
     this.pieceBytes = pieceBytes;
-    this.sortShares = sortShares;
+    this.build = build;
   }
 
   /**
@@ -46,37 +45,29 @@ final class Merger {
         cuts.add(knot.getFirst().first());
       }
     }
-    result.addAll(
-        merge("merge-" + output.slot(), output, tangled, cuts, task -> task.file(output)).files());
+    result.addAll(merge("merge-" + output.slot(), output, tangled, cuts, false).files());
     return result;
   }
 
-  /**
-   * Gives the entries of the files, in order within each task, to a sink made for that task.
-   * Deletes the files.
-   */
-  Product merge(
-      String name,
-      Output output,
-      List<SortedFile> files,
-      Set<Bytes> cuts,
-      Function<Task, Sink> sink) {
+  /** Judges a member's candidates in their order, and deletes their files. */
+  Product judge(Output candidates, List<SortedFile> files) {
+    return merge("judge-" + candidates.member(), candidates, files, Set.of(), true);
+  }
+
+  private Product merge(
+      String name, Output output, List<SortedFile> files, Set<Bytes> cuts, boolean judges) {
     List<List<SortedFile>> runs = MergeScan.runs(files, SortedFile::first, SortedFile::last);
     int mostRuns = mostRuns(files);
     for (int pass = 0; runs.size() > mostRuns; pass++) {
       List<List<SortedFile>> longer = new ArrayList<>();
       for (List<List<SortedFile>> group : Lists.partition(runs, mostRuns)) {
         longer.add(
-            mergeRuns(
-                    name + "-" + pass + "-" + longer.size(),
-                    group,
-                    Set.of(),
-                    task -> task.file(output))
+            mergeRuns(name + "-" + pass + "-" + longer.size(), output, group, Set.of(), false)
                 .files());
       }
       runs = longer;
     }
-    return mergeRuns(name, runs, cuts, sink);
+    return mergeRuns(name, output, runs, cuts, judges);
   }
 
   /** Each open run holds a block, so fewer are opened at once when entries are large. */
@@ -90,35 +81,26 @@ final class Merger {
   }
 
   private Product mergeRuns(
-      String name, List<List<SortedFile>> runs, Set<Bytes> cuts, Function<Task, Sink> sink) {
+      String name, Output output, List<List<SortedFile>> runs, Set<Bytes> cuts, boolean judges) {
     List<SortedFile> files = runs.stream().flatMap(List::stream).toList();
     List<KeyRange> pieces = files.isEmpty() ? List.of() : pieces(files, cuts);
     List<Product> products =
         runner.runAll(
             pieces.size(),
-            i ->
-                buildFolder.once(
-                    name + "." + i,
-                    Product.class,
-                    () -> {
-                      try (Task task =
-                              new Task(buildFolder, name + "." + i, sortShares, runner.pacer());
-                          MergeScan scan = scan(files, pieces.get(i))) {
-                        return task.run(scan, sink.apply(task));
-                      }
-                    }));
+            i -> {
+              Task.Spec spec = buildFolder.spec(build, name + "." + i);
+              var task = new MergeTask(spec, range(files, pieces.get(i)), output, judges);
+              return runner.makeOnce(spec.name(), () -> runner.run(task));
+            });
     if (!files.isEmpty()) {
       Failpoints.reach("build.merged");
-      runner.run(() -> {
-        files.forEach(file -> Folders.delete(buildFolder.file(file.name())));
-        return true;
-      });
+      runner.delete(Lists.transform(files, SortedFile::name));
     }
     return Product.sum(products);
   }
 
-  private MergeScan scan(List<SortedFile> files, KeyRange range) {
-    return buildFolder.scan(
+  private FileRange range(List<SortedFile> files, KeyRange range) {
+    return buildFolder.range(
         files.stream().map(SortedFile::table).toList(),
         files.getFirst().space(),
         range,

@@ -1,5 +1,6 @@
 package io.anabranch.store.build;
 
+import io.anabranch.base.worker.TaskContext;
 import io.anabranch.store.BuildProgress;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,34 +22,21 @@ final class Meter {
     return new Part();
   }
 
-  /**
-   * The share of one range, which is passed on now and then so that threads do not contend for
-   * every row.
-   */
-  final class Part {
-    private static final int ROWS_PER_REPORT = 4096;
-    private long seenRows;
-    private long seenBytes;
+  /** The share of one range. */
+  final class Part implements TaskContext.Progress {
     private long reportedRows;
     private long reportedBytes;
 
-    Sink counting(Sink sink) {
-      return chunk -> {
-        sink.add(chunk);
-        seenRows += chunk.count();
-        seenBytes += chunk.bytes();
-        if (seenRows - reportedRows >= ROWS_PER_REPORT) {
-          reach(seenRows, seenBytes);
-        }
-      };
-    }
-
     /** Reports the whole range, which may have been done before a restart. */
     void finish(Product product) {
-      reach(product.consumed().count(), product.consumedBytes());
+      reached(product.consumed().count(), product.consumedBytes());
     }
 
-    private void reach(long totalRows, long totalBytes) {
+    @Override
+    public synchronized void reached(long totalRows, long totalBytes) {
+      if (totalRows < reportedRows) {
+        return;
+      }
       rows.addAndGet(totalRows - reportedRows);
       bytes.addAndGet(totalBytes - reportedBytes);
       builtRows.increment((double) (totalRows - reportedRows));

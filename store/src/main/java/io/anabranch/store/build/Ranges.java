@@ -30,7 +30,7 @@ final class Ranges {
 
   static long targetBytes(long totalBytes, Workers workers) {
     return Math.clamp(
-        totalBytes / ((long) RANGES_PER_THREAD * workers.threads()),
+        totalBytes / ((long) RANGES_PER_THREAD * workers.worker().threads()),
         workers.leastRangeBytes(),
         MOST_BYTES);
   }

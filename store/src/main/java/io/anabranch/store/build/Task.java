@@ -1,28 +1,52 @@
 package io.anabranch.store.build;
 
+import io.anabranch.base.Caching;
+import io.anabranch.base.worker.TaskContext;
 import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.sst.MergeScan;
+import io.anabranch.store.tree.Build;
 import io.anabranch.store.tree.Tally;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** One thread's pass over some entries, and the files that it writes. */
 final class Task implements AutoCloseable {
-  private final BuildFolder buildFolder;
-  private final String name;
+  private static final int BYTES_PER_REPORT = 4 << 20;
+
+  /**
+   * What the files are for, and how they are written.
+   *
+   * @param name starts the name of each
+   * @param markBytes how finely a merge of them can be split
+   */
+  record Spec(Build build, String name, Caching caching, long markBytes) {}
+
+  private final Spec spec;
+  private final TaskContext context;
   private final int sortBytes;
-  private final TaskPacer pacer;
+  private final BuildMemory.Share memory = BuildMemory.OF_PROCESS.share();
   private final Map<Output, FileSink> files = new LinkedHashMap<>();
   private final Map<Output, Sorter> sorters = new LinkedHashMap<>();
   private final Map<Output, Tally.Counter> counters = new HashMap<>();
 
-  /** Makes a task whose sort memory is divided among so many outputs. */
-  Task(BuildFolder buildFolder, String name, int shares, TaskPacer pacer) {
-    this.pacer = pacer;
-    this.buildFolder = buildFolder;
-    this.name = name;
-    sortBytes = buildFolder.sortBytes() / shares;
+  private Task(Spec spec, TaskContext context) {
+    this.spec = spec;
+    this.context = context;
+    sortBytes = context.memoryBytes() / spec.build().members().size();
+  }
+
+  /** Gives every entry of a scan to a sink, and finishes the files. */
+  static Product run(
+      Spec spec, TaskContext context, Supplier<MergeScan> entries, Function<Task, Sink> sink) {
+    return BuildMemory.OF_PROCESS.run(() -> {
+      try (Task task = new Task(spec, context);
+          MergeScan scan = entries.get()) {
+        return task.drain(scan, sink.apply(task));
+      }
+    });
   }
 
   /** Returns the sink of an output whose entries come in order. */
@@ -36,12 +60,13 @@ final class Task implements AutoCloseable {
   }
 
   Sorter sorter(Output output) {
-    return sorters.computeIfAbsent(output, _ -> new Sorter(file(output), sortBytes, pacer::worked));
+    return sorters.computeIfAbsent(
+        output, _ -> new Sorter(file(output), sortBytes, context::worked));
   }
 
   /** Returns an output's file, for entries that were counted when they were first made. */
   FileSink file(Output output) {
-    return files.computeIfAbsent(output, _ -> new FileSink(buildFolder, name, output, pacer));
+    return files.computeIfAbsent(output, _ -> new FileSink(spec, output, context, memory));
   }
 
   /** Returns a sink that adds entries to an output's tally, and passes them on. */
@@ -53,15 +78,19 @@ final class Task implements AutoCloseable {
     };
   }
 
-  /** Gives every entry of a scan to a sink, and finishes the files. */
-  Product run(MergeScan scan, Sink sink) {
+  private Product drain(MergeScan scan, Sink sink) {
     Tally.Counter consumed = new Tally.Counter();
     long bytes = 0;
+    long reportAt = 0;
     for (Chunk chunk = scan.next(); chunk != null; chunk = scan.next()) {
       consumed.add(chunk);
       bytes += chunk.bytes();
       sink.add(chunk);
-      pacer.worked(chunk.bytes());
+      context.worked(chunk.bytes());
+      if (bytes >= reportAt) {
+        context.report(consumed.tally().count(), bytes);
+        reportAt = bytes + BYTES_PER_REPORT;
+      }
     }
     sorters.values().forEach(Sorter::spill);
     Map<Output, Tally> tallies = new HashMap<>();
@@ -75,6 +104,7 @@ final class Task implements AutoCloseable {
 
   @Override
   public void close() {
+    memory.close();
     files.values().forEach(FileSink::close);
   }
 }

@@ -1,8 +1,13 @@
 package io.anabranch.store.build;
 
+import io.anabranch.base.Folders;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.base.worker.Order;
+import io.anabranch.base.worker.TaskContext;
+import io.anabranch.base.worker.WorkerTask;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.View;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,25 +16,47 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the tasks of one build on the builder threads, paces them, and stops them all together. */
-final class TaskRunner {
+/** Gives the tasks of one build to the node's worker, and stops them all together. */
+final class TaskRunner implements Order {
+  /** A build of so many rows takes about a second of one processor. */
+  private static final long MOST_ROWS_OF_A_SHORT_BUILD = 1_000_000;
 
   private final Rocks rocks;
   private final Workers workers;
-  private final BuildMemory.Share memory;
+  private final BuildFolder folder;
+  private final long rows;
+  private final BuildMemory.Share memory = BuildMemory.OF_PROCESS.share();
   private final Supplier<Priority> priority;
   private final AtomicReference<@Nullable RuntimeException> stop = new AtomicReference<>();
 
-  TaskRunner(Rocks rocks, Workers workers, Supplier<Priority> priority) {
+  TaskRunner(
+      Rocks rocks, Workers workers, BuildFolder folder, long rows, Supplier<Priority> priority) {
     this.rocks = rocks;
     this.workers = workers;
+    this.folder = folder;
+    this.rows = rows;
     this.priority = priority;
-    this.memory = workers.memory().share();
+  }
+
+  @Override
+  public Path folder() {
+    return folder.folder();
+  }
+
+  @Override
+  public Priority priority() {
+    return priority.get();
+  }
+
+  @Override
+  public boolean isShort() {
+    return rows <= MOST_ROWS_OF_A_SHORT_BUILD;
   }
 
   Workers workers() {
@@ -45,7 +72,8 @@ final class TaskRunner {
     stop.compareAndSet(null, new CancellationException("the build is no longer wanted"));
   }
 
-  void requireWanted() {
+  @Override
+  public void requireWanted() {
     RuntimeException reason = stop.get();
     if (reason != null) {
       throw reason;
@@ -64,20 +92,59 @@ final class TaskRunner {
     return view;
   }
 
-  <T> T run(Supplier<T> task) {
-    // Keeping the store open makes closing it wait until no task touches its folder.
+  /** Keeping the store open makes closing it wait until nothing touches its folder. */
+  @Override
+  public <T> T guard(Supplier<T> step) {
+    return rocks.call(_ -> {
+      requireWanted();
+      return step.get();
+    });
+  }
+
+  /** Does some work and records its result, unless a record of that name has it already. */
+  <T> T once(String name, Class<T> type, Supplier<T> work) {
+    return guard(() -> folder.recorded(name, type))
+        .orElseGet(() -> {
+          T result = work.get();
+          return guard(() -> folder.record(name, type, result));
+        });
+  }
+
+  /** Does as {@link #once} for work that makes files. */
+  Product makeOnce(String name, Supplier<Product> work) {
+    Product product =
+        once(
+            name,
+            Product.class,
+            () -> {
+              folder.requireRoom(0);
+              return work.get();
+            });
+    for (SortedFile file : product.files()) {
+      memory.keep(file.last());
+      file.marks().forEach(mark -> memory.keep(mark.key()));
+    }
+    return product;
+  }
+
+  <R> R run(WorkerTask<R> task) {
+    return run(task, TaskContext.Progress.UNHEARD);
+  }
+
+  <R> R run(WorkerTask<R> task, TaskContext.Progress progress) {
+    return workers.worker().run(task, this, progress);
+  }
+
+  /** Runs brief work that reads through RocksDB. */
+  <T> T runInNode(Function<TaskContext, T> work) {
     return workers
-        .scheduler()
-        .await(
-            workers
-                .builders()
-                .submit(
-                    priority,
-                    () ->
-                        rocks.call(_ -> {
-                          requireWanted();
-                          return memory.run(task);
-                        })));
+        .worker()
+        .runInNode(this, context -> BuildMemory.OF_PROCESS.run(() -> work.apply(context)));
+  }
+
+  /** Deletes files of the folder, even if the build was stopped. */
+  void delete(List<String> names) {
+    rocks.ifOpen(() -> names.forEach(name -> Folders.delete(folder.file(name))));
   }
 
   /**
@@ -88,7 +155,7 @@ final class TaskRunner {
     AtomicReferenceArray<T> results = new AtomicReferenceArray<>(count);
     AtomicInteger next = new AtomicInteger();
     List<CompletableFuture<Boolean>> lanes = new ArrayList<>();
-    for (int lane = 0; lane < Math.min(count, workers.threads() + 1); lane++) {
+    for (int lane = 0; lane < Math.min(count, workers.worker().threads() + 1); lane++) {
       lanes.add(
           workers
               .scheduler()
@@ -97,8 +164,7 @@ final class TaskRunner {
                   () -> {
                     try {
                       for (int i = next.getAndIncrement(); i < count; i = next.getAndIncrement()) {
-                        int number = i;
-                        results.set(number, run(() -> task.apply(number)));
+                        results.set(i, task.apply(i));
                       }
                     } catch (RuntimeException e) {
                       stop.compareAndSet(null, e);
@@ -122,20 +188,5 @@ final class TaskRunner {
     if (rest.isPositive()) {
       workers.scheduler().sleep(rest);
     }
-  }
-
-  TaskPacer pacer() {
-    return new TaskPacer(workers, this::pace, this::requireWanted, memory);
-  }
-
-  /**
-   * A task keeps its thread while it rests, which at a low priority can take a minute. So while an
-   * awaited task needs that thread, it works at that task's priority.
-   */
-  private Priority pace() {
-    Priority own = priority.get();
-    return own != Priority.AWAITED && workers.builders().keepsAwaitedTaskWaiting()
-        ? Priority.AWAITED
-        : own;
   }
 }

@@ -2,8 +2,8 @@ package io.anabranch.store.build;
 
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
+import io.anabranch.base.worker.TaskContext;
 import io.anabranch.model.row.KeyRange;
-import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Scan;
@@ -12,7 +12,6 @@ import io.anabranch.store.rocks.SpaceScan;
 import io.anabranch.store.rocks.Span;
 import io.anabranch.store.rocks.TableFile;
 import io.anabranch.store.rocks.View;
-import io.anabranch.store.sst.MergeScan;
 import io.anabranch.store.tree.Build;
 import io.anabranch.store.tree.Tally;
 import java.util.ArrayList;
@@ -64,14 +63,14 @@ final class Verifier {
 
   /** Reads a small build through RocksDB, which needs no flush. */
   void verifyInPlace() {
-    runner.run(() -> {
+    runner.runInNode(context -> {
       try (View view = runner.view()) {
         expected(view)
             .forEach((space, tally) ->
                 requireEqual(
                     "the built " + space,
                     tally,
-                    tally(view.scan(space, KeyRange.ALL, SpaceScan.Order.BULK), runner.pacer())));
+                    tally(view.scan(space, KeyRange.ALL, SpaceScan.Order.BULK), context)));
         return true;
       }
     });
@@ -80,7 +79,7 @@ final class Verifier {
   /** Reads a build that has a family of its own from that family's files. */
   void verifyFiles(Meter meter) {
     Moment moment =
-        runner.chore(() -> rocks.call(_ -> buildFolder.once("moment", Moment.class, this::moment)));
+        runner.chore(() -> runner.guard(() -> runner.once("moment", Moment.class, this::moment)));
     List<Piece> pieces = moment.pieces();
     List<Tally> tallies = runner.runAll(pieces.size(), i -> read(moment, i, meter));
     Map<Space, Tally> found = new HashMap<>();
@@ -127,40 +126,23 @@ final class Verifier {
 
   private Tally read(Moment moment, int number, Meter meter) {
     Piece piece = moment.pieces().get(number);
-    Tally tally =
-        buildFolder.once(
-            "read." + number,
-            Tally.class,
-            () ->
-                tally(
-                    buildFolder.scan(
-                        moment.links(), piece.space(), piece.range(), moment.sequence()),
-                    runner.pacer()));
+    var task =
+        new TallyTask(
+            buildFolder.range(moment.links(), piece.space(), piece.range(), moment.sequence()));
+    Tally tally = runner.once("read." + number, Tally.class, () -> runner.run(task));
     meter.verifiedOneOf(moment.pieces().size());
     Failpoints.reach("build.piece-read");
     return tally;
   }
 
-  /** Adds up a scan, and closes it. */
-  static Tally tally(MergeScan scan, TaskPacer pacer) {
-    Tally.Counter counter = new Tally.Counter();
-    try (scan) {
-      for (Chunk chunk = scan.next(); chunk != null; chunk = scan.next()) {
-        counter.add(chunk);
-        pacer.worked(chunk.bytes());
-      }
-    }
-    return counter.tally();
-  }
-
-  private static Tally tally(Scan scan, TaskPacer pacer) {
+  private static Tally tally(Scan scan, TaskContext context) {
     Tally.Counter counter = new Tally.Counter();
     try (scan) {
       while (scan.next()) {
         Span key = scan.key();
         Span value = scan.value();
         counter.add(key, value);
-        pacer.worked(key.length() + value.length());
+        context.worked(key.length() + value.length());
       }
     }
     return counter.tally();

@@ -44,10 +44,10 @@ public record Frozen(Space live, Space images, Tally tally) {
 
   /**
    * Turns a scan of the live entries' files into one of the frozen. They may show any moment from
-   * the freeze to the view.
+   * the freeze to that of the images.
    */
-  public MergeScan over(MergeScan files, View view, KeyRange range) {
-    return files.under(view.scan(images, range, SpaceScan.Order.BULK), Frozen::unwrap);
+  public static MergeScan over(MergeScan files, Scan images) {
+    return files.under(images, Frozen::unwrap);
   }
 
   private static final class Overlay implements Scan {

@@ -7,6 +7,7 @@ import io.anabranch.base.Folders;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.base.worker.SimulatedWorker;
 import io.anabranch.store.rocks.Tuning;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,11 +27,9 @@ class BuildRehearsalTest {
     Workers workers =
         new Workers(
             scheduler,
-            Workers.Builders.offloadingTo(scheduler),
+            new SimulatedWorker(scheduler, 1 << 20),
             scheduler::offload,
-            2,
-            1 << 20,
-            new BuildMemory(1 << 20),
+            () -> 0,
             0,
             16 << 20,
             Folders::freeBytes);

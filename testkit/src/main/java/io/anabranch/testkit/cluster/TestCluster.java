@@ -76,9 +76,10 @@ public final class TestCluster implements AutoCloseable {
             "--replicas",
             "" + replicas,
             "--port",
-            "" + cluster.ports.first(),
-            "--memory",
-            "768MB");
+            "" + cluster.ports.first());
+    if (!List.of(options).contains("--memory")) {
+      up = Stream.concat(up, Stream.of("--memory", "768MB"));
+    }
     cluster.ok(Stream.concat(up, Stream.of(options)).toArray(String[]::new));
     return cluster;
   }

@@ -1,0 +1,91 @@
+package io.anabranch.base.worker;
+
+import io.anabranch.base.Futures;
+import io.anabranch.base.budget.Budget;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.ValueLayout;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/**
+ * Runs tasks in the node itself, at low priority, and charges them to its budget. A new thread
+ * inherits its creator's priority and cannot shed it, so these wake only their caller.
+ */
+final class NodeThreads implements AutoCloseable {
+  private static final int PRIO_PROCESS = 0;
+  private static final int THIS_THREAD = 0;
+
+  /**
+   * About a tenth of a contended processor. With less, a thread that loses its processor holds up
+   * the garbage collector, and with it every write, for longer.
+   */
+  private static final int NICENESS = 10;
+
+  private final ThreadMXBean clocks = ManagementFactory.getThreadMXBean();
+  private final Budget budget;
+  private final int memoryBytes;
+  private final ExecutorService threads;
+
+  NodeThreads(Budget budget, int memoryBytes) {
+    this.budget = budget;
+    this.memoryBytes = memoryBytes;
+    ThreadFactory named = Thread.ofPlatform().daemon().name("builder-", 0).factory();
+    threads =
+        Executors.newCachedThreadPool(task ->
+            named.newThread(() -> {
+              lowerPriority();
+              task.run();
+            }));
+  }
+
+  <R> R run(Order order, TaskContext.Progress progress, Function<TaskContext, R> work) {
+    return Futures.join(
+        CompletableFuture.supplyAsync(() -> runHere(order, progress, work), threads));
+  }
+
+  private <R> R runHere(Order order, TaskContext.Progress progress, Function<TaskContext, R> work) {
+    var paid = new AtomicLong(clocks.getCurrentThreadCpuTime());
+    var breaks =
+        new Breaks(
+            order::requireWanted,
+            () -> {
+              long used = clocks.getCurrentThreadCpuTime();
+              return budget.spendTime(order.priority(), used - paid.getAndSet(used));
+            });
+    return order.guard(
+        () -> work.apply(new TaskContext(order.folder(), memoryBytes, progress, breaks::take)));
+  }
+
+  /**
+   * Java's own priorities do nothing on Linux, and elsewhere this call would slow the whole
+   * process.
+   */
+  private static void lowerPriority() {
+    if (!System.getProperty("os.name").equals("Linux")) {
+      return;
+    }
+    Linker linker = Linker.nativeLinker();
+    var integer = ValueLayout.JAVA_INT;
+    try {
+      linker
+          .downcallHandle(
+              linker.defaultLookup().findOrThrow("setpriority"),
+              FunctionDescriptor.of(integer, integer, integer, integer))
+          .invoke(PRIO_PROCESS, THIS_THREAD, NICENESS);
+    } catch (Throwable e) {
+      throw new IllegalStateException("could not lower a thread's priority", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdown();
+  }
+}

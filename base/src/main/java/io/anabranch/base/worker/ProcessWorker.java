@@ -1,0 +1,94 @@
+package io.anabranch.base.worker;
+
+import io.anabranch.base.budget.Budget;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Gives tasks to the worker process, and to the node itself while that is dead or starved. A task
+ * that fails there also runs again in the node, which has more memory and gives the real error.
+ */
+public final class ProcessWorker implements Worker {
+  private final Budget budget;
+  private final NodeWorker node;
+  private final int threads;
+  private final Supervisor supervisor;
+  private final Places places;
+
+  /** Long tasks keep their place in the node to their end, so few are let in. */
+  private final Places standIns;
+
+  private final Counter inWorker = Metrics.counter("anabranch.worker.tasks", "place", "worker");
+  private final Counter inNode = Metrics.counter("anabranch.worker.tasks", "place", "node");
+
+  /** The process starts with the first warm-up or long job, so a node with little data has none. */
+  public ProcessWorker(Budget budget, NodeWorker node, WorkerSetup setup) {
+    this.budget = budget;
+    this.node = node;
+    threads = setup.threads();
+    supervisor = new Supervisor(setup, budget::machineIsFull);
+    places = new Places(threads, System::nanoTime, budget::hasRoom, budget::givesWay);
+    standIns =
+        new Places(Math.ceilDiv(setup.processors(), 2), System::nanoTime, () -> true, () -> false);
+  }
+
+  @Override
+  public <R> R run(WorkerTask<R> task, Order order, TaskContext.Progress progress) {
+    Optional<R> result = runInProcess(task, order, progress);
+    if (result.isPresent()) {
+      inWorker.increment();
+      return result.get();
+    }
+    try (Places.Place place = standIns.queue(order::priority, order.isShort())) {
+      if (!order.isShort()) {
+        place.await(order::requireWanted);
+      }
+      inNode.increment();
+      return node.run(task, order, progress);
+    }
+  }
+
+  private <R> Optional<R> runInProcess(
+      WorkerTask<R> task, Order order, TaskContext.Progress progress) {
+    if (supervisor.usable(!order.isShort()).isEmpty()) {
+      return Optional.empty();
+    }
+    try (Places.Place place = places.queue(order::priority, order.isShort())) {
+      place.await(order::requireWanted);
+      return supervisor
+          .usable(false)
+          .flatMap(process ->
+              process.run(
+                  task,
+                  order,
+                  progress,
+                  () -> {
+                    budget.workerRuns(order.priority());
+                    return supervisor.keepsUp(process);
+                  }));
+    }
+  }
+
+  @Override
+  public <R> R runInNode(Order order, Function<TaskContext, R> work) {
+    return node.runInNode(order, work);
+  }
+
+  @Override
+  public int threads() {
+    return threads;
+  }
+
+  @Override
+  public boolean claimWarmUp() {
+    return supervisor.claimWarmUp();
+  }
+
+  @Override
+  public void close() {
+    supervisor.close();
+    node.close();
+  }
+}

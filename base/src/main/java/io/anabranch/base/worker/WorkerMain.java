@@ -1,0 +1,98 @@
+package io.anabranch.base.worker;
+
+import com.google.common.util.concurrent.UncaughtExceptionHandlers;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+
+/** The worker's process. It runs whatever its node sends, at once, and ends with the pipe. */
+final class WorkerMain {
+  private static final Duration BETWEEN_PULSES = Duration.ofMillis(100);
+
+  private final Pipe pipe = new Pipe(System.in, new FileOutputStream(FileDescriptor.out));
+  private final Set<Long> wanted = ConcurrentHashMap.newKeySet();
+  private final Quota quota = new Quota(Path.of("/"), System::nanoTime);
+  private final Executor threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("task-", 0).factory());
+
+  private WorkerMain() {}
+
+  static void main() {
+    System.setOut(System.err);
+    Thread.setDefaultUncaughtExceptionHandler(UncaughtExceptionHandlers.systemExit());
+    try {
+      new WorkerMain().serve();
+    } catch (IOException _) {
+      Runtime.getRuntime().halt(0);
+    }
+  }
+
+  private void serve() throws IOException {
+    Thread.ofPlatform().daemon().name("pulse").start(this::pulse);
+    while (true) {
+      switch (pipe.read(Pipe.Call.class)) {
+        case Pipe.Run run -> {
+          wanted.add(run.id());
+          threads.execute(() -> send(outcome(run)));
+        }
+        case Pipe.Stop stop -> wanted.remove(stop.id());
+      }
+    }
+  }
+
+  private void pulse() {
+    while (true) {
+      if (!wanted.isEmpty()) {
+        send(
+            new Pipe.Pulse(
+                ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos()));
+      }
+      Uninterruptibles.sleepUninterruptibly(BETWEEN_PULSES);
+    }
+  }
+
+  private Pipe.Reply outcome(Pipe.Run run) {
+    var context =
+        new TaskContext(
+            Path.of(run.folder()),
+            run.memoryBytes(),
+            (rows, bytes) -> send(new Pipe.Reached(run.id(), rows, bytes)),
+            new Breaks(() -> requireWanted(run.id()), quota::restOwed)::take);
+    try {
+      var task = (WorkerTask<?>) Wire.decode(Class.forName(run.type()), run.task());
+      return new Pipe.Finished(run.id(), resultOf(task, context));
+    } catch (ClassNotFoundException | RuntimeException | Error e) {
+      return new Pipe.Failed(run.id(), e.toString());
+    } finally {
+      wanted.remove(run.id());
+    }
+  }
+
+  private static <R> Bytes resultOf(WorkerTask<R> task, TaskContext context) {
+    return Wire.encode(task.resultType(), task.run(context));
+  }
+
+  private void requireWanted(long id) {
+    if (!wanted.contains(id)) {
+      throw new CancellationException();
+    }
+  }
+
+  private void send(Pipe.Reply reply) {
+    try {
+      pipe.write(Pipe.Reply.class, reply);
+    } catch (IOException _) {
+      Runtime.getRuntime().halt(0);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.anabranch.base.worker;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * What a node gives its worker process.
+ *
+ * @param folder for unfinished files, on the file system of the folders that they go to
+ * @param memoryBytes the most that it keeps resident
+ */
+public record WorkerSetup(Path folder, long memoryBytes, int processors) {
+  /** The JVM's classes, compiled code, stacks and libraries. */
+  private static final long FIXED_BYTES = 96 << 20;
+
+  private static final long LEAST_HEAP_OF_A_TASK = 12 << 20;
+
+  int threads() {
+    return Math.clamp(heapBytes() / LEAST_HEAP_OF_A_TASK, 1, Places.countFor(processors));
+  }
+
+  int taskBytes() {
+    return TaskContext.shareOf(heapBytes() / 2, threads());
+  }
+
+  private long heapBytes() {
+    return memoryBytes - FIXED_BYTES;
+  }
+
+  List<String> javaOptions() {
+    return List.of(
+        "-Xmx" + heapBytes(),
+        "-Xms16m",
+        "-XX:+UseSerialGC",
+        "-XX:NewRatio=4",
+        "-XX:CICompilerCount=2",
+        // Code that was compiled for one table would otherwise be thrown away at the next.
+        "-XX:PerMethodTrapLimit=0",
+        "-XX:PerBytecodeTrapLimit=0",
+        "-XX:-UsePerfData",
+        // Standard output is the pipe to the node.
+        "-XX:+DisplayVMOutputToStderr",
+        "-Xlog:disable",
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow");
+  }
+}

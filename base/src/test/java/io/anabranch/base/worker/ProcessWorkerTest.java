@@ -1,0 +1,168 @@
+package io.anabranch.base.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Splitter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.base.SystemScheduler;
+import io.anabranch.base.budget.Budget;
+import io.anabranch.base.budget.Priority;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(300)
+class ProcessWorkerTest {
+  private static final long NODE = ProcessHandle.current().pid();
+
+  @TempDir Path folder;
+  @TempDir Path scratch;
+  @TempDir Path signs;
+  private final SystemScheduler scheduler = new SystemScheduler();
+  private final CompletableFuture<Long> firstRunner = new CompletableFuture<>();
+  private volatile boolean wanted = true;
+
+  /** Writes its process's id. In the worker it first waits while a file exists. */
+  record Sign(long node, String hold, boolean fails) implements WorkerTask<Long> {
+    @Override
+    public Class<Long> resultType() {
+      return Long.class;
+    }
+
+    @Override
+    public Long run(TaskContext context) {
+      long self = ProcessHandle.current().pid();
+      context.report(self, 0);
+      while (self != node && Files.exists(Path.of(hold))) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+      }
+      if (fails) {
+        throw new SqlException(SqlState.OUT_OF_MEMORY, "too long");
+      }
+      try {
+        Files.writeString(context.folder().resolve("made"), Long.toString(self));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return self;
+    }
+  }
+
+  private final Order order =
+      new Order() {
+        @Override
+        public Path folder() {
+          return folder;
+        }
+
+        @Override
+        public Priority priority() {
+          return Priority.AWAITED;
+        }
+
+        @Override
+        public boolean isShort() {
+          return false;
+        }
+
+        @Override
+        public void requireWanted() {
+          if (!wanted) {
+            throw new CancellationException();
+          }
+        }
+      };
+
+  @AfterEach
+  void stop() {
+    scheduler.shutDown();
+  }
+
+  /** It waits for the process however busy the machine is, which a node does not. */
+  @Test
+  void theProcessIsIdleAndHandsOverOnlyWhatIsFinishedAndWanted() throws IOException {
+    try (var process = WorkerProcess.start(setup())) {
+      var abandoned = process.run(held(), order, this::heard, () -> !firstRunner.isDone());
+      long pid = firstRunner.join();
+      assertThat(abandoned).isEmpty();
+      assertThat(folder).isEmptyDirectory();
+      List<String> stat =
+          Splitter.on(' ').splitToList(Files.readString(Path.of("/proc/" + pid + "/stat")));
+      assertThat(stat.get(40)).as("the policy is SCHED_IDLE").isEqualTo("5");
+
+      assertThat(process.run(free(false), order, this::heard, () -> true)).contains(pid);
+      assertThat(folder.resolve("made")).hasContent("" + pid);
+      assertThat(process.run(free(true), order, this::heard, () -> true)).isEmpty();
+
+      assertThatThrownBy(() -> process.run(held(), order, (_, _) -> wanted = false, () -> true))
+          .isInstanceOf(CancellationException.class);
+      assertThat(scratch).isEmptyDirectory();
+    }
+    ProcessHandle.of(firstRunner.join()).ifPresent(ending -> ending.onExit().join());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"KILL", "STOP"})
+  void theNodeDoesWhatADeadOrStarvedWorkerDoesNot(String signal) {
+    try (Worker worker = worker()) {
+      assertThat(worker.run(held(), order, (pid, _) -> signalUnlessNode(signal, pid)))
+          .isEqualTo(NODE);
+      assertThat(folder.resolve("made")).hasContent("" + NODE);
+    }
+  }
+
+  @Test
+  void aFailureReachesTheCallerAsItWasThrown() {
+    try (Worker worker = worker()) {
+      assertThatThrownBy(() -> worker.run(free(true), order)).isInstanceOf(SqlException.class);
+    }
+  }
+
+  private static void signalUnlessNode(String signal, long pid) {
+    try {
+      if (pid != NODE) {
+        new ProcessBuilder("bash", "-c", "kill -%s %d".formatted(signal, pid))
+            .start()
+            .onExit()
+            .join();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void heard(long pid, long unusedBytes) {
+    firstRunner.complete(pid);
+  }
+
+  private Sign held() {
+    return new Sign(NODE, signs.toString(), false);
+  }
+
+  private Sign free(boolean fails) {
+    return new Sign(NODE, signs.resolve("absent").toString(), fails);
+  }
+
+  private WorkerSetup setup() {
+    return new WorkerSetup(scratch, 160 << 20, 2);
+  }
+
+  private Worker worker() {
+    Budget budget = scheduler.budget();
+    return new ProcessWorker(budget, new NodeWorker(budget, 2, 16 << 20), setup());
+  }
+}

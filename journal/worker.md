@@ -1,0 +1,39 @@
+# A process for builds
+
+## The problem
+
+A merge was both slow and felt. On six cores the budget gave builders 1.1 to 2.1 of them, beside up to 2.7 idle ones. A scheduler trace then charged each wait of the write path to whatever held its core:
+the builder caused 5 to 8%, the compiler 32 to 48%, and RocksDB's threads 25 to 30%. The budget rested the one kind of thread that already gave way.
+
+## Options
+
+A trial on 0.3.0 switched the policy every 0.8 s inside repeated merges, with the node on two cores.
+
+| The builder | Write p99, ms | With no build | Its cores | p99 beside two busy neighbours |
+| --- | --- | --- | --- | --- |
+| In the node, on the budget | 6.8 | 7.7 | 0.38 | |
+| In the node, unpaced at nice 10 | 9.0 | 7.7 | 1.30 | 12 |
+| In the node, unpaced in `SCHED_IDLE` | 7.4 | 7.7 | 1.32 | **243**: a starved thread holds a lock or a safepoint |
+| **In another process, all in `SCHED_IDLE`** | 4.4 | 4.3 | 1.38 | 8.3, and the builder starves at 0.02 cores |
+
+## What a starved worker needs
+
+The plan was a second worker at nice 10, since a process without privileges cannot leave the idle class. But that one would start a cold JVM just when the machine is full. The node must be able to run
+a task anyway, for small tables, small nodes and the simulation. So the node stands in, on its budget, and a full machine builds as it did before but for two seconds in every twelve.
+
+A starved process cannot even be waited for: it needs a processor to notice a cancel, and to die. So the node never waits. Each run writes to a folder of its own, and only the node moves files out of it.
+
+Little processor time alone does not show starvation, since a slow disk looks the same. The machine must also be full, or the worker silent.
+
+## Errors do not travel
+
+We began to list the exceptions that a task may throw, to send each through the pipe. Running a failed task again in the node is simpler, gives the real exception, and also covers a row that is too large for the worker's heap.
+
+## A quota
+
+The idle class [protects nothing under a quota](stalls-under-a-quota.md). The worker reads its control group's own count of used time every 2 ms, and rests while that is over 75% of the quota. So it also sees other
+nodes in the same container. This has run only against a model of the kernel's files, and not under a real quota.
+
+## Memory
+
+A JVM takes about 96 MB before its heap. On a node of 768MB the smallest useful worker would halve the storage's share, so nodes under 1GB have none.
