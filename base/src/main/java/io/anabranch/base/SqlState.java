@@ -70,6 +70,8 @@ public enum SqlState {
   UNTRANSLATABLE_CHARACTER("22P05"),
   @WireTag(0xcd5e12)
   NOT_NULL_VIOLATION("23502"),
+  @WireTag(0x3f6b19)
+  FOREIGN_KEY_VIOLATION("23503"),
   @WireTag(0x6a0ce5)
   UNIQUE_VIOLATION("23505"),
   @WireTag(0xa97a37)
@@ -140,6 +142,8 @@ public enum SqlState {
   DATATYPE_MISMATCH("42804"),
   @WireTag(0xc5bdf0)
   WRONG_OBJECT_TYPE("42809"),
+  @WireTag(0x8e52c7)
+  INVALID_FOREIGN_KEY("42830"),
   @WireTag(0xc004c1)
   CANNOT_COERCE("42846"),
   @WireTag(0x356501)

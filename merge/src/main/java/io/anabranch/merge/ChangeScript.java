@@ -1,10 +1,12 @@
 package io.anabranch.merge;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import io.anabranch.model.change.CommentChange;
 import io.anabranch.model.change.NamespaceChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.Table;
@@ -40,6 +42,9 @@ public final class ChangeScript {
     namespaces.stream().filter(NamespaceChange::created).forEach(this::namespace);
     var types = new TypeScript(schema, change, script);
     SchemaChange restated = types.restate(change);
+    var foreignKeys =
+        new ForeignKeyScript(schema, change.applyTo(schema), restated.tables(), script);
+    foreignKeys.drop();
     for (TableChange table : restated.tables()) {
       switch (table) {
         case TableChange.Dropped(Table before) ->
@@ -58,7 +63,7 @@ public final class ChangeScript {
                 Stream.of(schema, change.applyTo(schema))
                     .flatMap(each -> each.tables().stream())
                     .flatMap(ChangeScript::names)));
-    altered.forEach(table -> table.addRenames(renames));
+    altered.forEach(table -> table.addRenames(renames, foreignKeys::isKept));
     types.addRenames(renames);
     renames.run();
     types.createAndAlter();
@@ -67,10 +72,13 @@ public final class ChangeScript {
     created.forEach(table ->
         SqlPrinter.createTable(table)
             .forEach(sql -> script.add(new MergeResult.Change("table " + table.name(), sql))));
+    foreignKeys.add();
     types.drop();
     namespaces.stream().filter(each -> !each.created()).forEach(this::namespace);
     Set<Long> remade =
-        altered.stream().flatMap(table -> table.remade().stream()).collect(Collectors.toSet());
+        Stream.concat(
+                altered.stream().flatMap(table -> table.remade().stream()), foreignKeys.remade())
+            .collect(Collectors.toSet());
     comments(change.applyTo(schema), change.comments(), remade);
     return List.copyOf(script);
   }
@@ -97,6 +105,9 @@ public final class ChangeScript {
   }
 
   private static Stream<String> names(Table table) {
-    return Stream.concat(table.relationNames(), Rule.allOf(table).stream().map(Rule::name));
+    return Streams.concat(
+        table.relationNames(),
+        Rule.allOf(table).stream().map(Rule::name),
+        table.foreignKeys().stream().map(ForeignKey::name));
   }
 }

@@ -36,7 +36,10 @@ final class NameClashes {
         schema -> types(schema).filter(named -> merged.findType(named.name()).isPresent()));
     for (Table table : merged.tables()) {
       findIn(table, "column ", NameClashes::columns);
-      findIn(table, "constraint ", each -> rules(each, Rule::isConstraint));
+      findIn(
+          table,
+          "constraint ",
+          each -> Stream.concat(rules(each, Rule::isConstraint), foreignKeys(each)));
     }
   }
 
@@ -107,5 +110,13 @@ final class NameClashes {
         Rule.allOf(table).stream()
             .filter(wanted)
             .map(rule -> new Named(rule.name(), () -> rule.sql(table))));
+  }
+
+  private static Stream<Named> foreignKeys(Table table) {
+    return table.foreignKeys().stream()
+        .map(key ->
+            new Named(
+                key.name(),
+                () -> "CONSTRAINT " + SqlPrinter.identifier(key.name()) + " FOREIGN KEY"));
   }
 }

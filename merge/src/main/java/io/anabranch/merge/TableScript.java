@@ -7,6 +7,7 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.IndexZones;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Table;
 import io.anabranch.sql.bind.KeptCasts;
 import io.anabranch.sql.parse.Names;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -100,7 +102,7 @@ final class TableScript {
                 rule.isConstraint() ? alter("ADD " + rule.sql(after)) : rule.sql(after)));
   }
 
-  void addRenames(Renames renames) {
+  void addRenames(Renames renames, LongPredicate keepsForeignKey) {
     renames.add(
         name,
         after.name(),
@@ -118,6 +120,18 @@ final class TableScript {
                 alter("RENAME CONSTRAINT " + fromTo(from, to)));
             oldKeyName = to;
           });
+    }
+    for (ForeignKey old : before.foreignKeys()) {
+      if (keepsForeignKey.test(old.id())) {
+        String newName = after.findForeignKey(old.id()).orElseThrow().name();
+        renames.add(
+            old.name(),
+            newName,
+            (from, to) ->
+                add(
+                    "constraint " + after.name() + "." + newName,
+                    alter("RENAME CONSTRAINT " + fromTo(from, to))));
+      }
     }
     for (Rule old : Rule.allOf(before)) {
       kept(old, after)

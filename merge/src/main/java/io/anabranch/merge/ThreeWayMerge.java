@@ -71,7 +71,16 @@ public final class ThreeWayMerge {
             sides.base(), sides.production().edits(), sides.branch().edits(), restored, conflicts);
     tables.mergeTables();
     SchemaChange ofTables = effective(tables.forProduction);
-    SchemaChange toMerged = sides.production().newTypes().then(ofTables);
+    SchemaChange toTables = sides.production().newTypes().then(ofTables);
+    // A key of a table that is in conflict would only repeat that conflict.
+    var keys =
+        ForeignKeyMerge.of(
+            base,
+            ours,
+            theirs,
+            toTables.applyTo(ours),
+            conflicts.count() == 0 ? conflicts : new Conflicts());
+    SchemaChange toMerged = keys.addTo(toTables, ours);
     Schema merged = toMerged.applyTo(ours);
     if (conflicts.count() == 0) {
       types.requireNoneDropped(merged);
@@ -86,10 +95,12 @@ public final class ThreeWayMerge {
     return new MergeResult(
         ChangeScript.of(ours, change),
         List.of(),
-        Warnings.about(ofTables),
+        Stream.concat(Warnings.about(ofTables).stream(), Warnings.aboutForeignKeys(toMerged))
+            .toList(),
         change,
         withDefinitions(
-            sides.branch().newTypes().then(effective(tables.forBranch.values())),
+            keys.addTo(
+                sides.branch().newTypes().then(effective(tables.forBranch.values())), theirs),
             theirs,
             comments,
             namespaces));

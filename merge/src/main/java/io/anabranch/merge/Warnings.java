@@ -6,6 +6,7 @@ import io.anabranch.model.change.Conversions;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.ChildPath;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
@@ -41,6 +42,21 @@ final class Warnings {
                           index -> altered.before().findIndex(index.id()).isEmpty()));
             })
         .toList();
+  }
+
+  /** A new table is left out, since it is empty and its next migration may well add the index. */
+  static Stream<String> aboutForeignKeys(SchemaChange change) {
+    return change.tables().stream()
+        .flatMap(table ->
+            table instanceof TableChange.Altered(Table before, Table after, _)
+                ? after.foreignKeys().stream()
+                    .filter(key ->
+                        before.findForeignKey(key.id()).isEmpty()
+                            && ChildPath.of(after, key).parts().isEmpty())
+                    .map(key ->
+                        "No index of table %s starts with a column of foreign key %s. Deleting a row that it references will read the whole table."
+                            .formatted(after.name(), key.name()))
+                : Stream.empty());
   }
 
   /** Someone who puts another column first in the key may expect the rows to move. */

@@ -228,7 +228,7 @@ final class PendingView {
             && !report.test(
                 new Misfit(
                     table.name(),
-                    TableMisfits.keyParts(table, rows.key()),
+                    Misfit.keyOf(table, rows.key()),
                     SqlState.UNIQUE_VIOLATION,
                     TableMisfits.duplicate(broken.get())))) {
           return;

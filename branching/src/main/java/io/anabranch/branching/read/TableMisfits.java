@@ -5,11 +5,8 @@ import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.model.change.Reversal;
-import io.anabranch.model.row.RowCodec;
-import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
-import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Texts;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.store.TreeId;
@@ -156,26 +153,7 @@ public record TableMisfits(
 
   public Misfit describe(Found found) {
     return new Misfit(
-        table.name(), keyParts(source, found.sourceKey()), found.state(), found.reason());
-  }
-
-  /** Returns a key as users see it. */
-  public static List<Misfit.KeyPart> keyParts(Table table, Bytes key) {
-    List<Object> values = new RowCodec(table.layout()).decodeKey(key);
-    List<Misfit.KeyPart> parts = new ArrayList<>();
-    List<Column> columns = table.keyColumns();
-    for (int i = 0; i < columns.size(); i++) {
-      Column column = columns.get(i);
-      // Only a shard key beside a row id can be NULL, and the row id alone names the row.
-      if (values.get(i) != null) {
-        parts.add(
-            new Misfit.KeyPart(
-                column.name(),
-                column.type(),
-                TextFormat.format(column.type(), values.get(i), java.time.ZoneOffset.UTC)));
-      }
-    }
-    return parts;
+        table.name(), Misfit.keyOf(source, found.sourceKey()), found.state(), found.reason());
   }
 
   /** Counts the misfits of several tables and describes the first of them. */

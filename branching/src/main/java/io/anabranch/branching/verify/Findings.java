@@ -1,10 +1,10 @@
 package io.anabranch.branching.verify;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.branching.read.TableMisfits;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.BranchRequests;
+import io.anabranch.protocol.Misfit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -55,8 +55,7 @@ final class Findings {
     }
     differences++;
     if (listed.size() < MAX_LISTED) {
-      listed.add(
-          new BranchRequests.Difference(table.name(), TableMisfits.keyParts(table, key), kind));
+      listed.add(new BranchRequests.Difference(table.name(), Misfit.keyOf(table, key), kind));
     }
   }
 

@@ -14,6 +14,8 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TypeChange;
 import io.anabranch.model.expr.Environment;
+import io.anabranch.model.schema.ForeignKey;
+import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.Table;
@@ -69,6 +71,7 @@ final class RevertPlanner {
             reverted.tables().stream().map(Table::name),
             reverted.types().stream().map(EnumType::name)));
     requireSameTypes(branch, definitions, present, reverted);
+    requireSoundKeys(branch, reverted);
     return SwitchPlan.direct(
         present.version(),
         change.withDefinitions(definitionsBetween(present, reverted)),
@@ -131,6 +134,24 @@ final class RevertPlanner {
                   "the merge of %s cannot be reverted, because a later change altered or uses the type \"%s\""
                       .formatted(branch, type.name())));
         });
+  }
+
+  /**
+   * A later change may have added a key to one of the merge's tables, or taken what an old key
+   * needs.
+   */
+  private static void requireSoundKeys(String branch, Schema reverted) {
+    for (Table table : reverted.tables()) {
+      for (ForeignKey key : table.foreignKeys()) {
+        Reference.flawOf(table, key, reverted)
+            .ifPresent(flaw -> {
+              throw new Stopped(
+                  Failure.refused(
+                      "the merge of %s cannot be reverted, because foreign key \"%s\" of table \"%s\" would not stand: %s"
+                          .formatted(branch, key.name(), table.name(), flaw)));
+            });
+      }
+    }
   }
 
   private static void requireFreeNames(String branch, Stream<String> all) {

@@ -137,7 +137,12 @@ public record SchemaLimit(long heapBytes) {
   }
 
   static long longConstantBytes(Table table) {
-    long parts = 1L + table.columns().size() + table.indexes().size() + table.checks().size();
+    long parts =
+        1L
+            + table.columns().size()
+            + table.indexes().size()
+            + table.checks().size()
+            + table.foreignKeys().size();
     return Math.max(0, Wire.encode(Table.class, table).length() - ORDINARY_BYTES * parts);
   }
 }

@@ -26,7 +26,6 @@ import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
 import io.anabranch.merge.MergeResult;
-import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -94,18 +93,9 @@ final class MergeReports {
   private static Diff.TableSides sideBySide(TableId id, List<Schema> sides) {
     List<Optional<Table>> versions = sides.stream().map(schema -> schema.findTable(id)).toList();
     List<String> sql =
-        versions.stream()
-            .map(table ->
-                table
-                    .map(found ->
-                        SqlPrinter.schema(
-                            new Schema(
-                                0,
-                                List.of(found),
-                                EnumVersions.usedBy(found).distinct().toList(),
-                                null,
-                                null)))
-                    .orElse(""))
+        sides.stream()
+            .map(schema ->
+                schema.findTable(id).map(table -> SqlPrinter.table(schema, table)).orElse(""))
             .toList();
     return new Diff.TableSides(
         versions.stream().flatMap(Optional::stream).findFirst().orElseThrow().name(),

@@ -18,6 +18,7 @@ public final class MisfitViews {
           SqlState.NOT_NULL_VIOLATION,
           SqlState.CHECK_VIOLATION,
           SqlState.UNIQUE_VIOLATION,
+          SqlState.FOREIGN_KEY_VIOLATION,
           Reversal.NEW_DATA);
 
   private MisfitViews() {}

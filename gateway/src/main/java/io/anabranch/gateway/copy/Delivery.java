@@ -71,6 +71,7 @@ final class Delivery implements AutoCloseable {
   long finish() {
     startingOverIfLost(() -> {
       awaitSent();
+      session.work().transaction().endWrite();
       if (alone) {
         session.work().commitRows();
       }

@@ -175,6 +175,9 @@ final class PlanRunner {
       if (cursor && locks && !skips) {
         rows = whileUnwritten(rows, plan);
       }
+      if (plan.effect() == Planned.Effect.WRITES) {
+        work.transaction().endWrite();
+      }
       if (alone && plan.effect() != Planned.Effect.READS) {
         work.commitRows();
       }
@@ -220,7 +223,7 @@ final class PlanRunner {
     if (!mayCommitItself
         || plan.effect() != Planned.Effect.WRITES_AT_ONCE
         || session.advisoryLocks().anyHeld()) {
-      work.transaction();
+      work.transaction().startWrite(plan.effect() == Planned.Effect.WRITES);
     }
   }
 }

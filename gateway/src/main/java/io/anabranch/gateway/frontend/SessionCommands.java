@@ -48,6 +48,10 @@ final class SessionCommands {
         }
         yield tagged("SET", () -> set(set.name(), set.value(), set.local()));
       }
+      case SessionStatement.SetConstraints set -> {
+        warnOutsideBlock("SET CONSTRAINTS");
+        yield tagged("SET CONSTRAINTS", () -> work.setConstraints(set));
+      }
       case SessionStatement.Reset reset ->
           tagged(
               "RESET",

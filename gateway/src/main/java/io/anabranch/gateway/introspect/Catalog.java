@@ -1,6 +1,7 @@
 package io.anabranch.gateway.introspect;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.session.Session;
@@ -8,11 +9,15 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.query.run.Execution;
 import io.anabranch.sql.edit.DefaultNames;
+import io.anabranch.sql.print.KeyPrinter;
 import io.anabranch.sql.print.SqlPrinter;
 import io.anabranch.sql.syntax.RelationName;
 import java.util.List;
@@ -21,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,11 +35,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The schema as PostgreSQL's catalogs would list it, read once for a statement. */
 final class Catalog {
-  /** A table or, if one is given, an index of it or the sequence of a column's counter. */
+  /**
+   * A table or, if one is given, an index of it or the sequence of a column's counter.
+   *
+   * @param linked whether a foreign key leads to or from it
+   */
   record Rel(
-      Table table, @Nullable Key key, @Nullable Column counted, String name, long tablespace) {
+      Table table,
+      @Nullable Key key,
+      @Nullable Column counted,
+      String name,
+      long tablespace,
+      boolean linked) {
     Rel(Table table, @Nullable Key key, @Nullable Column counted, String name) {
-      this(table, key, counted, name, 0);
+      this(table, key, counted, name, 0, false);
     }
 
     static Rel of(Table table) {
@@ -122,7 +137,11 @@ final class Catalog {
     }
   }
 
-  /** A primary key, a unique constraint or a check. */
+  /**
+   * A primary key, a unique constraint, a check or a foreign key.
+   *
+   * @param reference null unless it is a foreign key
+   */
   record Constraint(
       Table table,
       long oid,
@@ -130,7 +149,16 @@ final class Catalog {
       String kind,
       List<Integer> columnNumbers,
       String definition,
-      boolean valid) {
+      boolean valid,
+      @Nullable Reference reference) {
+    Optional<Reference> foreign() {
+      return Optional.ofNullable(reference);
+    }
+
+    boolean is(Predicate<ForeignKey> test) {
+      return reference != null && test.test(reference.key());
+    }
+
     boolean isCheck() {
       return kind.equals("CHECK");
     }
@@ -140,6 +168,12 @@ final class Catalog {
   private final Supplier<Schema> schema;
   private final Supplier<Map<ColumnId, String>> sequenceNames =
       Suppliers.memoize(this::nameSequences);
+  private final Supplier<Set<TableId>> referenced =
+      Suppliers.memoize(() ->
+          tables().stream()
+              .flatMap(table -> table.foreignKeys().stream())
+              .map(ForeignKey::parent)
+              .collect(Collectors.toSet()));
   private final Supplier<Map<Long, Rel>> relations =
       Suppliers.memoize(() ->
           byOid(
@@ -149,7 +183,8 @@ final class Catalog {
                   counters().stream().map(Attribute::sequence)),
               Rel::oid));
   private final Supplier<Map<Long, Constraint>> constraints =
-      Suppliers.memoize(() -> byOid(Stream.concat(keyConstraints(), checks()), Constraint::oid));
+      Suppliers.memoize(
+          () -> byOid(Streams.concat(keyConstraints(), checks(), foreignKeys()), Constraint::oid));
 
   private Catalog(Session session) {
     this.session = session;
@@ -187,7 +222,8 @@ final class Catalog {
         null,
         null,
         table.name(),
-        Placements.showsAsTablespace(this) ? Oids.of(table.id()) : 0);
+        Placements.showsAsTablespace(this) ? Oids.of(table.id()) : 0,
+        !table.foreignKeys().isEmpty() || referenced.get().contains(table.id()));
   }
 
   Schema schema() {
@@ -294,7 +330,8 @@ final class Catalog {
                       .mapToObj(key::part)
                       .collect(Collectors.joining(", ", kind + " (", ")"))
                   + SqlPrinter.included(key.table(), key.index()),
-              true);
+              true,
+              null);
         });
   }
 
@@ -316,7 +353,22 @@ final class Catalog {
                             + SqlPrinter.expression(check.condition(), table)
                             + ")"
                             + (check.isValid() ? "" : " NOT VALID"),
-                        check.isValid())));
+                        check.isValid(),
+                        null)));
+  }
+
+  private Stream<Constraint> foreignKeys() {
+    return Reference.allOf(schema()).stream()
+        .map(reference ->
+            new Constraint(
+                reference.child(),
+                Oids.of(reference.key()),
+                reference.key().name(),
+                "FOREIGN KEY",
+                Lists.transform(reference.key().columns(), reference.child()::number),
+                KeyPrinter.definition(reference),
+                reference.key().valid(),
+                reference));
   }
 
   private static <T> Map<Long, T> byOid(

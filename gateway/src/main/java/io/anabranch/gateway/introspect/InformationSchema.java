@@ -2,11 +2,15 @@ package io.anabranch.gateway.introspect;
 
 import com.google.common.collect.ImmutableMap;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ForeignKey;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -17,7 +21,30 @@ final class InformationSchema {
   /** An object, and the database that it is in. */
   private record In<T>(String database, T object) {}
 
-  private record KeyColumn(Catalog.Constraint constraint, int position) {}
+  /** A column of a constraint's own table, or of the one that it references. */
+  private record KeyColumn(
+      Catalog.Constraint constraint, int position, Table table, Column column) {
+    static KeyColumn own(Catalog.Constraint constraint, int position) {
+      Table table = constraint.table();
+      return new KeyColumn(
+          constraint,
+          position,
+          table,
+          table.visibleColumns().get(constraint.columnNumbers().get(position) - 1));
+    }
+
+    static KeyColumn used(Catalog.Constraint constraint, int position) {
+      return constraint
+          .foreign()
+          .map(reference ->
+              new KeyColumn(
+                  constraint,
+                  position,
+                  reference.parent(),
+                  reference.parentColumns().get(position)))
+          .orElseGet(() -> own(constraint, position));
+    }
+  }
 
   static final ImmutableMap<String, SystemTable<?>> VIEWS =
       ImmutableMap.of(
@@ -35,19 +62,29 @@ final class InformationSchema {
                   .nulls("commit_action"),
           "columns", columns(),
           "table_constraints",
-              ofConstraint(view(Catalog::constraints), constraint -> constraint)
+              ofTable(
+                      ofConstraint(view(Catalog::constraints), constraint -> constraint),
+                      Catalog.Constraint::table)
                   .text("constraint_type", row -> row.object().kind())
-                  .fixed("is_deferrable initially_deferred", "NO")
+                  .text("is_deferrable", row -> yesOrNo(row.object().is(ForeignKey::isDeferrable)))
+                  .text(
+                      "initially_deferred",
+                      row -> yesOrNo(row.object().is(ForeignKey::isInitiallyDeferred)))
                   .fixed("enforced", "YES"),
           "key_column_usage",
-              constraintColumns(constraint -> !constraint.isCheck())
+              constraintColumns(constraint -> !constraint.isCheck(), KeyColumn::own)
                   .number("ordinal_position", row -> row.object().position() + 1)
-                  .number("position_in_unique_constraint", _ -> null),
-          "constraint_column_usage", constraintColumns(_ -> true),
-          "referential_constraints",
-              SystemTable.empty()
-                  .nulls(
-                      "constraint_catalog constraint_schema constraint_name unique_constraint_catalog unique_constraint_schema unique_constraint_name match_option update_rule delete_rule"),
+                  .number(
+                      "position_in_unique_constraint",
+                      row ->
+                          row.object()
+                              .constraint()
+                              .foreign()
+                              .map(
+                                  reference -> placeInParentKey(reference, row.object().position()))
+                              .orElse(null)),
+          "constraint_column_usage", constraintColumns(_ -> true, KeyColumn::used),
+          "referential_constraints", references(),
           "views",
               SystemTable.empty().nulls("table_catalog table_schema table_name view_definition"));
 
@@ -131,25 +168,60 @@ final class InformationSchema {
   }
 
   private static SystemTable<In<KeyColumn>> constraintColumns(
-      Predicate<Catalog.Constraint> chosen) {
+      Predicate<Catalog.Constraint> chosen,
+      BiFunction<Catalog.Constraint, Integer, KeyColumn> column) {
     SystemTable<In<KeyColumn>> view =
         view(catalog ->
             catalog.constraints().stream()
                 .filter(chosen)
                 .flatMap(constraint ->
                     IntStream.range(0, constraint.columnNumbers().size())
-                        .mapToObj(position -> new KeyColumn(constraint, position)))
+                        .mapToObj(position -> column.apply(constraint, position)))
                 .toList());
-    return ofConstraint(view, KeyColumn::constraint)
+    return ofTable(ofConstraint(view, KeyColumn::constraint), KeyColumn::table)
+        .text("column_name", row -> row.object().column().name());
+  }
+
+  private static int placeInParentKey(Reference reference, int position) {
+    Column column = reference.parentColumns().get(position);
+    Table parent = reference.parent();
+    return 1
+        + parent
+            .findIndex(reference.parentKey())
+            .map(index -> index.columns().indexOf(column.id()))
+            .orElseGet(() -> parent.keyColumns().indexOf(column));
+  }
+
+  private static SystemTable<?> references() {
+    Function<In<Catalog.Constraint>, Reference> reference =
+        row -> row.object().foreign().orElseThrow();
+    Function<In<Catalog.Constraint>, Optional<String>> unique =
+        reference.andThen(InformationSchema::uniqueConstraint);
+    Function<In<Catalog.Constraint>, ForeignKey.Options> options =
+        reference.andThen(each -> each.key().options());
+    return ofConstraint(
+            view(catalog ->
+                catalog.constraints().stream().filter(each -> each.reference() != null).toList()),
+            constraint -> constraint)
         .text(
-            "column_name",
+            "unique_constraint_catalog",
+            row -> unique.apply(row).map(_ -> row.database()).orElse(null))
+        .text(
+            "unique_constraint_schema",
             row ->
-                row.object()
-                    .constraint()
-                    .table()
-                    .columns()
-                    .get(row.object().constraint().columnNumbers().get(row.object().position()) - 1)
-                    .name());
+                unique.apply(row).map(_ -> reference.apply(row).parent().schemaName()).orElse(null))
+        .text("unique_constraint_name", row -> unique.apply(row).orElse(null))
+        .text("match_option", row -> options.apply(row).matchFull() ? "FULL" : "NONE")
+        .text("update_rule", row -> options.apply(row).onUpdate().sql())
+        .text("delete_rule", row -> options.apply(row).onDelete().sql());
+  }
+
+  /** A key may also reference a unique index that is no constraint. */
+  private static Optional<String> uniqueConstraint(Reference reference) {
+    Optional<Index> index = reference.parent().findIndex(reference.parentKey());
+    return index.isEmpty()
+        ? Optional.of(reference.parent().primaryKey().name())
+        : index.filter(Index::constraint).map(Index::name);
   }
 
   private static <T> SystemTable<In<T>> view(Function<Catalog, List<T>> objects) {
@@ -168,11 +240,9 @@ final class InformationSchema {
   private static <T> SystemTable<In<T>> ofConstraint(
       SystemTable<In<T>> view, Function<T, Catalog.Constraint> constraint) {
     Function<T, Table> table = constraint.andThen(Catalog.Constraint::table);
-    return ofTable(
-        view.text("constraint_catalog", In::database)
-            .text("constraint_schema", row -> table.apply(row.object()).schemaName())
-            .text("constraint_name", row -> constraint.apply(row.object()).name()),
-        table);
+    return view.text("constraint_catalog", In::database)
+        .text("constraint_schema", row -> table.apply(row.object()).schemaName())
+        .text("constraint_name", row -> constraint.apply(row.object()).name());
   }
 
   private static Optional<Column.Identity> identity(Catalog.Attribute attribute) {

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.Hashing;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.TableId;
@@ -67,6 +68,10 @@ public final class Oids {
 
   static long of(Check check) {
     return FIRST + check.id();
+  }
+
+  static long of(ForeignKey key) {
+    return FIRST + key.id();
   }
 
   static long of(ColumnId column) {

@@ -7,7 +7,6 @@ import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -28,7 +27,7 @@ final class PgCatalog {
           .put("pg_attribute", attributes())
           .put("pg_attrdef", defaults())
           .put("pg_index", indexes())
-          .put("pg_constraint", constraints())
+          .put("pg_constraint", ConstraintCatalog.table())
           .put("pg_type", types())
           .put("pg_enum", labels())
           .put("pg_description", Descriptions.table())
@@ -126,8 +125,10 @@ final class PgCatalog {
         .fixed("reltuples", -1)
         .fixed("relpersistence", "p")
         .fixed("relreplident", "d")
+        // psql looks for foreign keys only where it is told of their triggers.
+        .flag("relhastriggers", Catalog.Rel::linked)
         .fixed(
-            "relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition relisshared",
+            "relhasrules relhassubclass relrowsecurity relforcerowsecurity relispartition relisshared",
             false)
         .nulls("relacl reloptions", TEXTS)
         .nulls("relpartbound");
@@ -206,23 +207,6 @@ final class PgCatalog {
             .mapToObj(key::part)
             .collect(Collectors.joining(", "));
     return expressions.isEmpty() ? null : expressions;
-  }
-
-  private static SystemTable<?> constraints() {
-    return new SystemTable<>(Catalog::constraints)
-        .number("oid", Catalog.Constraint::oid)
-        .name("conname", Catalog.Constraint::name)
-        .number("connamespace", constraint -> Oids.ofNamespace(constraint.table().schemaName()))
-        .text("contype", constraint -> constraint.kind().substring(0, 1).toLowerCase(Locale.ROOT))
-        .number("conrelid", constraint -> Oids.of(constraint.table().id()))
-        .number("conindid", constraint -> constraint.isCheck() ? 0 : constraint.oid())
-        .numbers("conkey", Type.SMALLINT.array(), constraint -> constraint.columnNumbers().stream())
-        .fixed("condeferrable condeferred", false)
-        .flag("convalidated", Catalog.Constraint::valid)
-        .fixed("conislocal", true)
-        .fixed("contypid conparentid confrelid", 0)
-        .fixed("confupdtype confdeltype confmatchtype", " ")
-        .nulls("confkey", Type.SMALLINT.array());
   }
 
   private static SystemTable<?> types() {
@@ -354,7 +338,12 @@ final class PgCatalog {
                 .nulls("stxname")
                 .nulls("stxkind", TEXTS))
         .put("pg_tablespace", Placements.tablespaces())
-        .put("pg_trigger", SystemTable.empty().fixed("oid tgrelid", 0).nulls("tgname"))
+        .put(
+            "pg_trigger",
+            SystemTable.empty()
+                .fixed("oid tgrelid tgparentid tgconstraint", 0)
+                .fixed("tgisinternal", false)
+                .nulls("tgname tgenabled"))
         .put("pg_views", SystemTable.empty().nulls("schemaname viewname viewowner definition"))
         .buildOrThrow();
   }

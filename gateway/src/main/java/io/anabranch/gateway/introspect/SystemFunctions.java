@@ -277,6 +277,8 @@ public final class SystemFunctions {
                 .constraint(call.number(0))
                 .map(Catalog.Constraint::definition)
                 .orElse(null));
+    // There are no triggers.
+    define("pg_get_triggerdef", TEXT, List.of(BIGINT, BOOLEAN), 1, _ -> null);
     define(
         "pg_get_indexdef",
         TEXT,

@@ -150,6 +150,9 @@ final class NewTablePlanner {
                 returned.add(Formula.evaluate(formulas, execution));
                 execution.hold(returned.getLast(), "RETURNING");
               });
+          if (!returned.isEmpty()) {
+            KeyActions.requireNoneOnNewTable(write, Exchange.of(execution).session().work());
+          }
           change.apply();
           return new Outcome(
               tag, returned.size(), outputs.isEmpty() ? RowSource.EMPTY : RowSource.of(returned));

@@ -1,5 +1,6 @@
 package io.anabranch.gateway.plan;
 
+import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
 import io.anabranch.gateway.introspect.PositionFunctions;
 import io.anabranch.gateway.introspect.SystemFunctions;
@@ -150,7 +151,8 @@ final class Planning implements Database {
 
   @Override
   public Set<TableId> changedBy(Write.OfTable write) {
-    return Set.of(table(write.table().name()).id());
+    Table table = table(write.table().name());
+    return Sets.union(Set.of(table.id()), KeyActions.writtenAfter(write, table, schema));
   }
 
   @Override

@@ -1,8 +1,10 @@
 package io.anabranch.gateway.plan;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlNotice;
 import io.anabranch.gateway.exec.Access;
 import io.anabranch.gateway.exec.Defaults;
+import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.exec.ShardStep;
 import io.anabranch.model.expr.Expr;
@@ -19,6 +21,7 @@ import io.anabranch.query.run.RowSource;
 import io.anabranch.query.run.Slots;
 import io.anabranch.sql.bind.Assignments;
 import io.anabranch.sql.syntax.Query;
+import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
 import java.util.ArrayList;
@@ -123,8 +126,10 @@ final class WritePlanner {
 
   /** Deletes row by row, so that branches and merges see it in the log like any other write. */
   static WritePlan truncate(Planning planning, Write.Truncate truncate) {
+    List<RelationName> tables = KeyActions.truncatedBy(truncate, planning);
+    List<String> named = truncate.tables().stream().map(RelationName::name).toList();
     List<WritePlan> deletes =
-        truncate.tables().stream()
+        tables.stream()
             .map(name ->
                 Planner.write(
                     planning,
@@ -138,6 +143,10 @@ final class WritePlanner {
         "Truncate",
         List.of(),
         execution -> {
+          tables.stream()
+              .filter(table -> !named.contains(table.name()))
+              .map(table -> SqlNotice.plain("truncate cascades to table \"" + table.name() + "\""))
+              .forEach(Exchange.of(execution).session()::notice);
           deletes.forEach(delete -> delete.command().run(execution).rows().close());
           return Outcome.done("TRUNCATE TABLE");
         });

@@ -15,10 +15,12 @@ import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.Deferral;
 import io.anabranch.protocol.sql.Plan;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.SessionStatement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +63,8 @@ public final class Work {
       boolean wroteRows,
       Settings current,
       Settings lasting,
-      long settingCharacters) {}
+      long settingCharacters,
+      Deferral deferral) {}
 
   private static final int NO_MARK = -1;
 
@@ -75,6 +78,7 @@ public final class Work {
   private @Nullable Environment environment;
   private @Nullable Long commandStartMillis;
   private boolean wroteRows;
+  private Deferral deferral = Deferral.AS_DECLARED;
 
   /** The oldest schema in which it has used a table. Plain reads begin no transaction on shards. */
   private long firstVersion = Long.MAX_VALUE;
@@ -177,6 +181,7 @@ public final class Work {
     if (transaction == null) {
       transaction = shards.begin();
       transaction.dependsOn(firstVersion);
+      transaction.defer(deferral);
     }
     return transaction;
   }
@@ -238,6 +243,21 @@ public final class Work {
   /** Returns whether the open transaction has run a write on a table, which is not undone. */
   public boolean hasWritten(TableId table) {
     return transaction != null && transaction.writtenTables().contains(table);
+  }
+
+  /** Carries out SET CONSTRAINTS. */
+  public void setConstraints(SessionStatement.SetConstraints set) {
+    defer(Deferrals.after(deferral, set, this::visibleSchema));
+    if (transaction != null && !set.deferred()) {
+      transaction.checkKeys();
+    }
+  }
+
+  private void defer(Deferral chosen) {
+    deferral = chosen;
+    if (transaction != null) {
+      transaction.defer(chosen);
+    }
   }
 
   public void noteWrite() {
@@ -365,6 +385,7 @@ public final class Work {
     savepoints.clear();
     ddl.clear();
     wroteRows = false;
+    deferral = Deferral.AS_DECLARED;
     firstVersion = Long.MAX_VALUE;
     session.isolation().transactionEnded();
     environment = null;
@@ -410,7 +431,7 @@ public final class Work {
           "the savepoints of a transaction keep too many long settings");
     }
     savepoints.add(
-        new Savepoint(name, mark(), ddl.mark(), wroteRows, current, lasting, characters));
+        new Savepoint(name, mark(), ddl.mark(), wroteRows, current, lasting, characters, deferral));
   }
 
   public void release(String name) {
@@ -425,6 +446,7 @@ public final class Work {
     undoTo(savepoint.mark());
     ddl.undoTo(savepoint.ddl());
     wroteRows = savepoint.wroteRows();
+    defer(savepoint.deferral());
     use(savepoint.current());
     lasting = savepoint.lasting();
     status = Status.IN_BLOCK;
@@ -443,6 +465,9 @@ public final class Work {
   }
 
   private void commitDdl() {
+    if (transaction != null) {
+      transaction.checkDeferredKeys();
+    }
     Transaction rider =
         ddl.hasRows() || session.advisoryLocks().anyHeld() ? transaction() : transaction;
     if (ddl.commit(rider)) {

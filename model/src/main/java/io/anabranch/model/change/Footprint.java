@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 public final class Footprint {
   private final Set<Long> objects = new HashSet<>();
 
-  /** Any number of changes may use one type, so long as none changes it. */
-  private final Set<Long> usedTypes = new HashSet<>();
+  /** Any number of changes may use one type or reference one table, so long as none changes it. */
+  private final Set<Long> used = new HashSet<>();
 
   private final Set<String> names = new HashSet<>();
 
@@ -33,8 +33,8 @@ public final class Footprint {
 
   public boolean overlaps(Footprint other) {
     return !Collections.disjoint(objects, other.objects)
-        || !Collections.disjoint(objects, other.usedTypes)
-        || !Collections.disjoint(usedTypes, other.objects)
+        || !Collections.disjoint(objects, other.used)
+        || !Collections.disjoint(used, other.objects)
         || !Collections.disjoint(names, other.names);
   }
 
@@ -58,7 +58,8 @@ public final class Footprint {
 
   private void add(Table table) {
     SchemaObject.allOf(table).forEach(object -> objects.add(object.id()));
-    EnumVersions.usedBy(table).forEach(type -> usedTypes.add(type.id()));
+    EnumVersions.usedBy(table).forEach(type -> used.add(type.id()));
+    table.foreignKeys().forEach(key -> used.add(key.parent().value()));
     table.relationNames().forEach(names::add);
   }
 }

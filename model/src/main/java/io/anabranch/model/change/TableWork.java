@@ -11,7 +11,9 @@ public enum TableWork {
 
   public static TableWork of(TableChange change) {
     return change instanceof TableChange.Altered altered
-        ? InPlace.of(altered).map(inPlace -> inPlace.scans() ? SCAN : NONE).orElse(COPY)
+        ? InPlace.of(altered)
+            .map(inPlace -> inPlace.scans() || UnprovenKeys.anyOf(altered) ? SCAN : NONE)
+            .orElse(COPY)
         : NONE;
   }
 }

@@ -34,7 +34,10 @@ public final class Hidden {
     return table.columns().stream().filter(Hidden::is).toList();
   }
 
-  /** Returns a whole table as a hidden one. It leaves its namespace, which may be dropped too. */
+  /**
+   * Returns a whole table as a hidden one. It leaves its namespace, which may be dropped too, and
+   * loses its foreign keys.
+   */
   public static Table hide(Table table) {
     return new Table(
         table.id(),

@@ -49,6 +49,9 @@ public record SchemaObject(Kind kind, long id, @Nullable Table table, String nam
             .map(index ->
                 new SchemaObject(Kind.CONSTRAINT, constraintOf(index.id()), table, index.name())),
         table.checks().stream()
-            .map(check -> new SchemaObject(Kind.CONSTRAINT, check.id(), table, check.name())));
+            .map(check -> new SchemaObject(Kind.CONSTRAINT, check.id(), table, check.name())),
+        table.foreignKeys().stream()
+            .map(
+                foreign -> new SchemaObject(Kind.CONSTRAINT, foreign.id(), table, foreign.name())));
   }
 }

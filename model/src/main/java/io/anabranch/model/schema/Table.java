@@ -1,12 +1,17 @@
 package io.anabranch.model.schema;
 
+import com.google.common.collect.Lists;
 import io.anabranch.base.EncodedOnce;
 import io.anabranch.base.Shared;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.Expr;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param namespace its schema, or null for public. Its name is unique among all schemas
  * @param unsharded true if all its rows live on shard 0, so that any of its columns can be unique;
  *     otherwise null
+ * @param foreignKeys oldest first
  */
 @EncodedOnce
 @Shared
@@ -28,14 +34,47 @@ public record Table(
     List<Index> indexes,
     List<Check> checks,
     @Nullable String namespace,
-    @Nullable Boolean unsharded) {
+    @Nullable Boolean unsharded,
+    @Nullable List<ForeignKey> foreignKeys) {
   public Table {
     columns = List.copyOf(columns);
     indexes = List.copyOf(indexes);
     checks = List.copyOf(checks);
+    foreignKeys =
+        (foreignKeys == null || foreignKeys.isEmpty())
+            ? null
+            : foreignKeys.stream().sorted(Comparator.comparingLong(ForeignKey::id)).toList();
   }
 
-  /** Returns a table with the same schema and spread over the shards, and otherwise as given. */
+  /** Makes a table that has no foreign keys. */
+  public Table(
+      TableId id,
+      String name,
+      List<Column> columns,
+      PrimaryKey primaryKey,
+      ColumnId shardKey,
+      List<Index> indexes,
+      List<Check> checks,
+      @Nullable String namespace,
+      @Nullable Boolean unsharded) {
+    this(id, name, columns, primaryKey, shardKey, indexes, checks, namespace, unsharded, null);
+  }
+
+  @Override
+  public List<ForeignKey> foreignKeys() {
+    return foreignKeys == null ? List.of() : foreignKeys;
+  }
+
+  public Table withForeignKeys(List<ForeignKey> keys) {
+    return new Table(
+        id, name, columns, primaryKey, shardKey, indexes, checks, namespace, unsharded, keys);
+  }
+
+  public Optional<ForeignKey> findForeignKey(long keyId) {
+    return foreignKeys().stream().filter(key -> key.id() == keyId).findFirst();
+  }
+
+  /** Returns a table with the same schema, placement and foreign keys, and otherwise as given. */
   public Table with(
       TableId newId,
       String newName,
@@ -53,7 +92,8 @@ public record Table(
         newIndexes,
         newChecks,
         namespace,
-        unsharded);
+        unsharded,
+        foreignKeys);
   }
 
   public String schemaName() {
@@ -161,5 +201,20 @@ public record Table(
 
   public Optional<Index> findIndex(IndexId indexId) {
     return indexes.stream().filter(index -> index.id().equals(indexId)).findFirst();
+  }
+
+  /** Returns the primary key, or else a unique index of all rows, that has just these columns. */
+  public Optional<IndexId> uniqueKeyOn(List<ColumnId> ids) {
+    if (hasPrimaryKey() && Set.copyOf(primaryKey.columns()).equals(Set.copyOf(ids))) {
+      return Optional.of(primaryKey.id());
+    }
+    Set<Expr> wanted =
+        ids.stream().map(each -> column(each).reference()).collect(Collectors.toSet());
+    return indexes.stream()
+        .filter(index -> index.unique() && index.predicate() == null)
+        .filter(
+            index -> Set.copyOf(Lists.transform(index.parts(), Index.Part::value)).equals(wanted))
+        .map(Index::id)
+        .findFirst();
   }
 }

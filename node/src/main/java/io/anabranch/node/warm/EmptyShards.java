@@ -109,7 +109,7 @@ final class EmptyShards {
   private StatementRequests.Answer write(Statement statement) {
     Reply reply = reply(statement, List.of(), 1);
     long position = reply instanceof Reply.Page ? 1 : StatementRequests.NO_POSITION;
-    return new StatementRequests.Answer(reply, 1, 0, position, false, false, SEEN);
+    return new StatementRequests.Answer(reply, 1, 0, position, false, false, SEEN, null);
   }
 
   private StatementRequests.Queried read(Statement statement) {

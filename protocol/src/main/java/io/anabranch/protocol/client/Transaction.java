@@ -5,6 +5,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.Environment;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
@@ -13,6 +14,7 @@ import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.CommitRequests.Commit;
 import io.anabranch.protocol.sql.CommitRequests.Turn;
+import io.anabranch.protocol.sql.Deferral;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Plan;
 import io.anabranch.protocol.sql.Reply;
@@ -97,6 +99,12 @@ public final class Transaction {
   private final Map<Integer, Ride> riding = new HashMap<>(0);
   private long firstVersion = Long.MAX_VALUE;
   private final WriteNotes notes;
+  private final PendingKeys keys = new PendingKeys();
+  private boolean inParts;
+  private Deferral deferral = Deferral.AS_DECLARED;
+
+  /** That of the last write, for the defaults that its foreign keys may yet set. */
+  private Environment environment = Environment.DEFAULT;
 
   /** The tables that it has written, each with a range that holds the steps that did. */
   private final Map<TableId, Range<Integer>> written = new HashMap<>();
@@ -242,13 +250,63 @@ public final class Transaction {
           new Execute(
               step(shard, number),
               sending == Sending.AT_ONCE_WITHOUT_WAITS ? statement.impatient() : statement,
-              origin));
+              origin,
+              deferral,
+              !inParts && loads == null));
     });
     var calls = new HashMap<Integer, CompletableFuture<Answer>>();
     if (sending != Sending.IN_TURN) {
       requests.forEach((shard, request) -> calls.put(shard, send(shard, request)));
     }
     return () -> used(plan, finish(plan, number, requests, calls));
+  }
+
+  /**
+   * Says whether the client's next statement takes several steps, and so needs {@link #endWrite}.
+   */
+  public void startWrite(boolean severalSteps) {
+    inParts = severalSteps;
+  }
+
+  /** Does what foreign keys have left for the end of a statement of several steps, or of a load. */
+  public void endWrite() {
+    checkKeys(keys.due());
+  }
+
+  public void defer(Deferral chosen) {
+    deferral = chosen;
+  }
+
+  /** Checks the foreign keys that are no longer deferred. */
+  public void checkKeys() {
+    checkKeys(keys.all());
+  }
+
+  /**
+   * Checks the deferred keys. That may wait for locks, so it is a step of its own before any vote.
+   */
+  public void checkDeferredKeys() {
+    try {
+      defer(Deferral.NONE);
+      checkKeys();
+    } catch (RuntimeException e) {
+      rollback();
+      throw e;
+    }
+  }
+
+  private void checkKeys(List<Integer> shards) {
+    inParts = false;
+    for (int shard : shards) {
+      try {
+        if (join(shard).hasEffects()) {
+          execute(Plan.CHECK_KEYS, Map.of(shard, Plan.CHECK_KEYS.arguments(List.of(), environment)))
+              .close();
+        }
+      } catch (StaleSchemaException e) {
+        checkKeys(List.of(shard));
+      }
+    }
   }
 
   /** Has a shard that the last statement ran on remember it, if it is committed. */
@@ -271,6 +329,7 @@ public final class Transaction {
     written.values().removeIf(range -> range.lowerEndpoint() > mark);
     written.replaceAll((_, range) -> range.intersection(Range.atMost(mark)));
     notes.rollbackTo(mark);
+    keys.rolledBack();
     int number = ++steps;
     var calls = new ArrayList<CompletableFuture<Done>>();
     parts.forEach((shard, part) -> {
@@ -285,6 +344,7 @@ public final class Transaction {
 
   /** Commits on every shard or none, and ends the transaction either way. */
   public void commit() {
+    checkDeferredKeys();
     int number = ++steps;
     var participants = new TreeMap<Integer, Step>();
     parts.forEach((shard, part) -> {
@@ -526,8 +586,7 @@ public final class Transaction {
       session.cancellation().check();
       if (answer.reply() instanceof Reply.Withheld(int bytes)) {
         room.take(bytes);
-        repeated =
-            new Execute(request.step(), request.statement().withPageBytes(bytes), request.origin());
+        repeated = request.withPageBytes(bytes);
       }
       answer = awaitAnswer(send(shard, repeated));
     }
@@ -546,6 +605,14 @@ public final class Transaction {
       return page;
     }
     part.keepThrough = request.step().number();
+    keys.note(shard, answer.keys());
+    if (answer.keys() != null) {
+      environment = request.statement().arguments().environment();
+      answer
+          .keys()
+          .written()
+          .forEach(table -> written.merge(table, Range.singleton(part.keepThrough), Range::span));
+    }
     if (page.count() > 0) {
       notes.matched(part.keepThrough, plan.operation());
     }

@@ -28,7 +28,7 @@ public sealed interface Operation {
 
   /** Returns whether it locks the rows that it finds, as an update, a delete or FOR UPDATE does. */
   default boolean findsAndLocks() {
-    return locks() && !(this instanceof Insert || this instanceof Advisory);
+    return locks() && table() != null && !(this instanceof Insert);
   }
 
   /**
@@ -151,6 +151,20 @@ public sealed interface Operation {
     @Override
     public TableId table() {
       return source.table();
+    }
+  }
+
+  /** Does what foreign keys have left to do, as far as that is not deferred. */
+  @WireTag(0x5d17e4)
+  record CheckKeys() implements Operation {
+    @Override
+    public List<Type> resultTypes() {
+      return List.of();
+    }
+
+    @Override
+    public @Nullable TableId table() {
+      return null;
     }
   }
 

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * those bytes, so an execution pays for neither again.
  */
 public final class Plan {
+  /** It holds for every version of the schema. */
+  public static final Plan CHECK_KEYS = new Plan(0, new Operation.CheckKeys(), List.of());
+
   /** What the bytes hold. */
   public record Definition(Operation operation, List<Type> parameterTypes) {}
 

@@ -171,6 +171,7 @@ public final class StatementRequests {
    * @param lockWaitNanos how long an open transaction has waited for locks on this shard so far
    * @param large whether the transaction is staged, so that its commit will take time to drain
    * @param ahead whether it has updated a row whose previous writer may not be visible yet
+   * @param keys null if foreign keys have written nothing in this step, and have nothing left to do
    */
   public record Answer(
       Reply reply,
@@ -179,7 +180,8 @@ public final class StatementRequests {
       long position,
       boolean large,
       boolean ahead,
-      Seen seen) {
+      Seen seen,
+      @Nullable KeyReport keys) {
     /** Returns it as it is, or without a page that the gateway has not made room for. */
     public Answer within(int pageBytes) {
       return reply instanceof Reply.Page page && page.weight() > pageBytes
@@ -190,10 +192,20 @@ public final class StatementRequests {
               position,
               large,
               ahead,
-              seen)
+              seen,
+              keys)
           : this;
     }
   }
+
+  /**
+   * What foreign keys have done in a step, and what they leave for a {@link Plan#CHECK_KEYS}.
+   *
+   * @param written the tables that their actions wrote
+   * @param due whether work waits for the end of the statement
+   * @param pending whether any waits, for that or for the commit
+   */
+  public record KeyReport(List<TableId> written, boolean due, boolean pending) {}
 
   /**
    * Reads without locks, from one snapshot.
@@ -256,8 +268,18 @@ public final class StatementRequests {
    */
   public record Origin(long firstVersion, @Nullable TableId loads) {}
 
-  /** Writes or locks rows in a transaction. */
-  public record Execute(Step step, Statement statement, Origin origin) implements Request<Answer> {}
+  /**
+   * Writes or locks rows in a transaction.
+   *
+   * @param whole false if the client's statement may go on, and so may yet mend a foreign key
+   */
+  public record Execute(
+      Step step, Statement statement, Origin origin, Deferral deferral, boolean whole)
+      implements Request<Answer> {
+    public Execute withPageBytes(int bytes) {
+      return new Execute(step, statement.withPageBytes(bytes), origin, deferral, whole);
+    }
+  }
 
   /** Only takes the step, which stops a running statement and undoes what is not kept. */
   public record Rewind(Step step) implements Request<Done> {}

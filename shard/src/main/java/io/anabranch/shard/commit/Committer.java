@@ -221,7 +221,7 @@ public final class Committer {
     transaction.requireAlive();
     CompletableFuture<Void> unsettled = transactions.earlyReleases().turnOf(transaction);
     if (unsettled == null) {
-      unsettled = transactions.unsettled(transaction);
+      unsettled = transactions.unfitToCommit(transaction);
     }
     if (unsettled == null) {
       unsettled = transactions.stager().moveRest(transaction);

@@ -1,5 +1,6 @@
 package io.anabranch.shard.exec;
 
+import io.anabranch.base.Bytes;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.exec.ScanQueue.Kind;
 import io.anabranch.shard.query.Scan;
@@ -8,6 +9,7 @@ import io.anabranch.store.Snapshot;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** A scan of one snapshot, driven from the loop and run off it. */
 final class BackgroundScan {
@@ -33,6 +35,11 @@ final class BackgroundScan {
 
   DatabaseId database() {
     return database;
+  }
+
+  /** Narrows it before its first slice. The test runs on other threads. */
+  void keepOnly(Predicate<Bytes> test) {
+    scan.keepOnly(test);
   }
 
   boolean hasMore() {

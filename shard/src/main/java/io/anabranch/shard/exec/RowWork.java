@@ -8,6 +8,7 @@ import io.anabranch.model.expr.Frame;
 import io.anabranch.model.expr.Steps;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.LockMode;
+import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
@@ -210,6 +211,7 @@ final class RowWork {
       Bytes after = rules.complete(plan.assign(frame, row), row);
       return rules.key(after).equals(key)
               && rules.uniqueValues(after).equals(rules.uniqueValues(row))
+              && rules.links().keepsParents(new RowChange(rules.table().id(), key, row, after))
           ? after
           : null;
     } catch (SqlException e) {
@@ -237,7 +239,7 @@ final class RowWork {
     } else if (transaction.autocommit()) {
       throw SqlException.unsupported("moving a row to another shard outside a transaction");
     } else {
-      table.depart(key, before, home);
+      table.depart(key, before, after, home);
       weigh(after.length());
       moved.add(after);
     }

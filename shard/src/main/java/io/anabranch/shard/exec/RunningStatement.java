@@ -1,18 +1,15 @@
 package io.anabranch.shard.exec;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.base.Loop;
-import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Begun;
+import io.anabranch.protocol.sql.Deferral;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.StampRequests.ReadAt;
 import io.anabranch.protocol.sql.StatementRequests.Origin;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
-import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.query.Candidate;
 import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.query.Scan;
@@ -26,33 +23,24 @@ import io.anabranch.shard.txn.TableAccess;
 import io.anabranch.shard.txn.Transactions;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.Store;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A statement that writes or locks, from its arrival to its reply. It runs on the loop a few rows
- * at a time, and between those it may wait for a lock or a scan, or be stopped.
- */
-final class RunningStatement implements ShardTransaction.Running {
-  private static final int ROWS_PER_TURN = 128;
-  private static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
+/** A statement that writes or locks, which works on a few rows at a time. */
+final class RunningStatement extends RunningStep {
   private static final int MANY_ROWS = 32;
 
-  private final Reads reads;
-  private final Transactions transactions;
-  private final Term term;
-  private final ShardTransaction transaction;
-  private final Statement statement;
+  /** Foreign keys get a turn at so many duties, which then share each search for children. */
+  private static final int MOST_QUEUED_DUTIES = 8192;
+
   private final Origin origin;
-  private final CompletableFuture<Reply> reply = new CompletableFuture<>();
+  private final boolean whole;
   private @Nullable RowWork work;
   private @Nullable Load load;
-  private Loop.@Nullable Timer lockTimer;
+
   private @Nullable BackgroundScan scan;
   private @Nullable Candidates candidates;
 
@@ -75,45 +63,22 @@ final class RunningStatement implements ShardTransaction.Running {
       Reads reads,
       ShardTransaction transaction,
       Statement statement,
-      Origin origin) {
-    this.term = term;
-    this.transactions = transactions;
-    this.reads = reads;
-    this.transaction = transaction;
-    this.statement = statement;
+      Origin origin,
+      Deferral deferral,
+      boolean whole) {
+    super(term, transactions, reads, transaction, statement, deferral);
     this.origin = origin;
+    this.whole = whole;
   }
 
   @Override
-  public long schemaVersion() {
-    return statement.schemaVersion();
+  int failingRow() {
+    return failingRow;
   }
 
   @Override
-  public List<TransactionId> siblings() {
-    return statement.siblings();
-  }
-
-  CompletableFuture<Reply> start() {
-    transaction.statementStarted(this);
-    guarded(this::prepare);
-    return reply;
-  }
-
-  @Override
-  public void stop(Reply reason) {
-    if (!reply.isDone()) {
-      transactions.undoAfter(transaction, transaction.step() - 1);
-      finish(reason);
-    }
-  }
-
-  @Override
-  public void abandon() {
-    release();
-  }
-
-  private void release() {
+  void release() {
+    super.release();
     if (scan != null) {
       scan.close();
     }
@@ -126,7 +91,8 @@ final class RunningStatement implements ShardTransaction.Running {
     }
   }
 
-  private void prepare() {
+  @Override
+  void prepare() {
     CompletableFuture<Void> obstacle =
         Load.mayJoin(transaction)
             ? reads.switchToAwait(statement, transaction)
@@ -189,8 +155,10 @@ final class RunningStatement implements ShardTransaction.Running {
       if (arguments.rows().size() >= MANY_ROWS) {
         access.expectManyNewKeys();
       }
-      if (compiled.plan().onlyInserts() && toPresentSchema == null) {
-        load = new Load(term, transactions, transaction, access, reply::isDone);
+      if (compiled.plan().onlyInserts()
+          && toPresentSchema == null
+          && compiled.rules().table().foreignKeys().isEmpty()) {
+        load = new Load(term, transactions, transaction, access, this::isOver);
       }
       newRows = arguments.rows();
       goOn();
@@ -240,15 +208,15 @@ final class RunningStatement implements ShardTransaction.Running {
             table,
             statement.arguments().begun(),
             view);
-    Scan.Slice whole;
+    Scan.Slice all;
     try (Snapshot store = view.snapshot().get()) {
-      whole = reads.atOnce(view, store, statement, compiled, transaction);
+      all = reads.atOnce(view, store, statement, compiled, transaction);
     }
-    if (whole == null) {
+    if (all == null) {
       scan = reads.scan(view, statement, compiled, transaction);
       goOn();
     } else {
-      take(whole);
+      take(all);
     }
   }
 
@@ -298,7 +266,7 @@ final class RunningStatement implements ShardTransaction.Running {
     rows.refresh();
     long start = term.nanos();
     for (int turn = 0; next < items() && !rows.satisfied(); turn++) {
-      if (turn == ROWS_PER_TURN || (turn > 0 && term.nanos() - start > TURN_NANOS)) {
+      if (isTurnOver(turn, start)) {
         term.later(() -> guarded(this::workOnItems));
         return;
       }
@@ -313,12 +281,18 @@ final class RunningStatement implements ShardTransaction.Running {
         after(move, _ -> goOn());
         return;
       }
+      if (transaction.duties().queued() >= MOST_QUEUED_DUTIES) {
+        failingRow = -1;
+        keepKeys(false, this::goOn);
+        return;
+      }
     }
     if (scan != null && scan.hasMore() && !rows.satisfied()) {
       after(term.onLoop(scan.next()), this::take);
     } else {
       requireNoneMissed(rows);
-      finish(rows.result(misfits));
+      failingRow = -1;
+      keepKeys(whole, () -> finish(rows.result(misfits)));
     }
   }
 
@@ -395,72 +369,11 @@ final class RunningStatement implements ShardTransaction.Running {
     }
   }
 
-  private void awaitLock(LockKey key, Runnable then) {
-    long since = term.nanos();
-    Runnable granted =
-        () -> {
-          transaction.waitedForLock(term.nanos() - since);
-          cancelLockTimer();
-          guarded(then);
-        };
-    CompletableFuture<Void> turn =
-        transactions.locks().holds(transaction, key)
-            ? transactions.earlyReleases().turnAt(transaction, key.subject())
-            : null;
-    if (turn == null) {
-      transactions.locks().await(transaction, key, granted);
-    } else {
-      turn.thenRun(granted);
-    }
-
-    if (statement.lockTimeout() != null) {
-      lockTimer =
-          term.schedule(
-              statement.lockTimeout(),
-              () ->
-                  stop(
-                      Reply.Failed.of(
-                          new SqlException(
-                              SqlState.LOCK_NOT_AVAILABLE,
-                              "canceling statement due to lock timeout"),
-                          failingRow)));
-    }
-  }
-
-  private void cancelLockTimer() {
-    if (lockTimer != null) {
-      lockTimer.cancel();
-      lockTimer = null;
-    }
-  }
-
-  private <T> void after(CompletableFuture<T> awaited, Consumer<T> then) {
-    awaited.whenComplete((value, failure) ->
-        guarded(() -> {
-          if (failure != null) {
-            throw term.shard().report(failure);
-          }
-          then.accept(value);
-        }));
-  }
-
-  private void guarded(Runnable part) {
-    try {
-      if (!reply.isDone()) {
-        part.run();
-      }
-    } catch (RuntimeException e) {
-      stop(Reply.Failed.of(term.shard().report(e), failingRow));
-    }
-  }
-
-  private void finish(Reply result) {
-    transaction.statementFinished();
-    cancelLockTimer();
-    release();
+  @Override
+  void finish(Reply result) {
     if (work != null) {
       work.close();
     }
-    reply.complete(result);
+    super.finish(result);
   }
 }

@@ -5,6 +5,8 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
+import io.anabranch.protocol.sql.Deferral;
+import io.anabranch.protocol.sql.Plan;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.Answer;
@@ -50,6 +52,7 @@ public final class Statements {
     this.reads = reads;
     this.committer = committer;
     this.cuts = cuts;
+    transactions.checkCommitsWith(new LastChecks(term, transactions, reads)::of);
   }
 
   public CompletableFuture<Answer> autocommit(Autocommit request) {
@@ -85,7 +88,9 @@ public final class Statements {
                     reads,
                     transaction,
                     request.statement(),
-                    new StatementRequests.Origin(version, null))
+                    new StatementRequests.Origin(version, null),
+                    Deferral.NONE,
+                    true)
                 .start()
                 .thenCompose(reply ->
                     transaction.hasWrites()
@@ -101,11 +106,11 @@ public final class Statements {
     if (transaction.answers().statement() == null) {
       // A write's answer tells what it found. Asking while it waits holds a hot row no longer.
       CompletableFuture<Void> ledAtStart = term.confirm();
+      RunningStep running = stepFor(request, transaction);
       transaction
           .answers()
           .answerStatementWith(
-              new RunningStatement(
-                      term, transactions, reads, transaction, request.statement(), request.origin())
+              running
                   .start()
                   .thenCompose(reply -> {
                     // Locks without writes are not checked at the commit, so they are now.
@@ -125,11 +130,27 @@ public final class Statements {
                                 StatementRequests.NO_POSITION,
                                 transaction.staging().writes() != null,
                                 transaction.isAhead(),
-                                cuts.seen()));
+                                cuts.seen(),
+                                running.keyReport()));
                   }));
     }
     int pageBytes = request.statement().arguments().pageBytes();
     return attach(transaction).thenApply(answer -> answer.within(pageBytes));
+  }
+
+  private RunningStep stepFor(Execute request, ShardTransaction transaction) {
+    StatementRequests.Statement statement = request.statement();
+    return statement.plan().equals(Plan.CHECK_KEYS.encoded())
+        ? new RunningCheck(term, transactions, reads, transaction, statement, request.deferral())
+        : new RunningStatement(
+            term,
+            transactions,
+            reads,
+            transaction,
+            statement,
+            request.origin(),
+            request.deferral(),
+            request.whole());
   }
 
   public CompletableFuture<Done> rewind(StatementRequests.Rewind request) {
@@ -172,7 +193,7 @@ public final class Statements {
   /** Says whether its writes are translated, once they are or the gateway should hear something. */
   public CompletableFuture<StatementRequests.Translated> awaitTranslation(
       StatementRequests.AwaitTranslation request) {
-    CompletableFuture<Void> work = transactions.unsettled(transactions.enter(request.step()));
+    CompletableFuture<Void> work = transactions.unfitToCommit(transactions.enter(request.step()));
     if (work == null) {
       return CompletableFuture.completedFuture(new StatementRequests.Translated(true));
     }
@@ -294,11 +315,18 @@ public final class Statements {
   }
 
   private Answer answer(Reply reply, long position) {
-    return new Answer(reply, 0, 0, position, false, false, cuts.seen());
+    return new Answer(reply, 0, 0, position, false, false, cuts.seen(), null);
   }
 
   private Answer committed(TransactionId id, Reply reply, long position) {
     return new Answer(
-        reply, 0, 0, position, transactions.stager().drains().includes(id), false, cuts.seen());
+        reply,
+        0,
+        0,
+        position,
+        transactions.stager().drains().includes(id),
+        false,
+        cuts.seen(),
+        null);
   }
 }

@@ -120,7 +120,8 @@ public final class CompiledPlan {
                 update.assignments());
         case Operation.Delete delete ->
             writing(delete.source(), delete.source().filter(), delete.returning(), List.of());
-        case Operation.Advisory _ -> writing(null, null, List.of(), List.of());
+        case Operation.Advisory _, Operation.CheckKeys _ ->
+            writing(null, null, List.of(), List.of());
       };
     }
   }

@@ -14,6 +14,7 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Plan;
+import io.anabranch.shard.keys.Links;
 import java.util.Map;
 import java.util.Objects;
 
@@ -58,7 +59,7 @@ public final class Compiler {
     if (compiled == null) {
       compiled = compileAnew(database, schema, plan);
       // A plan keeps its table's rules alive, also once they have left their own cache.
-      long rules = compiled instanceof OnTable onTable ? heapOf(onTable.rules().table()) : 0;
+      long rules = compiled instanceof OnTable onTable ? heapOf(onTable.rules()) : 0;
       plans.put(key, compiled, HEAP_PER_PART + HEAP_PER_ENCODED_BYTE * plan.length() + rules);
     }
     return compiled;
@@ -68,23 +69,25 @@ public final class Compiler {
     var key = new TableKey(database, schema.version(), table);
     TableRules rules = tables.get(key);
     if (rules == null) {
-      rules =
-          new TableRules(
-              schema.tables().stream()
-                  .filter(candidate -> candidate.id().equals(table))
-                  .findFirst()
-                  .orElseThrow(() ->
-                      new SqlException(
-                          SqlState.UNDEFINED_TABLE,
-                          "the table does not exist in schema version " + schema.version())));
-      tables.put(key, rules, heapOf(rules.table()));
+      Table found =
+          schema.tables().stream()
+              .filter(candidate -> candidate.id().equals(table))
+              .findFirst()
+              .orElseThrow(() ->
+                  new SqlException(
+                      SqlState.UNDEFINED_TABLE,
+                      "the table does not exist in schema version " + schema.version()));
+      rules = new TableRules(found, Links.of(schema, table));
+      tables.put(key, rules, heapOf(rules));
     }
     return rules;
   }
 
   /** Returns about how much heap a table's rules take. Each index has its own view of a row. */
-  private static long heapOf(Table table) {
-    return (1 + table.indexes().size()) * (HEAP_PER_PART + HEAP_PER_FIELD * table.columns().size())
+  private static long heapOf(TableRules rules) {
+    Table table = rules.table();
+    return (1 + table.indexes().size() + 2L * rules.links().all().size())
+            * (HEAP_PER_PART + HEAP_PER_FIELD * table.columns().size())
         + HEAP_PER_ENCODED_BYTE * Wire.encode(Table.class, table).length();
   }
 

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * A filtered pass over one table, a slice at a time. A slice does bounded work, so that scans take
@@ -48,6 +49,7 @@ public final class Scan implements AutoCloseable {
   private final MemoryAccount memory = new MemoryAccount();
   private final Sink sink;
   private final boolean filters;
+  private Predicate<Bytes> wanted = _ -> true;
   private boolean ended;
   private boolean planCounted;
   private long heldPageBytes;
@@ -64,6 +66,11 @@ public final class Scan implements AutoCloseable {
     this.sink = sink(plan, arguments, memory);
     this.filters = !(arguments.begun() instanceof Begun.ByQuery);
     this.ended = arguments.satisfiedBy(0) && plan.operation() instanceof Operation.Select;
+  }
+
+  /** Narrows the scan, before its first slice, to the rows that also pass a test. */
+  public void keepOnly(Predicate<Bytes> test) {
+    wanted = test;
   }
 
   /** Runs a slice. The clock ends it early if the plan's expressions are costly. */
@@ -113,7 +120,7 @@ public final class Scan implements AutoCloseable {
         scanned += ROW_COST_BYTES + row.length();
         LargeWork.expect(row.length());
         frame.row(row);
-        ended = (!filters || plan.matches(frame)) && !sink.add(frame, row);
+        ended = (!filters || plan.matches(frame)) && wanted.test(row) && !sink.add(frame, row);
         frame.makeRoomForRow(0);
       }
     }

@@ -21,6 +21,7 @@ import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Table;
+import io.anabranch.shard.keys.Links;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -46,6 +47,7 @@ public final class TableRules {
   private record Encoder(Index index, EntryEncoder entries) {}
 
   private final Table table;
+  private final Links links;
   private final Layout layout;
   private final RowCodec codec;
   private final Frame frame;
@@ -60,8 +62,14 @@ public final class TableRules {
   private final List<Encoder> uniques;
   private final List<Encoder> fallible;
 
+  /** Makes rules that know nothing of foreign keys, for rows that no statement is writing. */
   public TableRules(Table table) {
+    this(table, Links.NONE);
+  }
+
+  TableRules(Table table, Links links) {
     this.table = table;
+    this.links = links;
     this.layout = table.layout();
     this.codec = new RowCodec(layout);
     this.view = new RowView(layout);
@@ -97,6 +105,10 @@ public final class TableRules {
 
   public Table table() {
     return table;
+  }
+
+  public Links links() {
+    return links;
   }
 
   public Layout layout() {

@@ -39,6 +39,7 @@ final class FitCheck {
   private final DatabaseId database;
   private final SwitchPlan plan;
   private final Translation translation;
+  private final KeyFit foreignKeys;
   private final Map<TableId, TableRules> newRules = new HashMap<>();
 
   /** A new primary key or unique value, and the table that it is in now. */
@@ -50,13 +51,19 @@ final class FitCheck {
     this.locks = locks;
     this.database = database;
     this.translation = new Translation(plan.change());
+    this.foreignKeys = new KeyFit(term, database, plan);
   }
 
-  /** Returns how many of the changes are to tables that the switch alters, or needs empty. */
+  /**
+   * Returns how many of the changes are to tables that the switch alters, references or needs
+   * empty.
+   */
   long touching(List<RowChange> changes) {
     return changes.stream()
         .filter(change ->
-            translation.alteration(change.table()) != null || plan.requiresEmpty(change.table()))
+            translation.alteration(change.table()) != null
+                || plan.requiresEmpty(change.table())
+                || foreignKeys.concerns(change.table()))
         .count();
   }
 
@@ -69,8 +76,8 @@ final class FitCheck {
     }
     int kept = transaction.locks().size();
     try {
-      if (claims(changes).stream()
-          .allMatch(claim -> lock(transaction, claim) && !inShadow(claim))) {
+      if (claims(changes).stream().allMatch(claim -> lock(transaction, claim) && !inShadow(claim))
+          && foreignKeys.fits(transaction, changes)) {
         return true;
       }
     } catch (SqlException e) {
@@ -83,6 +90,7 @@ final class FitCheck {
   /** Locks the claims of changes that an earlier leader found to fit. */
   void reclaim(ShardTransaction transaction, List<RowChange> changes) {
     claims(changes).forEach(claim -> lock(transaction, claim));
+    foreignKeys.reclaim(transaction, changes);
   }
 
   /** Returns what the changes take and did not have, or throws if they do not fit by themselves. */

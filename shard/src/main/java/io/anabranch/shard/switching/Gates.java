@@ -28,6 +28,7 @@ public final class Gates implements CommitGate {
 
   private final Term term;
   private final Transactions transactions;
+  private final OrphanSearches orphans;
   private final Map<DatabaseId, Attempt> attempts = new LinkedHashMap<>();
 
   /** They check commits as attempts do, during a long search. Nothing waits for them. */
@@ -38,6 +39,11 @@ public final class Gates implements CommitGate {
   public Gates(Term term, Transactions transactions) {
     this.term = term;
     this.transactions = transactions;
+    this.orphans = new OrphanSearches(term, transactions);
+  }
+
+  OrphanSearches orphans() {
+    return orphans;
   }
 
   /** Takes over the attempts that earlier leaders armed. */
@@ -88,7 +94,12 @@ public final class Gates implements CommitGate {
       var _ = trial.obstacle(transaction, changes);
     }
     Attempt attempt = attempts.get(transaction.database());
-    return attempt == null ? null : attempt.obstacle(transaction, changes);
+    CompletableFuture<Void> obstacle =
+        attempt == null ? null : attempt.obstacle(transaction, changes);
+    if (obstacle == null) {
+      orphans.committing(transaction, changes);
+    }
+    return obstacle;
   }
 
   @Override

@@ -65,6 +65,10 @@ final class MisfitSearches {
 
   /** Returns the misfits of a switch that is ready, or nothing while the search goes on. */
   CompletableFuture<Optional<Misfit.Listing>> report(SwitchKey key) {
+    return reportOnTrees(key).thenCompose(found -> gates.orphans().unless(found, key));
+  }
+
+  private CompletableFuture<Optional<Misfit.Listing>> reportOnTrees(SwitchKey key) {
     if (key.database().equals(DatabaseId.PRODUCTION) || record(key).activePlan().resets()) {
       return readiness.misfits(key).thenApply(Optional::of);
     }
@@ -98,6 +102,10 @@ final class MisfitSearches {
 
   /** Returns the misfits for an attempt that checks all commits by now, unless it must end. */
   CompletableFuture<Optional<Misfit.Listing>> forAttempt(SwitchKey key) {
+    return inTreesForAttempt(key).thenCompose(found -> gates.orphans().unless(found, key));
+  }
+
+  private CompletableFuture<Optional<Misfit.Listing>> inTreesForAttempt(SwitchKey key) {
     Search search = searches.get(key);
     if (search == null || !search.isSlow) {
       return readiness.misfits(key).thenApply(Optional::of);
@@ -107,6 +115,7 @@ final class MisfitSearches {
   }
 
   void forget(Predicate<SwitchKey> gone) {
+    gates.orphans().dropSpoiled();
     for (SwitchKey key : searches.keySet().stream().filter(gone).toList()) {
       Search search = searches.remove(key);
       if (search != null && search.trial != null) {

@@ -5,9 +5,11 @@ import com.google.common.collect.Maps;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.row.RowChange;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.sql.CommitRequests.Conclude;
 import io.anabranch.protocol.sql.StatementRequests.GiveWay;
@@ -15,18 +17,22 @@ import io.anabranch.protocol.sql.StatementRequests.Ride;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.commit.Cuts;
 import io.anabranch.shard.commit.Participation;
+import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.SwitchRecord;
+import io.anabranch.shard.state.Trees;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.Carryover;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Transactions that hold DDL. Each is prepared like a participant of any commit, but its decision
@@ -65,10 +71,29 @@ public final class Riders {
                       .mapToLong(row -> Objects.requireNonNull(row.after()).length())
                       .sum());
           transactions.beginIfNew(request.step(), request.database());
+          requireKeys(request, rows);
           return participation.prepareRider(
               request.step(), new Prepared.Rider(request.switchId(), rows, false));
         })
         .thenApply(_ -> Done.DONE);
+  }
+
+  /**
+   * Gives the error of rows that break a new foreign key, which would only keep the switch from
+   * arming.
+   */
+  private void requireKeys(Ride request, List<RowChange> firstRows) {
+    ShardTransaction known = transactions.find(request.step().transaction());
+    Database database = term.database(request.database());
+    SwitchPlan plan = requireUnderWay(request).activePlan();
+    if (known != null
+        && known.stage() == ShardTransaction.Stage.OPEN
+        && transactions.unsettled(transactions.enter(request.step())) == null
+        && database.switchPlanned()
+        && Trees.complete(term.shard().store(), database.switchTrees(plan))) {
+      new KeyFit(term, request.database(), plan)
+          .require(Stream.concat(known.writes().changes().stream(), firstRows.stream()).toList());
+    }
   }
 
   /** Gives up a transaction whose DDL is stuck, prepared or not, if it holds another up. */

@@ -5,7 +5,9 @@ import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
@@ -20,6 +22,8 @@ import io.anabranch.shard.state.Translation;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.ShardTransaction.Stage;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Carries transactions over a swap into the new schema, and fails those that cannot follow. */
 public final class Carryover {
@@ -49,10 +53,15 @@ public final class Carryover {
   public void swapped(DatabaseId database, SchemaChange change) {
     Schema schema = term.database(database).schema();
     var translation = new Translation(change);
+    Set<TableId> changed =
+        change.tables().stream().map(TableChange::id).collect(Collectors.toSet());
+    List<Reference> keys =
+        Reference.allOf(schema).stream().filter(key -> key.joins(changed::contains)).toList();
 
     for (ShardTransaction transaction : transactions.all()) {
       if (transaction.database().equals(database)
           && (transaction.stage() == Stage.OPEN || transaction.stage() == Stage.COMMITTING)) {
+        overtakeKeys(transaction, keys, schema);
         rideThrough(transaction, translation, schema);
       }
     }
@@ -82,16 +91,35 @@ public final class Carryover {
     }
   }
 
+  /** Has a transaction check anew those of the keys that lead to or from a table which it uses. */
+  private void overtakeKeys(ShardTransaction transaction, List<Reference> keys, Schema schema) {
+    for (Reference key : keys) {
+      if (key.joins(transaction.tables()::contains)) {
+        stopStatement(transaction, schema);
+        if (transaction.duties().holdActions()) {
+          transactions.doom(
+              transaction, overtaken("A foreign key changed during a statement that it acts on."));
+        } else if (transaction.holdsLocks()) {
+          transaction.duties().overtake(key);
+        }
+      }
+    }
+  }
+
+  private static void stopStatement(ShardTransaction transaction, Schema schema) {
+    ShardTransaction.Running statement = transaction.statement();
+    if (statement != null && statement.schemaVersion() < schema.version()) {
+      statement.stop(new Reply.Stale(schema));
+    }
+  }
+
   void rideThrough(ShardTransaction transaction, Translation translation, Schema schema) {
     SwitchPlan swap = term.state().switchesOf(transaction.database()).history().plan();
     boolean resets = swap != null && swap.resetsAny(transaction.tables());
     if (!resets && transaction.tables().stream().noneMatch(translation::affects)) {
       return;
     }
-    ShardTransaction.Running statement = transaction.statement();
-    if (statement != null && statement.schemaVersion() < schema.version()) {
-      statement.stop(new Reply.Stale(schema));
-    }
+    stopStatement(transaction, schema);
     if (resets && transaction.holdsLocks()) {
       transactions.doom(transaction, overtakenByReset());
     } else if (!transaction.holdsLocks()) {
@@ -109,6 +137,7 @@ public final class Carryover {
   void restore(ShardTransaction transaction, Prepared record) {
     Database database = term.shard().role().database(record.database());
     transaction.writes().clear();
+    transaction.carriedOver();
     if (database == null) {
       return;
     }

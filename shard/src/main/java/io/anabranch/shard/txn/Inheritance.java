@@ -1,6 +1,7 @@
 package io.anabranch.shard.txn;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.sql.TransactionId;
@@ -56,6 +57,16 @@ final class Inheritance {
         transactions.stager().undoAfter(transaction, saved.step());
       }
       Schema schema = term.database(saved.database()).schema();
+      for (Reference key : Reference.allOf(schema)) {
+        if (!key.joins(transaction.tables()::contains)) {
+          continue;
+        }
+        if (schema.version() == saved.schemaVersion()) {
+          transaction.duties().unlist(key);
+        } else {
+          transaction.duties().overtake(key);
+        }
+      }
       SwitchPlan swap = term.state().switchesOf(saved.database()).history().plan();
       if (swap != null
           && swap.fromVersion() == saved.schemaVersion()

@@ -5,6 +5,7 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.keys.Duties;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.LockKey;
@@ -57,6 +58,7 @@ public final class ShardTransaction {
   private final WriteSet writes = new WriteSet(memory);
   private final HeldLocks locks = new HeldLocks(memory);
   private final Moves moves = new Moves();
+  private final Duties duties = new Duties(memory::addRegardless);
   private final Staging staging = new Staging(memory);
   private final Answers answers = new Answers();
   private final SaveState saveState = new SaveState();
@@ -79,6 +81,7 @@ public final class ShardTransaction {
 
   private @Nullable Long rides;
   private boolean awaitedElsewhere;
+  private boolean carriedOver;
   private boolean sawUnapplied;
   private boolean ahead;
   private @Nullable SqlException doom;
@@ -124,6 +127,10 @@ public final class ShardTransaction {
 
   public Moves moves() {
     return moves;
+  }
+
+  public Duties duties() {
+    return duties;
   }
 
   public Staging staging() {
@@ -348,6 +355,17 @@ public final class ShardTransaction {
     rides = rider == null ? null : rider.switchId();
   }
 
+  /**
+   * Returns whether it may have prepared before a swap, and so lack the locks of a new foreign key.
+   */
+  public boolean isCarriedOver() {
+    return carriedOver;
+  }
+
+  void carriedOver() {
+    carriedOver = true;
+  }
+
   /** Returns whether another shard has prepared it, and has asked for its vote. */
   public boolean isAwaitedElsewhere() {
     return awaitedElsewhere;
@@ -387,6 +405,6 @@ public final class ShardTransaction {
   boolean isSavable() {
     return !autocommit
         && (stage == Stage.OPEN || stage == Stage.COMMITTING)
-        && (doom != null || (translating == null && holdsLocks()));
+        && (doom != null || (translating == null && holdsLocks() && !duties.holdActions()));
   }
 }

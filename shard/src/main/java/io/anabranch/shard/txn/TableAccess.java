@@ -74,6 +74,11 @@ public final class TableAccess {
     return term.database(transaction.database()).table(table, term.shard().store());
   }
 
+  /** Returns the committed rows, without the transaction's own writes. */
+  public TableReader committed() {
+    return committed.table();
+  }
+
   public TableRules rules() {
     return rules;
   }
@@ -225,6 +230,7 @@ public final class TableAccess {
   public void insert(Bytes key, Bytes row) {
     requireFree(key, row);
     write(key, null, row);
+    leaveDuties(key, null, row, key);
   }
 
   /** Replaces a locked row, perhaps under another key. */
@@ -232,6 +238,7 @@ public final class TableAccess {
     Bytes newKey = rules.key(after);
     if (newKey.equals(key)) {
       write(key, before, after);
+      leaveDuties(key, before, after, key);
       return;
     }
     requireFree(newKey, after);
@@ -243,16 +250,18 @@ public final class TableAccess {
     write(key, before, null);
     write(newKey, null, after);
     transaction.moves().add(step, new Moves.Rekeyed(table, key, newKey));
+    leaveDuties(key, before, after, newKey);
   }
 
   /** Deletes a row that is locked {@link LockMode#UPDATE for update}. */
   public void delete(Bytes key, Bytes before) {
     write(key, before, null);
     transaction.moves().add(step, new Moves.Deleted(table, key));
+    leaveDuties(key, before, null, null);
   }
 
   /** Deletes a locked row, which its caller will insert on another shard. */
-  public void depart(Bytes key, Bytes before, int toShard) {
+  public void depart(Bytes key, Bytes before, Bytes after, int toShard) {
     boolean committedAsItIs = staged == null && transaction.writes().find(table, key) == null;
     lockRow(key, LockMode.UPDATE);
     write(key, before, null);
@@ -262,6 +271,16 @@ public final class TableAccess {
         .add(
             step,
             new Moves.Departed(table, key, toShard, version, committedAsItIs ? before : null));
+    leaveDuties(key, before, after, null);
+  }
+
+  private void leaveDuties(
+      Bytes key, @Nullable Bytes before, @Nullable Bytes after, @Nullable Bytes newKey) {
+    if (!rules.links().all().isEmpty()) {
+      transaction
+          .duties()
+          .written(step, rules.links(), new RowChange(table, key, before, after), newKey);
+    }
   }
 
   /** Replaces, makes or deletes a locked row. */

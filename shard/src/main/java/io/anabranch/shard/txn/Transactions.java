@@ -24,6 +24,11 @@ public final class Transactions {
 
   private static final int MAX_OPEN = 20_000;
 
+  /** Does what a transaction's foreign keys have left to do at its commit. */
+  public interface LastCheck {
+    @Nullable CompletableFuture<Void> of(ShardTransaction transaction);
+  }
+
   private final Term term;
   private final LockTable locks;
   private final EarlyReleases earlyReleases;
@@ -39,6 +44,7 @@ public final class Transactions {
   private final Finished finished;
   private final CrossedSwaps crossedSwaps;
   private Runnable onLargeCommitEnded = () -> {};
+  private LastCheck lastCheck = _ -> null;
   private long lastToken;
 
   private Transactions(Term term) {
@@ -126,6 +132,16 @@ public final class Transactions {
     return moving != null ? moving : Retranslation.ifNeeded(term, this, transaction);
   }
 
+  public void checkCommitsWith(LastCheck check) {
+    lastCheck = check;
+  }
+
+  /** Returns what must end before a transaction's writes may commit, or null if nothing must. */
+  public @Nullable CompletableFuture<Void> unfitToCommit(ShardTransaction transaction) {
+    CompletableFuture<Void> unsettled = unsettled(transaction);
+    return unsettled != null ? unsettled : lastCheck.of(transaction);
+  }
+
   public Compiler compiler() {
     return compiler;
   }
@@ -195,6 +211,7 @@ public final class Transactions {
       earlyReleases.undoAfter(transaction, step);
       transaction.writes().undoAfter(step);
       transaction.moves().undoAfter(step);
+      transaction.duties().undoAfter(step);
       transaction.lineage().undoneAfter(step);
       saves.undoneAfter(transaction, step);
       stager.undoAfter(transaction, step);
@@ -204,7 +221,7 @@ public final class Transactions {
 
   /** Passes on a committing transaction's rows, if they are hot. Its copy would still hold them. */
   public boolean tryReleaseEarly(ShardTransaction transaction) {
-    boolean released = earlyReleases.tryRelease(transaction);
+    boolean released = transaction.duties().isEmpty() && earlyReleases.tryRelease(transaction);
     if (released) {
       saves.erase(transaction);
     }
@@ -323,6 +340,7 @@ public final class Transactions {
     locks.releaseLatest(transaction, 0);
     locks.releaseUnstaged(transaction);
     transaction.moves().undoAfter(0);
+    transaction.duties().undoAfter(0);
     transaction.writes().clear();
     transaction.forgetTables();
     transaction.memory().close();

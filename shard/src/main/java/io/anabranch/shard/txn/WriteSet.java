@@ -71,7 +71,7 @@ public final class WriteSet {
     return !journal.isEmpty() && journal.getLast().step() == step;
   }
 
-  List<Write> inOrderMade() {
+  public List<Write> inOrderMade() {
     return Collections.unmodifiableList(journal);
   }
 

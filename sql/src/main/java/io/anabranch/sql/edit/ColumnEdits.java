@@ -129,13 +129,14 @@ final class ColumnEdits {
       }
       schema.notice(
           "drop cascades to column %s of table %s".formatted(dependent.name(), table.name));
-      remove(dependent, false);
+      remove(dependent, true);
     }
     if (table.isKey(id)) {
       table.primaryKey = null;
     }
     table.indexes.removeIf(index -> index.columns().contains(id));
     table.checks.removeIf(check -> Exprs.columns(check.condition()).contains(id));
+    new ForeignKeyEdits(schema, table).columnDropped(column, cascade);
     table.columns.remove(column);
   }
 

@@ -3,6 +3,7 @@ package io.anabranch.sql.edit;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Check;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.SchemaObject;
@@ -55,6 +56,7 @@ final class CommentTargets {
         .filter(check -> check.name().equals(name))
         .findFirst()
         .map(Check::id)
+        .or(() -> table.findForeignKey(name).map(ForeignKey::id))
         .orElseGet(() -> SchemaObject.constraintOf(index(table, name)));
   }
 }

@@ -7,6 +7,7 @@ import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.row.RowLimits;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
@@ -15,11 +16,13 @@ import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.TableAction;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Edits to a table's primary key, indexes and checks. */
+/** Edits to a table's constraints and indexes. */
 final class ConstraintEdits {
   private static final int MAX_INDEX_PARTS = 32;
 
@@ -27,24 +30,29 @@ final class ConstraintEdits {
   private final TableDraft table;
   private final StoredExpressions expressions;
   private final ShardKeys shardKeys;
+  private final ForeignKeyEdits foreignKeys;
 
   ConstraintEdits(SchemaDraft schema, TableDraft table) {
     this.schema = schema;
     this.table = table;
+    this.foreignKeys = new ForeignKeyEdits(schema, table);
     this.shardKeys = new ShardKeys(schema, table);
     this.expressions = new StoredExpressions(table, schema);
   }
 
-  /** Adds the primary key first, since it may decide the shard key. */
+  /** Adds the primary key first, since it may decide the shard key, and foreign keys last. */
   void addAll(List<Ddl.Constraint> constraints) {
     for (Ddl.Constraint constraint :
         constraints.stream()
-            .sorted(Comparator.comparing(each -> !(each instanceof Ddl.PrimaryKey)))
+            .sorted(
+                Comparator.comparing((Ddl.Constraint each) -> !(each instanceof Ddl.PrimaryKey))
+                    .thenComparing(Ddl.References.class::isInstance))
             .toList()) {
       switch (constraint) {
         case Ddl.PrimaryKey key -> addPrimaryKey(key);
         case Ddl.Unique unique -> addUnique(unique);
         case Ddl.CheckCondition check -> addCheck(check);
+        case Ddl.References key -> addForeignKey(key);
       }
     }
   }
@@ -94,6 +102,16 @@ final class ConstraintEdits {
     table.checks.add(new Check(schema.newId(), name, condition).withValidity(check.valid()));
   }
 
+  private void addForeignKey(Ddl.References key) {
+    requireFewParts(key.columns());
+    String name =
+        key.name() != null
+            ? key.name()
+            : DefaultNames.choose(table.name, key.columns(), "fkey", schema::hasConstraint);
+    requireFree(name);
+    foreignKeys.add(key, name);
+  }
+
   void createIndex(Ddl.CreateIndex create) {
     requireFewParts(both(create.parts(), create.included()));
     List<Index.Part> parts =
@@ -141,7 +159,7 @@ final class ConstraintEdits {
     table.indexes.add(index);
   }
 
-  void dropIndex(String name) {
+  void dropIndex(String name, boolean cascade) {
     if (!table.indexes.removeIf(index -> !index.constraint() && index.name().equals(name))) {
       throw new SqlException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
@@ -150,6 +168,7 @@ final class ConstraintEdits {
           null,
           "Drop the constraint instead.");
     }
+    foreignKeys.keyDropped("index " + name, cascade);
   }
 
   void drop(TableAction.DropConstraint drop) {
@@ -161,13 +180,36 @@ final class ConstraintEdits {
     }
     table.indexes.removeIf(index -> index.constraint() && index.name().equals(drop.name()));
     table.checks.removeIf(check -> check.name().equals(drop.name()));
+    table.foreignKeys.removeIf(key -> key.name().equals(drop.name()));
+    foreignKeys.keyDropped("constraint " + drop.name() + " on table " + table.name, drop.cascade());
+  }
+
+  void alter(TableAction.AlterConstraint alter) {
+    if (!table.hasConstraint(alter.name())) {
+      throw noConstraint(alter.name());
+    }
+    if (!changeForeignKey(alter.name(), key -> key.withTiming(alter.timing()))) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "constraint \"%s\" of relation \"%s\" is not a foreign key constraint"
+              .formatted(alter.name(), table.name));
+    }
+  }
+
+  /** Returns false if no foreign key has the name. */
+  private boolean changeForeignKey(String name, UnaryOperator<ForeignKey> change) {
+    Optional<ForeignKey> found = table.findForeignKey(name);
+    found.ifPresent(
+        key -> table.foreignKeys.set(table.foreignKeys.indexOf(key), change.apply(key)));
+    return found.isPresent();
   }
 
   void validate(String name) {
     if (!table.hasConstraint(name)) {
       throw noConstraint(name);
     }
-    if (table.checks.stream().noneMatch(check -> check.name().equals(name))) {
+    if (!changeForeignKey(name, key -> key.withValidity(true))
+        && table.checks.stream().noneMatch(check -> check.name().equals(name))) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
           "constraint \"%s\" of relation \"%s\" is not a foreign key or check constraint"
@@ -180,11 +222,13 @@ final class ConstraintEdits {
     if (!table.hasConstraint(rename.name())) {
       throw noConstraint(rename.name());
     }
-    if (table.checks.stream().noneMatch(check -> check.name().equals(rename.name()))) {
+    if (table.findForeignKey(rename.name()).isEmpty()
+        && table.checks.stream().noneMatch(check -> check.name().equals(rename.name()))) {
       renameIndex(rename.name(), rename.newName());
       return;
     }
     requireFree(rename.newName());
+    changeForeignKey(rename.name(), key -> key.withName(rename.newName()));
     table.checks.replaceAll(
         check -> check.name().equals(rename.name()) ? check.withName(rename.newName()) : check);
   }

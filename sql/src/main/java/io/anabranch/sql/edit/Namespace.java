@@ -32,6 +32,16 @@ final class Namespace {
     edited = table;
   }
 
+  /** Changes a table's names, and goes back to the one that was being edited. */
+  void aside(TableDraft table, Runnable change) {
+    TableDraft interrupted = edited;
+    edit(table);
+    change.run();
+    if (interrupted != null) {
+      edit(interrupted);
+    }
+  }
+
   void remove(TableDraft table) {
     edit(table);
     edited = null;

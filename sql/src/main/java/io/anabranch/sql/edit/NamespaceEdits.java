@@ -51,8 +51,8 @@ final class NamespaceEdits {
       }
       for (TableDraft table : tables) {
         schema.notice("drop cascades to table " + name + "." + table.name);
-        schema.drop(table);
       }
+      schema.drop(tables, drop.cascade());
     }
   }
 }

@@ -70,6 +70,8 @@ final class RowUpdate {
             .distinct()
             .toList();
     generated.forEach(column -> UpdateRules.requireNoKey(column, present));
+    Stream.concat(values.keySet().stream().map(table::column), generated.stream())
+        .forEach(new ForeignKeyEdits(schema, table)::requireUpdatable);
     var backfill = new Backfill(table, schema);
     values.forEach(
         (id, value) -> backfill.fill(table.column(id), fill(table.column(id), condition, value)));

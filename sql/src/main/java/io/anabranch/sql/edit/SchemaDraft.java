@@ -7,6 +7,7 @@ import io.anabranch.model.change.NamespaceChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.schema.TablePlacement;
@@ -82,7 +83,13 @@ final class SchemaDraft {
     return table;
   }
 
-  void drop(TableDraft table) {
+  /** Drops tables together, so that the keys among them are in nobody's way. */
+  void drop(List<TableDraft> some, boolean cascade) {
+    some.forEach(this::drop);
+    some.forEach(table -> new ForeignKeyEdits(this, table).tableDropped(cascade));
+  }
+
+  private void drop(TableDraft table) {
     tables.remove(table.id());
     names.remove(table);
     if (table.origin != null) {
@@ -121,8 +128,27 @@ final class SchemaDraft {
 
   /** Finds a table. It is absent, with a notice, only under IF EXISTS. */
   Optional<TableDraft> table(RelationName name, boolean ifExists) {
-    Optional<TableDraft> table = ownerOf(name).filter(owner -> owner.name.equals(name.name()));
+    Optional<TableDraft> table = find(name, ifExists);
     table.ifPresent(names::edit);
+    return table;
+  }
+
+  /** Finds a table that the edit of another only looks at. */
+  TableDraft tableToRead(RelationName name) {
+    return find(name, false).orElseThrow();
+  }
+
+  TableDraft table(TableId id) {
+    return Objects.requireNonNull(tables.get(id));
+  }
+
+  /** Drops a key of any table, be it the one that is being edited or not. */
+  void dropForeignKey(TableDraft child, ForeignKey key) {
+    names.aside(child, () -> child.foreignKeys.remove(key));
+  }
+
+  private Optional<TableDraft> find(RelationName name, boolean ifExists) {
+    Optional<TableDraft> table = ownerOf(name).filter(owner -> owner.name.equals(name.name()));
     if (table.isEmpty()) {
       missing(
           name,

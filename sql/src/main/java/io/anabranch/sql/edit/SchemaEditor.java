@@ -104,7 +104,12 @@ public final class SchemaEditor {
       case Ddl.RetypeSequence retype -> new SequenceEdits(schema).retype(retype);
       case Ddl.RenameSequence rename -> new SequenceEdits(schema).rename(rename);
       case Ddl.DropTable drop ->
-          drop.names().forEach(name -> schema.table(name, drop.ifExists()).ifPresent(schema::drop));
+          schema.drop(
+              drop.names().stream()
+                  .flatMap(name -> schema.table(name, drop.ifExists()).stream())
+                  .distinct()
+                  .toList(),
+              drop.cascade());
       case Ddl.AlterTable alter ->
           schema
               .table(alter.name(), alter.ifExists())
@@ -116,7 +121,7 @@ public final class SchemaEditor {
           drop.names()
               .forEach(name ->
                   indexEdits(name, drop.ifExists(), SqlState.UNDEFINED_OBJECT)
-                      .ifPresent(edits -> edits.dropIndex(name.name())));
+                      .ifPresent(edits -> edits.dropIndex(name.name(), drop.cascade())));
       case Ddl.RenameIndex rename ->
           indexEdits(rename.name(), rename.ifExists(), SqlState.UNDEFINED_TABLE)
               .ifPresent(edits -> edits.renameIndex(rename.name().name(), rename.newName()));

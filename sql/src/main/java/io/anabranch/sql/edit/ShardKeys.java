@@ -3,11 +3,14 @@ package io.anabranch.sql.edit;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.syntax.Ddl;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** The rules that keep each row of a table on its shard, and each unique key within one shard. */
 final class ShardKeys {
@@ -56,14 +59,56 @@ final class ShardKeys {
     if (table.placement == TablePlacement.SINGLE) {
       return rowId;
     }
-    Column key =
-        table
-            .shardKeyColumn()
-            .or(() ->
-                table.columns.stream().filter(column -> column.generated() == null).findFirst())
-            .orElse(rowId);
+    Column key = keyOrFirstColumn().orElse(rowId);
     table.indexes.forEach(index -> requireLocal(index, key));
     return key;
+  }
+
+  private Optional<Column> keyOrFirstColumn() {
+    return table
+        .shardKeyColumn()
+        .or(() -> table.columns.stream().filter(column -> column.generated() == null).findFirst());
+  }
+
+  /** Fails unless each row is sure to be on the shard of its parent. */
+  void requireLocal(ForeignKey key, TableDraft parent) {
+    var ofParent = new ShardKeys(schema, parent);
+    if (!isSpread() && !ofParent.isSpread()) {
+      return;
+    }
+    // A primary key that the same transaction adds later must not choose another.
+    settle();
+    ofParent.settle();
+    boolean pairsShardKeys =
+        IntStream.range(0, key.columns().size())
+            .anyMatch(i ->
+                key.columns().get(i).equals(table.shardKey)
+                    && key.referenced().get(i).equals(parent.shardKey));
+    if (!isSpread() || !ofParent.isSpread() || !pairsShardKeys) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a foreign key across shards is not supported",
+          "Table %s, table %s, and each shard checks only its own rows."
+              .formatted(describe(), ofParent.describe()),
+          "Let the key lead from shard key to shard key, or create both tables on a single shard, WITH (placement = 'single') or after SET anabranch.placement = 'single'.");
+    }
+  }
+
+  private void settle() {
+    if (isSpread()) {
+      keyOrFirstColumn().ifPresent(this::use);
+    }
+  }
+
+  private String describe() {
+    return "\""
+        + table.name
+        + "\" is "
+        + table
+            .shardKeyColumn()
+            .filter(_ -> isSpread())
+            .map(key -> "sharded by \"" + key.name() + "\"")
+            .orElse("on a single shard");
   }
 
   void requireLocal(Index index) {

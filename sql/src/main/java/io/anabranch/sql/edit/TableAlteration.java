@@ -34,6 +34,9 @@ final class TableAlteration {
       actions.stream().filter(action -> passOf(action) == pass).forEach(this::apply);
       if (pass == Pass.TYPE) {
         columns.followNewTypes();
+        if (actions.stream().anyMatch(TableAction.SetType.class::isInstance)) {
+          new ForeignKeyEdits(schema, table).requireMatchingTypes();
+        }
       } else if (pass == Pass.OTHER) {
         constraints.addAll(newConstraints);
       }
@@ -51,7 +54,7 @@ final class TableAlteration {
       case TableAction.SetNotNull set when !set.notNull() -> Pass.DROP;
       case TableAction.SetType _ -> Pass.TYPE;
       case AddColumn _ -> Pass.ADD_COLUMN;
-      case TableAction.ValidateConstraint _ -> Pass.VALIDATE;
+      case TableAction.ValidateConstraint _, TableAction.AlterConstraint _ -> Pass.VALIDATE;
       default -> Pass.OTHER;
     };
   }
@@ -72,6 +75,7 @@ final class TableAlteration {
       case TableAction.DropIdentity drop -> columns.dropIdentity(drop);
       case TableAction.AddConstraint add -> newConstraints.add(add.constraint());
       case TableAction.ValidateConstraint validate -> constraints.validate(validate.name());
+      case TableAction.AlterConstraint alter -> constraints.alter(alter);
       case TableAction.DropConstraint drop -> constraints.drop(drop);
       case TableAction.RenameConstraint rename -> constraints.rename(rename);
       case TableAction.RenameTable rename -> {

@@ -11,6 +11,7 @@ import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.RowIds;
@@ -35,6 +36,7 @@ final class TableDraft {
   final List<Column> columns = new ArrayList<>();
   final List<Index> indexes = new ArrayList<>();
   final List<Check> checks = new ArrayList<>();
+  final List<ForeignKey> foreignKeys = new ArrayList<>();
 
   /** The values that the edits gave to the rows that exist. */
   final ColumnLineage.Builder lineage = new ColumnLineage.Builder();
@@ -68,6 +70,7 @@ final class TableDraft {
     columns.addAll(origin.visibleColumns());
     indexes.addAll(origin.indexes());
     checks.addAll(origin.checks());
+    foreignKeys.addAll(origin.foreignKeys());
   }
 
   Optional<Column> findColumn(String columnName) {
@@ -115,11 +118,16 @@ final class TableDraft {
     return Streams.concat(
         Stream.ofNullable(primaryKey).map(Table.PrimaryKey::name),
         checks.stream().map(Check::name),
+        foreignKeys.stream().map(ForeignKey::name),
         indexes.stream().filter(Index::constraint).map(Index::name));
   }
 
   boolean hasConstraint(String constraint) {
     return constraintNames().anyMatch(constraint::equals);
+  }
+
+  Optional<ForeignKey> findForeignKey(String constraint) {
+    return foreignKeys.stream().filter(key -> key.name().equals(constraint)).findFirst();
   }
 
   TableId id() {
@@ -178,7 +186,8 @@ final class TableDraft {
         indexes,
         checks,
         namespace,
-        placement == TablePlacement.SINGLE ? true : null);
+        placement == TablePlacement.SINGLE ? true : null,
+        foreignKeys);
   }
 
   /** Returns the shard key's column, if that is decided. */

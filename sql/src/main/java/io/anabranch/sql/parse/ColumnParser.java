@@ -63,14 +63,18 @@ final class ColumnParser {
   /** Reads a constraint of ALTER TABLE. */
   Ddl.Constraint addedConstraint() {
     Ddl.Constraint constraint = namedConstraint();
-    return notValid(constraint) && constraint instanceof Ddl.CheckCondition check
-        ? new Ddl.CheckCondition(check.name(), check.condition(), false)
-        : constraint;
+    boolean marked = notValid(constraint);
+    return switch (constraint) {
+      case Ddl.CheckCondition check when marked ->
+          new Ddl.CheckCondition(check.name(), check.condition(), false);
+      case Ddl.References key when marked -> key.notValid();
+      default -> constraint;
+    };
   }
 
   private boolean notValid(Ddl.Constraint constraint) {
     boolean marked = in.accept("not", "valid");
-    if (marked && !(constraint instanceof Ddl.CheckCondition)) {
+    if (marked && (constraint instanceof Ddl.PrimaryKey || constraint instanceof Ddl.Unique)) {
       throw SqlException.unsupported("NOT VALID on a primary key or unique constraint");
     }
     in.refuse("NO INHERIT");
@@ -79,6 +83,9 @@ final class ColumnParser {
 
   private Ddl.Constraint namedConstraint() {
     String name = in.accept("constraint") ? in.name() : null;
+    if (in.accept("foreign", "key")) {
+      return new ReferenceParser(in).references(name, in.parenthesizedList(in::name));
+    }
     return constraint(
         name,
         () -> {
@@ -134,20 +141,15 @@ final class ColumnParser {
       defaultValue = terms.operand();
     } else if (in.accept("generated")) {
       generated(column);
+    } else if (in.at("references")) {
+      constraints.add(new ReferenceParser(in).references(name, List.of(column)));
     } else {
       constraints.add(constraint(name, () -> List.of(column)));
     }
   }
 
   private Ddl.Constraint constraint(@Nullable String name, Supplier<List<String>> columns) {
-    if (in.at("foreign", "key") || in.at("references")) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          (in.at("references") ? "REFERENCES, a foreign key," : "FOREIGN KEY")
-              + " is not supported",
-          "No shard checks the rows of another table.",
-          "Keep the column and leave out the constraint. In Django, give the field db_constraint=False.");
-    }
+
     in.refuse("EXCLUDE", "UNIQUE NULLS NOT DISTINCT");
     Ddl.Constraint constraint;
     if (in.accept("primary", "key")) {

@@ -51,26 +51,21 @@ final class DdlParser {
   Ddl drop() {
     if (in.accept("schema")) {
       boolean ifExists = ifExists();
-      return new Ddl.DropSchema(
-          in.list(in::name), ifExists, !in.accept("restrict") && in.accept("cascade"));
+      return new Ddl.DropSchema(in.list(in::name), ifExists, in.cascade());
     }
     if (in.accept("type")) {
       return new EnumParser(in).drop();
     }
-    Ddl drop;
     if (in.accept("table")) {
       boolean ifExists = ifExists();
-      drop = new Ddl.DropTable(in.list(in::relation), ifExists);
-    } else if (in.accept("index")) {
+      return new Ddl.DropTable(in.list(in::relation), ifExists, in.cascade());
+    }
+    if (in.accept("index")) {
       boolean concurrently = in.accept("concurrently");
       boolean ifExists = ifExists();
-      drop = new Ddl.DropIndex(in.list(in::relation), ifExists, concurrently);
-    } else {
-      throw unsupportedObject("DROP");
+      return new Ddl.DropIndex(in.list(in::relation), ifExists, concurrently, in.cascade());
     }
-    // Nothing can depend on a table or an index, so these two mean the same.
-    in.acceptAny("cascade", "restrict");
-    return drop;
+    throw unsupportedObject("DROP");
   }
 
   Ddl alter() {
@@ -239,7 +234,9 @@ final class DdlParser {
       return new TableAction.ValidateConstraint(in.name());
     }
     if (in.accept("alter")) {
-      in.refuse("CONSTRAINT");
+      if (in.accept("constraint")) {
+        return new TableAction.AlterConstraint(in.name(), new ReferenceParser(in).timing());
+      }
       in.accept("column");
       return alterColumn(in.name());
     }
@@ -266,9 +263,9 @@ final class DdlParser {
     boolean constraint = !in.accept("column") && in.accept("constraint");
     boolean ifExists = ifExists();
     String name = in.name();
-    boolean cascade = !in.accept("restrict") && in.accept("cascade");
+    boolean cascade = in.cascade();
     return constraint
-        ? new TableAction.DropConstraint(name, ifExists)
+        ? new TableAction.DropConstraint(name, ifExists, cascade)
         : new TableAction.DropColumn(name, ifExists, cascade);
   }
 

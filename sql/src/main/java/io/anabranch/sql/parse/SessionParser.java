@@ -1,6 +1,7 @@
 package io.anabranch.sql.parse;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.SessionStatement;
 import io.anabranch.sql.syntax.SessionStatement.Begin;
 import io.anabranch.sql.syntax.SessionStatement.Commit;
@@ -15,6 +16,7 @@ import io.anabranch.sql.syntax.SessionStatement.RollbackTo;
 import io.anabranch.sql.syntax.SessionStatement.SetSetting;
 import io.anabranch.sql.syntax.SessionStatement.SetTransaction;
 import io.anabranch.sql.syntax.SessionStatement.Show;
+import java.util.List;
 import java.util.Locale;
 
 /** Reads transaction control and settings, each after its first word. */
@@ -69,7 +71,12 @@ final class SessionParser {
   }
 
   SessionStatement set() {
-    in.refuse("CONSTRAINTS", "TRANSACTION SNAPSHOT");
+    in.refuse("TRANSACTION SNAPSHOT");
+    if (in.accept("constraints")) {
+      List<RelationName> names = in.accept("all") ? List.of() : in.list(in::relation);
+      in.require(in.atAny("deferred", "immediate"));
+      return new SessionStatement.SetConstraints(names, in.next().is("deferred"));
+    }
     if (in.accept("session", "characteristics", "as", "transaction")) {
       return new SetTransaction(modes(), true);
     }

@@ -207,6 +207,11 @@ final class Tokens {
     return parenthesized(() -> list(item));
   }
 
+  /** Reads CASCADE or RESTRICT, if one is there, and returns whether it was CASCADE. */
+  boolean cascade() {
+    return !accept("restrict") && accept("cascade");
+  }
+
   /** Reads a list of names in parentheses, if there is one. */
   List<String> optionalNames() {
     return at("(") ? parenthesizedList(this::name) : List.of();

@@ -111,9 +111,7 @@ final class WriteParser {
         });
     in.refuse("RESTART IDENTITY");
     in.accept("continue", "identity");
-    // Nothing can refer to a table, so these two mean the same.
-    in.acceptAny("cascade", "restrict");
-    return new Write.Truncate(tables);
+    return new Write.Truncate(tables, in.cascade());
   }
 
   private Query.FromTable target() {

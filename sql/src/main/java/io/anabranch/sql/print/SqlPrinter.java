@@ -1,10 +1,12 @@
 package io.anabranch.sql.print;
 
 import com.google.common.collect.Streams;
+import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.Table;
@@ -39,9 +41,25 @@ public final class SqlPrinter {
                         .toList())),
             Stream.of(lines(schema.types().stream().map(SqlPrinter::createType).toList())),
             tables(schema).stream(),
+            Stream.of(lines(Reference.allOf(schema).stream().map(KeyPrinter::add).toList())),
             Stream.of(lines(comments)))
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining("\n"));
+  }
+
+  /** Returns the part of that script which creates one table, with its types and foreign keys. */
+  public static String table(Schema schema, Table table) {
+    return schema(
+            new Schema(
+                0,
+                List.of(table.withForeignKeys(List.of())),
+                EnumVersions.usedBy(table).distinct().toList(),
+                null,
+                null))
+        + lines(
+            table.foreignKeys().stream()
+                .map(key -> KeyPrinter.add(new Reference(table, key, schema.table(key.parent()))))
+                .toList());
   }
 
   public static String createType(EnumType type) {

@@ -1,6 +1,7 @@
 package io.anabranch.sql.syntax;
 
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.TablePlacement;
 import java.util.List;
@@ -64,7 +65,7 @@ public sealed interface Ddl extends Statement {
   record RenameSequence(RelationName name, boolean ifExists, String newName) implements Ddl {}
 
   /** DROP TABLE. */
-  record DropTable(List<RelationName> names, boolean ifExists) implements Ddl {}
+  record DropTable(List<RelationName> names, boolean ifExists, boolean cascade) implements Ddl {}
 
   /** ALTER TABLE. */
   record AlterTable(RelationName name, boolean ifExists, List<TableAction> actions)
@@ -83,7 +84,8 @@ public sealed interface Ddl extends Statement {
       implements Ddl {}
 
   /** DROP INDEX. */
-  record DropIndex(List<RelationName> names, boolean ifExists, boolean concurrently)
+  record DropIndex(
+      List<RelationName> names, boolean ifExists, boolean concurrently, boolean cascade)
       implements Ddl {}
 
   /** ALTER INDEX ... RENAME TO. */
@@ -151,4 +153,23 @@ public sealed interface Ddl extends Statement {
   /** CHECK, which is valid unless ALTER TABLE adds it as NOT VALID. */
   record CheckCondition(@Nullable String name, Term condition, boolean valid)
       implements Constraint {}
+
+  /**
+   * FOREIGN KEY, which is valid unless ALTER TABLE adds it as NOT VALID.
+   *
+   * @param referenced empty for the parent's primary key
+   */
+  record References(
+      @Nullable String name,
+      List<String> columns,
+      RelationName parent,
+      List<String> referenced,
+      List<String> setOnDelete,
+      ForeignKey.Options options,
+      boolean valid)
+      implements Constraint {
+    public References notValid() {
+      return new References(name, columns, parent, referenced, setOnDelete, options, false);
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package io.anabranch.sql.syntax;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A statement about the connection or its transaction. */
@@ -32,6 +33,9 @@ public sealed interface SessionStatement extends Statement {
    */
   record SetSetting(String name, @Nullable String value, boolean local)
       implements SessionStatement {}
+
+  /** SET CONSTRAINTS, of all when there are no names. */
+  record SetConstraints(List<RelationName> names, boolean deferred) implements SessionStatement {}
 
   /** RESET of a setting, or of all when there is no name. */
   record Reset(@Nullable String name) implements SessionStatement {}

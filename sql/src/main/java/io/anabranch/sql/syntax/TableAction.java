@@ -1,5 +1,6 @@
 package io.anabranch.sql.syntax;
 
+import io.anabranch.model.schema.ForeignKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,5 +48,8 @@ public sealed interface TableAction {
   record ValidateConstraint(String name) implements TableAction {}
 
   /** DROP CONSTRAINT. */
-  record DropConstraint(String name, boolean ifExists) implements TableAction {}
+  record DropConstraint(String name, boolean ifExists, boolean cascade) implements TableAction {}
+
+  /** ALTER CONSTRAINT. */
+  record AlterConstraint(String name, ForeignKey.Timing timing) implements TableAction {}
 }

@@ -47,7 +47,7 @@ public sealed interface Write extends Statement {
   record With(List<Query.Common> commons, OfTable write) implements Write {}
 
   /** TRUNCATE. */
-  record Truncate(List<RelationName> tables) implements Write {}
+  record Truncate(List<RelationName> tables, boolean cascade) implements Write {}
 
   /** What an INSERT inserts. */
   sealed interface Rows {}

@@ -53,8 +53,8 @@ class ParserTest {
           """
           CREATE VIEW v AS SELECT 1 | CREATE VIEW
           CREATE TEMP TABLE t (a int) | TEMP TABLE
-          CREATE TABLE t (a int REFERENCES u) | REFERENCES
-          ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES u | FOREIGN KEY
+          CREATE TABLE t (a int REFERENCES u MATCH PARTIAL) | MATCH PARTIAL
+          ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES u ON UPDATE SET NULL (a) | ON UPDATE
           CREATE TABLE t (a int PRIMARY KEY DEFERRABLE) | DEFERRABLE
           CREATE TABLE t (a int) WITH (toast_tuple_target = 70) | toast_tuple_target
           CREATE TABLE t (a text COLLATE "de_DE") | de_DE

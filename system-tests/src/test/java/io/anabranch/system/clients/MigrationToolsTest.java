@@ -17,7 +17,6 @@ import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -669,16 +668,13 @@ class MigrationToolsTest {
   }
 
   @Test
-  void foreignKeysAreRefusedByName() throws Exception {
+  void foreignKeysAcrossShardsAreRefusedByName() throws Exception {
     String child = "CREATE TABLE child (id int PRIMARY KEY, parent int";
     cluster.execute(PRODUCTION, "CREATE TABLE parent (id int PRIMARY KEY)");
-    Map.of(
-            child + " REFERENCES parent)",
-            "a foreign key",
-            child + ", FOREIGN KEY (parent) REFERENCES parent)",
-            "FOREIGN KEY")
-        .forEach((sql, words) ->
-            Sql.assertFails("0A000", words, () -> cluster.execute(PRODUCTION, sql)));
+    for (String key : List.of(" REFERENCES parent)", ", FOREIGN KEY (parent) REFERENCES parent)")) {
+      Sql.assertFails(
+          "0A000", "a foreign key across shards", () -> cluster.execute(PRODUCTION, child + key));
+    }
   }
 
   /** Gives the next tool an empty database, as Flyway and the comparison of schemas need. */

@@ -38,6 +38,7 @@ class StatementsMatchPostgresTest {
         "queries",
         "subqueries",
         "keys",
+        "foreign-keys",
         "writes",
         "transactions",
         "copy",
@@ -48,7 +49,9 @@ class StatementsMatchPostgresTest {
   void psqlPrintsTheSame(String script) throws Exception {
     URI production = cluster.url(TestCluster.PRODUCTION);
     // PostgreSQL has no placement for \d to show.
-    assertThat(transcript(production, script).replaceAll("Tablespace: \"sharded by \\w+\"\n", ""))
+    assertThat(
+            transcript(production, script)
+                .replaceAll("Tablespace: \"(sharded by \\w+|single shard)\"\n", ""))
         .isEqualTo(transcript(URI.create(postgres.url()), script));
   }
 

@@ -1,0 +1,91 @@
+package io.anabranch.gateway.plan;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.graph.Traverser;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.gateway.session.Work;
+import io.anabranch.model.schema.Cascades;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Reference;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.Write;
+import java.util.List;
+import java.util.Set;
+
+/** What a plan must know of foreign keys. The shards enforce them. */
+final class KeyActions {
+  private KeyActions() {}
+
+  /** Returns the tables that actions may write because of a statement. */
+  static Set<TableId> writtenAfter(Write.OfTable write, Table table, Schema schema) {
+    return switch (write) {
+      case Write.Delete _ -> Cascades.ofDelete(schema, table.id());
+      case Write.Update update ->
+          Cascades.ofUpdate(schema, table, ids(table, update.assignments()));
+      case Write.Insert insert ->
+          insert.onConflict() == null
+              ? Set.of()
+              : Cascades.ofUpdate(schema, table, ids(table, insert.onConflict().assignments()));
+    };
+  }
+
+  private static List<ColumnId> ids(Table table, List<Write.Assignment> assignments) {
+    return assignments.stream()
+        .flatMap(set -> table.findColumn(set.column()).stream())
+        .map(Column::id)
+        .toList();
+  }
+
+  /**
+   * Refuses a write that may set off actions among the rows of new tables, which are on the
+   * gateway.
+   */
+  static void requireNoneOnNewTable(Write.OfTable write, Work work) {
+    if (!(write instanceof Write.Insert)) {
+      Schema schema = work.visibleSchema();
+      if (!writtenAfter(write, Planner.table(schema, write.table().name()), schema).isEmpty()) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "an action of a foreign key on a table that its transaction creates is not supported",
+            null,
+            "Commit the DDL first.");
+      }
+    }
+  }
+
+  /** Returns the tables that a TRUNCATE empties, with children before their parents. */
+  static List<RelationName> truncatedBy(Write.Truncate truncate, Planning planning) {
+    List<Reference> references = Reference.allOf(planning.schema());
+    List<RelationName> named =
+        truncate.tables().stream()
+            .map(name ->
+                RelationName.of(planning.findNewTable(name).orElseGet(() -> planning.table(name))))
+            .toList();
+    return ImmutableList.copyOf(
+        Traverser.<RelationName>forGraph(parent ->
+                references.stream()
+                    .filter(reference ->
+                        parent.standsFor(reference.parent())
+                            && planning.findNewTable(parent).isEmpty())
+                    .map(reference -> {
+                      RelationName child = RelationName.of(reference.child());
+                      if (!truncate.cascade() && !named.contains(child)) {
+                        throw new SqlException(
+                            SqlState.FEATURE_NOT_SUPPORTED,
+                            "cannot truncate a table referenced in a foreign key constraint",
+                            "Table \"%s\" references \"%s\"."
+                                .formatted(child.name(), parent.name()),
+                            "Truncate table \"%s\" at the same time, or use TRUNCATE ... CASCADE."
+                                .formatted(child.name()));
+                      }
+                      return child;
+                    })
+                    .toList())
+            .depthFirstPostOrder(named));
+  }
+}

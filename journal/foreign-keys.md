@@ -1,0 +1,44 @@
+# Foreign keys
+
+## The problem
+
+Foreign keys blocked 694 statements of six public schemas, and a quarter of their migrations touch one. Everything else that a merge checks is a function of one row,
+and so a tree that the store keeps current. A key joins two tables. The options below were compared by reading the code, unless they have figures.
+
+## Enforcing
+
+A write leaves *duties*: a child wants a parent, or a parent has vacated a value. The shard does them in order at the end of the statement, under the [row locks](shared-row-locks.md).
+The hard part is that transactions here outlive leaders and swaps, and can be larger than memory.
+
+| option | why not |
+| --- | --- |
+| The gateway sends checks as queries | A round trip for each level, no lone write could commit by itself, and a stale gateway could commit an orphan |
+| Check each row as it is written | A child may come before its parent in one statement |
+| Lock a deferred key's parent at once, if it is there | Two transactions that insert a child and then lock its parent `FOR UPDATE` deadlock, as they do not in PostgreSQL. Django does just that |
+| Log the duties, stage them and translate them | Three new stored formats, and a swap that brings a new key would still need something else |
+| **Keep them in memory, and work them out again when in doubt** | Chosen |
+
+Every check follows from the net change of the transaction's rows. So a new leader, a swap, a list that grew past 4,096 and a rollback over `SET CONSTRAINTS` all do one thing:
+they mark the key as unlisted, and one pass over the writes checks it. The committer logs nothing while a duty is left, whatever the gateway did.
+Actions cannot be worked out again, since a new primary key looks like a delete. They never outlast their statement, and a swap or a failover inside one gives `40001`.
+
+Deferred checks may wait for locks, so they are a step of their own before any shard votes. That costs a round trip.
+
+## Adding a key under writes
+
+| option | why not |
+| --- | --- |
+| A tree with two sources | Every tree has one, and the builder, verification and reverts rest on that |
+| Enforce first as `NOT VALID`, then validate | Two swaps, and a merge that ends blocked has already refused production's writes |
+| A branch's slow search: a snapshot, with every later commit checked | One doubtful commit starts it over. An application that inserts a child just before its parent would never let a large table finish, and hot rows are not passed on meanwhile |
+| **Read once, and let each commit leave suspects** | Chosen |
+
+A suspect is a child's key or a vacated value, and is judged off the loop once its commit is applied. Because any later change makes a new suspect, the reading needs no single snapshot,
+and may remember the parents that it has seen. Only in the moments of an attempt are commits judged before they are logged.
+
+## Wrong guesses
+
+- That holding a parent's lock means that all its children are in the index. A commit passes its rows on when it is proposed, so one that updates a parent and inserts a child frees the parent early.
+  The search now waits for such a commit. The attempt's check had the same hole, since it listed nothing for a child whose parent the same commit wrote.
+- That a search for children could take a new snapshot for each slice. An update of an index's later column, or of the primary key, moves a child behind the cursor.
+- That only transactions on altered tables meet a new key. The parent is not altered.

@@ -1,0 +1,74 @@
+package io.anabranch.model.schema;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import io.anabranch.model.expr.Exprs;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Finds the tables that the actions of foreign keys may write, after a write of one table. */
+public final class Cascades {
+  private final List<Reference> references;
+  private final Set<TableId> deletedFrom = new HashSet<>();
+  private final Set<ColumnId> updated = new HashSet<>();
+  private final Set<TableId> written = new HashSet<>();
+
+  private Cascades(Schema schema) {
+    this.references = Reference.allOf(schema);
+  }
+
+  public static Set<TableId> ofDelete(Schema schema, TableId table) {
+    var cascades = new Cascades(schema);
+    cascades.deletedFrom.add(table);
+    return cascades.spread();
+  }
+
+  public static Set<TableId> ofUpdate(Schema schema, Table table, List<ColumnId> assigned) {
+    var cascades = new Cascades(schema);
+    cascades.update(table, assigned);
+    return cascades.spread();
+  }
+
+  public static Set<TableId> ofAnyWrite(Schema schema, TableId id) {
+    Table table = schema.table(id);
+    return Sets.union(
+        ofDelete(schema, id),
+        ofUpdate(schema, table, Lists.transform(table.columns(), Column::id)));
+  }
+
+  private Set<TableId> spread() {
+    for (int known = 0; known < deletedFrom.size() + updated.size(); ) {
+      known = deletedFrom.size() + updated.size();
+      references.forEach(this::follow);
+    }
+    return written;
+  }
+
+  private void follow(Reference reference) {
+    ForeignKey key = reference.key();
+    boolean onDelete = key.options().onDelete().writes() && deletedFrom.contains(key.parent());
+    boolean onUpdate =
+        key.options().onUpdate().writes() && !Collections.disjoint(updated, key.referenced());
+    boolean deletes = onDelete && key.options().onDelete() == ForeignKey.Action.CASCADE;
+    if (onDelete || onUpdate) {
+      written.add(reference.child().id());
+    }
+    if (deletes) {
+      deletedFrom.add(reference.child().id());
+    }
+    if (onUpdate || (onDelete && !deletes)) {
+      update(reference.child(), key.columns());
+    }
+  }
+
+  private void update(Table table, List<ColumnId> columns) {
+    updated.addAll(columns);
+    table.columns().stream()
+        .filter(column ->
+            column.generated() != null
+                && !Collections.disjoint(Exprs.columns(column.generated()), columns))
+        .forEach(column -> updated.add(column.id()));
+  }
+}

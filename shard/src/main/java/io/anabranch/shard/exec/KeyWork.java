@@ -1,0 +1,281 @@
+package io.anabranch.shard.exec;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.model.row.LockMode;
+import io.anabranch.model.schema.ForeignKey;
+import io.anabranch.model.schema.Reference;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.sql.Deferral;
+import io.anabranch.shard.keys.Duties;
+import io.anabranch.shard.keys.Duty;
+import io.anabranch.shard.keys.Link;
+import io.anabranch.shard.query.MemoryAccount;
+import io.anabranch.shard.state.LockKey;
+import io.anabranch.shard.txn.CrossedSwaps;
+import io.anabranch.shard.txn.LockTable;
+import io.anabranch.shard.txn.ShardTransaction;
+import io.anabranch.shard.txn.TableAccess;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Does a transaction's {@link Duties} within one step, in the order in which they arose.
+ *
+ * <p>Whoever makes a row want a parent locks that parent's keys, and whoever takes a value from a
+ * parent must first have those keys alone. So no child can come while its parent goes.
+ */
+final class KeyWork implements AutoCloseable {
+  /** Unlisted keys get so many duties at a time, which then share each search for children. */
+  private static final int MOST_WORKED_OUT = 8192;
+
+  private enum Phase {
+    /**
+     * The statement may write more. A check that fails is put off, as is an action on its table.
+     */
+    EARLY,
+    ENDING,
+    /** The checks that were put off. */
+    LISTED,
+    UNLISTED
+  }
+
+  private final RunningStep step;
+  private final ShardTransaction transaction;
+  private final Duties duties;
+  private final Deferral deferral;
+  private final KeyTables tables;
+  private final Map<Long, OwnChildren> ownChildren = new HashMap<>();
+
+  /**
+   * The keys for which this turn has looked for prepared transactions that may lack their locks.
+   */
+  private final Set<Long> cleared = new HashSet<>();
+
+  private Phase phase = Phase.EARLY;
+  private Runnable then = () -> {};
+  private List<Reference> unlisted = List.of();
+  private @Nullable WrittenRows writtenRows;
+  private boolean workingOut;
+  private @Nullable ChildSearch search;
+  private @Nullable CompletableFuture<Void> pause;
+  private @Nullable Duty secondTry;
+
+  KeyWork(RunningStep step, Deferral deferral) {
+    this.step = step;
+    this.transaction = step.transaction;
+    this.duties = transaction.duties();
+    this.deferral = deferral;
+    this.tables = new KeyTables(step);
+  }
+
+  void run(boolean ends, Runnable next) {
+    phase = ends ? Phase.ENDING : Phase.EARLY;
+    then = next;
+    if (ends) {
+      duties.takeUpActions(transaction.step());
+    }
+    turn();
+  }
+
+  List<TableId> writtenTables() {
+    return tables.written();
+  }
+
+  @Override
+  public void close() {
+    if (search != null) {
+      search.close();
+      search = null;
+    }
+  }
+
+  private void turn() {
+    tables.refresh();
+    cleared.clear();
+    pause = transaction.staging().moving();
+    long start = step.term.nanos();
+    for (int items = 0; pause == null; items++) {
+      if (step.isTurnOver(items, start)) {
+        step.term.later(() -> step.guarded(this::turn));
+        return;
+      }
+      int locks = transaction.locks().size();
+      try {
+        if (!advance()) {
+          break;
+        }
+      } catch (LockTable.Busy busy) {
+        if (busy.key().kind() == LockKey.Kind.ROW_KEYS) {
+          // Those who share the keys must be able to update the row while this waits for them.
+          step.transactions.locks().releaseLatest(transaction, locks);
+        }
+        step.awaitLock(busy.key(), this::turn);
+        return;
+      }
+      if (pause == null) {
+        pause = step.transactions.stager().moveIfDue(transaction);
+      }
+    }
+    CompletableFuture<Void> awaited = pause;
+    pause = null;
+    if (awaited == null) {
+      then.run();
+    } else {
+      step.after(awaited, _ -> turn());
+    }
+  }
+
+  private void pauseUntil(CompletableFuture<Void> event) {
+    pause = event.state() == Future.State.SUCCESS ? null : event;
+  }
+
+  private CompletableFuture<Void> awaitPrepared(Predicate<ShardTransaction> which) {
+    return step.transactions.prepared().awaitAll(transaction.database(), which);
+  }
+
+  /** Does one small thing. Returns false if there is nothing left to do. */
+  private boolean advance() {
+    Duty duty = duties.peek();
+    if (search != null) {
+      visitNext(search);
+    } else if (writtenRows != null && (duty == null || workingOut)) {
+      writtenRows = writtenRows.queueSome() ? writtenRows : null;
+      workingOut = duties.queued() < MOST_WORKED_OUT;
+    } else if (duty != null) {
+      begin(duty);
+    } else {
+      return nextPhase();
+    }
+    return true;
+  }
+
+  private boolean nextPhase() {
+    if (phase == Phase.ENDING) {
+      phase = Phase.LISTED;
+      duties.takeUpActions(transaction.step());
+      unlisted = duties.takeUpChecks(transaction.step(), deferral);
+      return true;
+    }
+    if (phase == Phase.LISTED && !unlisted.isEmpty()) {
+      phase = Phase.UNLISTED;
+      writtenRows =
+          new WrittenRows(
+              step, unlisted.stream().flatMap(key -> tables.link(key).stream()).toList());
+      return true;
+    }
+    if (phase != Phase.EARLY) {
+      duties.statementEnded();
+    }
+    return false;
+  }
+
+  private void begin(Duty duty) {
+    Link link = tables.link(duty.reference()).orElse(null);
+    if (link != null && cleared.add(link.key().id())) {
+      pauseUntil(
+          awaitPrepared(
+              other -> other.isCarriedOver() && link.reference().joins(other.tables()::contains)));
+    } else if (link == null) {
+      duties.pop();
+    } else if (duty.acts()
+        ? phase == Phase.EARLY && tables.access(link.parent()).rules().links().actsOnItself()
+        : duty.isCheck() && deferral.defers(link.key())) {
+      duties.pop();
+      duties.putOff(duty);
+    } else if (duty instanceof Duty.Vacated vacated) {
+      findChildren(link, vacated);
+    } else {
+      findParent(link, duty);
+    }
+  }
+
+  private void findParent(Link link, Duty duty) {
+    Bytes value = link.wantedBy(tables.access(link.child()).current(duty.row()));
+    if (value == null || tables.lockParent(link, value)) {
+      duties.pop();
+    } else if (duty.equals(secondTry)) {
+      duties.pop();
+      fail(duty, phase == Phase.EARLY, () -> link.noParent(value));
+    } else {
+      // The commit that brings the parent may be visible on another shard already.
+      secondTry = duty;
+      pauseUntil(awaitPrepared(other -> other.tables().contains(link.parent())));
+    }
+  }
+
+  private void findChildren(Link link, Duty.Vacated duty) {
+    if (phase == Phase.UNLISTED) {
+      // The write may be from before the swap that made these columns a unique key.
+      tables.access(link.parent()).lockRow(duty.row(), LockMode.UPDATE);
+    }
+    if (transaction.takeSawUnapplied()) {
+      // The parent's last writer has passed it on, and no index shows its new children yet.
+      pauseUntil(step.term.settled());
+      return;
+    }
+    duties.pop();
+    search =
+        ChildSearch.start(
+            step,
+            tables,
+            ownChildren.computeIfAbsent(link.key().id(), _ -> new OwnChildren()),
+            link,
+            duty);
+  }
+
+  private void visitNext(ChildSearch children) {
+    Bytes key = children.peek();
+    if (key != null) {
+      MemoryAccount.LARGE_ROWS.run(() -> visit(children, key));
+      children.pop();
+      return;
+    }
+    pause = children.more(step.term);
+    if (pause == null) {
+      close();
+    }
+  }
+
+  /** Returns whether the row is still one of the children. */
+  private boolean visit(ChildSearch children, Bytes key) {
+    Link link = children.link();
+    TableAccess table = tables.access(link.child());
+    Bytes row = table.current(key);
+    Duty.Vacated duty = row == null ? null : children.dutyFor(row);
+    if (row == null || duty == null) {
+      return false;
+    }
+    if (duty.acts()) {
+      tables.act(link, duty, key, row);
+      return true;
+    }
+    if (duty.action() == ForeignKey.Action.RESTRICT || !tables.lockParent(link, duty.value())) {
+      // This waits for a transaction that is deleting the child.
+      table.lockRow(key, LockMode.KEY_SHARE);
+      fail(
+          duty,
+          phase == Phase.EARLY || (phase == Phase.ENDING && children.isBatched()),
+          () -> link.stillReferenced(duty.value()));
+    }
+    children.drop(duty);
+    return true;
+  }
+
+  private void fail(Duty duty, boolean mayYetPass, Supplier<SqlException> violation) {
+    if (!mayYetPass) {
+      throw phase == Phase.UNLISTED && duties.isOvertaken(duty.key())
+          ? CrossedSwaps.doesNotFit(violation.get().getMessage())
+          : violation.get();
+    }
+    duties.putOff(duty);
+  }
+}
