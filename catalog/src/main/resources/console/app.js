@@ -3,6 +3,7 @@
 import { get, session } from "./api.js";
 import { h, render } from "./dom.js";
 import { sampleLatency } from "./latency.js";
+import { backupPage, nodesInTrouble, sessionsPage } from "./operations.js";
 import { auditPage, branchPage, branchesPage, clusterPage, mergesPage } from "./pages.js";
 import { card, code, note, quiet } from "./widgets.js";
 
@@ -14,6 +15,8 @@ const SECTIONS = {
   },
   merges: { title: "Merges", page: mergesPage },
   cluster: { title: "Cluster", page: clusterPage },
+  sessions: { title: "Sessions", page: sessionsPage },
+  backup: { title: "Backup", page: backupPage, role: "administrator" },
   audit: { title: "Audit", page: auditPage, role: "administrator" },
 };
 const show = (id, children) => render(document.getElementById(id), children);
@@ -33,18 +36,27 @@ async function act(command) {
   acting = true;
   document.querySelectorAll("#page button").forEach((button) => (button.disabled = true));
   const ending = session.ending();
-  commandError = await command().then(
-    () => null,
-    (problem) => (ending.aborted ? null : problem.message),
-  );
+  commandError = null;
+  await command().catch((problem) => (commandError = ending.aborted ? null : problem.message));
   acting = false;
   statesAtError = null;
   await refresh();
 }
 
-/** An error is about the states that the page showed just after it, and goes when they change. */
+/** Shows the failure of a long operation, which leaves the buttons free meanwhile. */
+function watch(operation) {
+  const ending = session.ending();
+  operation.catch((problem) => {
+    if (ending.aborted) return;
+    commandError = problem.message;
+    statesAtError = null;
+    refresh();
+  });
+}
+
+/** An error is about the merge's state just after it, and goes when that changes. */
 function forgetOutdatedError() {
-  const states = [...document.querySelectorAll("#page .badge:not(#latency *)")].map((badge) => badge.textContent);
+  const states = [...document.querySelectorAll("#merge .badge:not(#latency *)")].map((badge) => badge.textContent);
   statesAtError ??= states.join();
   if (statesAtError !== states.join()) commandError = null;
 }
@@ -87,6 +99,7 @@ function showSignIn() {
     " prints.",
   ]);
   show("nav", []);
+  show("health", []);
   show("account", []);
   show("alert", commandError && note("bad", commandError));
   document
@@ -117,8 +130,8 @@ async function load(section, name) {
     if (section === "cluster") identified.catch(() => {});
     else await identified;
     sampleLatency().catch(() => {});
-    const context = { me: user?.name, may, act, busy: () => acting };
-    return { content: await SECTIONS[section].page(context, decodeURIComponent(name)) };
+    const context = { me: user?.name, may, act, watch, busy: () => acting };
+    return { content: await SECTIONS[section].page(context, name) };
   } catch (problem) {
     return { problem };
   }
@@ -142,6 +155,7 @@ async function refresh() {
     return signOut();
   }
   showFrame(section);
+  show("health", section !== "cluster" && nodesInTrouble());
   const replaced = !problem || ["not_found", "forbidden"].includes(problem.kind);
   if (replaced) show("page", content);
   forgetOutdatedError();

@@ -19,8 +19,11 @@ const reviewed = new Map();
 /** The newer revision that the reviewer was asked to read, which may be outdated in its turn. */
 const toRead = new Map();
 
+/** The fills last typed for each merge's revert, which a refusal must not lose. */
+const typedFills = new Map();
+
 /** The safe answer has the focus, so that a second press of Enter changes nothing. */
-function confirmed(...question) {
+export function confirmed(...question) {
   const answer = (value, label, attributes) => h("button", { value, ...attributes }, label);
   const dialog = h(
     "dialog",
@@ -67,11 +70,13 @@ async function requestMerge(name) {
 }
 
 /** Asks how to revert, and shows the rows that block it. */
-async function revertMerge(name, merge) {
+async function revertMerge(name, merge, watch) {
   const fills = h("textarea", { name: "fill", rows: 2, placeholder: "column = expression" });
+  fills.value = typedFills.get(merge.id) ?? "";
   const discard = h("input", { type: "checkbox", name: "discard" });
   const agreed = await confirmed(
     h("p", {}, `Revert the merge of ${name}? Production gets its old schema back, and keeps the writes made since.`),
+    h("h3", {}, "This is undone"),
     about(merge),
     merge.migration_tables.map((table) =>
       note("warn", `Once recorded, its migrations stay listed as run in production's ${table}. Delete them there.`),
@@ -80,38 +85,45 @@ async function revertMerge(name, merge) {
     h("label", {}, discard, " Discard what was written to added columns and tables"),
   );
   if (!agreed) return;
+  typedFills.set(merge.id, fills.value);
   const fill = fills.value.split("\n").filter((line) => line.trim());
-  try {
-    const body = { id: merge.id, fill, discard_new_data: discard.checked };
-    await follow(await post(["branches", name, "merge", "revert"], body));
-  } catch (problem) {
-    const rows = (problem.misfits ?? [])
-      .slice(0, NAMED_ROWS)
-      .map(({ table, key, reason }) => `\n${table}${hasKey(key) ? ` ${JSON.stringify(key)}` : ""}: ${reason}`);
-    throw new Error(problem.message + rows.join(""));
-  }
+  const body = { id: merge.id, fill, discard_new_data: discard.checked };
+  watch(follow(await post(["branches", name, "merge", "revert"], body)).catch(explainRevert));
+}
+
+function explainRevert(problem) {
+  const rows = (problem.misfits ?? [])
+    .slice(0, NAMED_ROWS)
+    .map(({ table, key, reason }) => `\n${table}${hasKey(key) ? ` ${JSON.stringify(key)}` : ""}: ${reason}`);
+  const message = problem.message
+    .replace("with --fill 'column = expression'", "under “Values for dropped columns”")
+    .replace("use --discard-new-data", "tick “Discard what was written”");
+  throw new Error(message + rows.join(""));
 }
 
 export const hasEnded = (merge) => !merge || ENDED.includes(merge.state);
 
-async function finishMerge(name, merge) {
+async function finishMerge(name, merge, watch) {
   const question = `Finish the merge of ${name}? It can then never be reverted, and what it dropped is gone.`;
   if (await confirmed(h("p", {}, question), about(merge))) {
-    await follow(await post(["branches", name, "merge", "finish"], { id: merge.id }));
+    watch(follow(await post(["branches", name, "merge", "finish"], { id: merge.id })));
   }
 }
 
 /** The label is an attribute too, so that the next command never inherits this one's focus. */
-function command(label, onclick, kind, busy) {
+export function command(label, run, kind, busy) {
+  // The second click of a double click may land on the button that has replaced the first.
+  const onclick = (event) => event.detail > 1 || run();
   return h("button", { class: kind, name: label, disabled: busy() ? "" : undefined, onclick }, label);
 }
 
 /** The buttons of a merge that can still be reverted. In a list, they give its number. */
-export function revertOrFinish(name, merge, { act, busy }, suffix = "") {
+export function revertOrFinish(name, merge, { act, watch, busy }, suffix = "") {
+  if (merge.closing) return null;
   return (
     merge.revertible_until && [
-      command(`Revert${suffix}`, () => act(() => revertMerge(name, merge)), undefined, busy),
-      command(`Finish${suffix}`, () => act(() => finishMerge(name, merge)), undefined, busy),
+      command(`Revert${suffix}`, () => act(() => revertMerge(name, merge, watch)), undefined, busy),
+      command(`Finish${suffix}`, () => act(() => finishMerge(name, merge, watch)), undefined, busy),
     ]
   );
 }

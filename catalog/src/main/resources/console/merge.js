@@ -6,6 +6,7 @@ import { latencyPanel } from "./latency.js";
 import {
   badge,
   bytes,
+  closingNote,
   count,
   counted,
   figures,
@@ -51,7 +52,15 @@ function outlook({ slowest_shard: slowest, seconds_left: seconds }) {
   return note("busy", `Shard ${slowest.shard} is the slowest, at ${done}%. It waits for ${slowest.waits_for}.${left}`);
 }
 
-const blockingRows = (merge) => merge.shards.reduce((sum, shard) => sum + shard.misfit_rows, 0);
+function obstacles({ state, problem, misfits, misfit_rows: rows }) {
+  if (!problem) {
+    return rows > 0 && [note("warn", `${count(rows)} rows of production would block it.`), misfits.length > 0 && misfitTable(misfits, rows)];
+  }
+  if (state === "blocked" && problem.misfits.length > 0 && rows === 0) {
+    return note("good", "The rows that blocked it have been fixed. It can be applied again.");
+  }
+  return [note("bad", problem.message), problem.misfits.length > 0 && misfitTable(problem.misfits, rows)];
+}
 
 export function mergeCard(name, merge, diff, context) {
   const actions = h("div", { class: "row push" }, commands(name, merge, diff, context));
@@ -60,7 +69,7 @@ export function mergeCard(name, merge, diff, context) {
     "div",
     { class: "row" },
     h("h2", {}, "Merge"),
-    merge && badge(conflicts ? "conflicts" : merge.state),
+    merge && badge(conflicts ? "conflicts" : merge.closing?.reverts ? "reverting" : merge.state),
     actions,
   );
   const body = merge
@@ -73,12 +82,9 @@ export function mergeCard(name, merge, diff, context) {
           quiet(`It can be reverted until ${new Date(merge.revertible_until).toLocaleString()}.`),
         merge.slowest_shard && outlook(merge),
         merge.stalled && note("bad", merge.stalled),
-        merge.misfit_rows > 0 && [
-          note("warn", `${count(merge.misfit_rows)} rows of production would block it.`),
-          misfitTable(merge.misfits, merge.misfit_rows),
-        ],
-        merge.problem && note("bad", merge.problem.message),
-        merge.problem?.misfits.length > 0 && misfitTable(merge.problem.misfits, blockingRows(merge)),
+        closingNote(merge),
+        merge.building_ahead && quiet("Production builds it during the review. Nothing changes there until it is applied."),
+        obstacles(merge),
         merge.warnings
           .filter((warning) => !diff.warnings.includes(warning))
           .map((warning) => note("warn", warning)),

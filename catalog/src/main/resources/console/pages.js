@@ -6,10 +6,12 @@ import { diffCard } from "./diff.js";
 import { h } from "./dom.js";
 import { latencyPanel } from "./latency.js";
 import { mergeCard } from "./merge.js";
+import { movesCard, upgradeCard } from "./operations.js";
 import {
   badge,
   branchLink,
   card,
+  closingNote,
   code,
   count,
   counted,
@@ -91,7 +93,7 @@ export async function mergesPage(context) {
   const { merges } = await get("merges");
   const columns = [
     ["Branch", (merge) => branchLink(merge.branch)],
-    ["State", (merge) => badge(merge.conflicts ? "conflicts" : merge.state)],
+    ["State", (merge) => [badge(merge.conflicts ? "conflicts" : merge.closing?.reverts ? "reverting" : merge.state), closingNote(merge)]],
     ["Changes", (merge) => merge.changes.map((change) => h("div", {}, code(change.sql)))],
     ["Requested by", (merge) => merge.requested_by],
     ["Approved by", (merge) => merge.approved_by],
@@ -101,7 +103,7 @@ export async function mergesPage(context) {
       "Still revertible",
       (merge) =>
         merge.revertible_until &&
-        (context.may("approver") || merge.requested_by === context.me
+        (context.may("approver") || [merge.requested_by, merge.owner].includes(context.me)
           ? h("div", { class: "row" }, revertOrFinish(merge.branch, merge, context, ` ${merge.id}`))
           : "yes"),
     ],
@@ -135,7 +137,7 @@ export async function clusterPage() {
   const health = figures({
     "Nodes up": `${nodes.filter((node) => node.up).length} of ${nodes.length}`,
   });
-  return [card("Cluster", health, latencyPanel()), clusters];
+  return [card("Cluster", health, latencyPanel()), movesCard(), upgradeCard(), clusters];
 }
 
 export async function auditPage() {

@@ -3,8 +3,8 @@
 import { h } from "./dom.js";
 
 const TONES = {
-  good: ["live", "merged", "approved", "up"],
-  busy: ["seeding", "queued", "building", "verifying", "swapping", "ready"],
+  good: ["live", "merged", "approved", "up", "running"],
+  busy: ["seeding", "queued", "building", "verifying", "swapping", "ready", "reverting"],
   warn: ["paused", "needs_rebase", "requested"],
   bad: ["blocked", "conflicts", "refused", "down"],
 };
@@ -12,6 +12,13 @@ const TONES = {
 export function badge(state) {
   const tone = Object.keys(TONES).find((name) => TONES[name].includes(state)) ?? "";
   return h("span", { class: `badge ${tone}` }, state.replace("_", " "));
+}
+
+/** Says what a revert or a finish that is under way does, or waits for. */
+export function closingNote({ closing }) {
+  if (!closing) return null;
+  const rows = closing.total > 0 ? `, ${count(closing.done)} of ${count(closing.total)} rows` : "";
+  return note("busy", `It is ${closing.reverts ? "reverting" : "finishing"}: ${closing.activity}${rows}`);
 }
 
 export function card(title, ...children) {

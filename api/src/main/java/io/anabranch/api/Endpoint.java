@@ -121,6 +121,9 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
   public static final Endpoint<Empty, UpgradeStatus> UPGRADE = get("/upgrade", UpgradeStatus.class);
   public static final Endpoint<Empty, UpgradeStatus> UPGRADE_FINISH =
       post("/upgrade/finish", UpgradeStatus.class);
+  public static final Endpoint<Empty, Sessions> SESSIONS = get("/sessions", Sessions.class);
+  public static final Endpoint<Sessions.Stop, Sessions> SESSION_STOP =
+      new Endpoint<>(Method.POST, "/sessions/stop", Sessions.Stop.class, Sessions.class);
   public static final Endpoint<Empty, MoveList> MOVES = get("/config/moves", MoveList.class);
   public static final Endpoint<MoveList.Apply, MoveList> CONFIG_APPLY =
       new Endpoint<>(Method.POST, "/config/apply", MoveList.Apply.class, MoveList.class);

@@ -25,5 +25,7 @@ public record MergeHistory(List<Entry> merges) {
       @Nullable String revertibleUntil,
       List<String> migrationTables,
       boolean recorded,
-      boolean conflicts) {}
+      boolean conflicts,
+      @Nullable String owner,
+      MergeStatus.@Nullable Closing closing) {}
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *     progress
  * @param slowestShard the shard that will be ready last; null if none is building or verifying
  * @param revertibleUntil the earliest end of the chance to revert it; null if there is no chance
+ * @param buildingAhead whether production is building it, or has built it, before it is applied
  */
 public record MergeStatus(
     State state,
@@ -50,7 +51,13 @@ public record MergeStatus(
     @Nullable String stalled,
     @Nullable Double secondsLeft,
     @Nullable SlowestShard slowestShard,
-    @Nullable String revertibleUntil) {
+    @Nullable String revertibleUntil,
+    boolean buildingAhead,
+    @Nullable Closing closing) {
+
+  /** A revert, or else a finish, that is under way, with what it does or waits for and its rows. */
+  public record Closing(boolean reverts, String activity, long done, long total) {}
+
   /** The states of a merge. */
   public enum State {
     @WireTag(0x0fc164)

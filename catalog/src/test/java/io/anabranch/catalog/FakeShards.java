@@ -96,6 +96,10 @@ final class FakeShards {
         .anyMatch(Change::isPending);
   }
 
+  synchronized long switchCount() {
+    return shards.stream().flatMap(shard -> shard.switches.keySet().stream()).distinct().count();
+  }
+
   synchronized long pausedShards() {
     return shards.stream()
         .filter(shard ->

@@ -134,7 +134,8 @@ final class Reports {
         + Words.expectedTime(estimate.expectedSeconds())
         + "\n"
         + rows(merge)
-        + standing(merge);
+        + standing(merge)
+        + headStart(merge);
   }
 
   static String migrationReminder(MergeStatus merge) {
@@ -164,6 +165,10 @@ final class Reports {
     return underReview
         ? changes(merge.changes(), merge.warnings()) + rows(merge) + standing(merge)
         : standing(merge);
+  }
+
+  private static String headStart(MergeStatus merge) {
+    return merge.buildingAhead() ? "\nProduction builds it during the review." : "";
   }
 
   static String historyAfterRevert(MergeHistory.Entry merge) {

@@ -125,6 +125,14 @@ final class Browser implements AutoCloseable {
                 .click());
   }
 
+  /** Sends only the second click of a double click, as a button gets that has just appeared. */
+  void clickSecondOfTwo(String label) {
+    see("button[name='" + label + "']:enabled", label);
+    driver.executeScript(
+        "document.getElementsByName(arguments[0])[0].dispatchEvent(new MouseEvent('click', {detail: 2}))",
+        label);
+  }
+
   void pressEnterTwice(String label) {
     patiently()
         .untilAsserted(() ->

@@ -121,7 +121,9 @@ class ConsoleTest {
     browser.click("Apply, postpone swap");
     browser.click("Confirm");
     browser.see("#merge .badge", "blocked");
+    assertThat(browser.text("#merge")).doesNotContain("would block it", "are shown");
     cluster.execute(PRODUCTION, "UPDATE drafts SET body = 'text'");
+    browser.see("#merge", "have been fixed");
     browser.click("Apply again");
     browser.click("Confirm");
     browser.see("#merge .badge", "ready");
@@ -145,6 +147,7 @@ class ConsoleTest {
     browser.see("#merge", "Waiting for ahead");
     browser.click("Pause");
     browser.see("#merge .badge", "paused");
+    browser.clickSecondOfTwo("Resume");
     cluster.ok("merge", "swap", "ahead");
     assertThat(cluster.ok("merge", "status", "resting").get("state").asText()).isEqualTo("paused");
 

@@ -72,6 +72,7 @@ public final class Dispatcher {
       // A finish would fail, and on its way end the switch of a shard that is catching up.
       if (!staleness.productionIsOlder()) {
         windows.check();
+        term.update(HeadStarts::startDue);
       }
     }
   }
@@ -186,6 +187,8 @@ public final class Dispatcher {
         case Task.Follow _ -> new SchemaDriver(leader, guard, task).follow();
         case Task.Adopt adopt -> new SchemaDriver(leader, guard, task).adopt(adopt);
         case Task.CloseWindow close -> new RevertDriver(leader, guard, task, close).run();
+        case Task.BuildAhead ahead ->
+            new HeadStartDriver(leader, guard, task, ahead.mergeId()).run();
         case Task.RunMerge(long mergeId) -> new MergeDriver(leader, guard, task, mergeId).run();
       }
     } catch (Stopped stopped) {

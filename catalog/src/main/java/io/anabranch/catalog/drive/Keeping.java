@@ -54,8 +54,14 @@ final class Keeping {
     }
     KeptMerge kept = KeptMerge.of(change, draft::nextNumber, now(draft), seed);
     draft.put(window.with(kept));
+    return revertible(state, kept);
+  }
+
+  static SwitchPlan revertible(CatalogState state, KeptMerge kept) {
     return SwitchPlan.revertible(
-        version, stored(state, kept.change()), kept.revert(Map.of(), false));
+        state.production().current().version(),
+        stored(state, kept.change()),
+        kept.revert(Map.of(), false));
   }
 
   /**

@@ -65,9 +65,7 @@ final class MergeDriver implements SwitchDriver.Owner {
     }
     MergePlanner.Plan plan = MergePlanner.plan(leader, state, branch(state));
     SchemaChange change = plan.diff().forProduction();
-    leader.schemaLimit().require(state.schema(DatabaseId.PRODUCTION), change);
-    SchemaLimit.requireRoomInHistory(state);
-    leader.branchRoom().requireForProduction(state, change);
+    requireWithinLimits(leader, state, change);
     List<DatabaseId> apart = MigrationHistory.apartFrom(state, state.merge(mergeId), plan.diff());
     long seed = leader.scheduler().random().nextLong();
     awaitTurn(change);
@@ -85,11 +83,7 @@ final class MergeDriver implements SwitchDriver.Owner {
       }
       Merge merge = merge();
       Approvals.requireCovered(now, merge, diff);
-      draft.put(
-          merge
-              .with(plan.proposal())
-              .with(merge.migrations().withApart(apart))
-              .moved(State.BUILDING, merge.standing().postponeSwap()));
+      start(draft, merge, plan.proposal(), apart);
       if (change.isEmpty()) {
         complete(draft, diff, SwitchReport.NONE);
       } else {
@@ -101,16 +95,40 @@ final class MergeDriver implements SwitchDriver.Owner {
     });
   }
 
+  static void requireWithinLimits(Leader leader, CatalogState state, SchemaChange change) {
+    leader.schemaLimit().require(state.schema(DatabaseId.PRODUCTION), change);
+    SchemaLimit.requireRoomInHistory(state);
+    leader.branchRoom().requireForProduction(state, change);
+  }
+
+  static void start(Draft draft, Merge merge, Merge.Proposal proposal, List<DatabaseId> apart) {
+    draft.put(
+        merge
+            .with(proposal)
+            .with(merge.migrations().withApart(apart))
+            .moved(State.BUILDING, merge.standing().postponeSwap()));
+  }
+
+  /** The wait also ends if the merge inherits the switch of its head start. */
   private CatalogState awaitTurn(SchemaChange change) {
+    term.update(draft -> HeadStarts.makeWay(draft, task, change));
     CatalogState reached =
-        term.awaitUntil(state -> state.isCancelled(task) || mayPlan(state, change), PARKED_CHECK);
-    leader.checkCancelled(task);
+        term.awaitUntil(
+            state ->
+                state.isCancelled(task)
+                    || state.findSwitch(task).isPresent()
+                    || mayPlan(state, change),
+            PARKED_CHECK);
+    // A switch must be cancelled on the shards. A task that is cancelled inherits none.
+    if (reached.isCancelled(task) && reached.findSwitch(task).isEmpty()) {
+      throw new Stopped(Failure.CANCELLED);
+    }
     return reached;
   }
 
   private boolean mayPlan(CatalogState state, SchemaChange change) {
     return !wantsPause(state)
-        && !isBeingRebased(state)
+        && !isBeingRebased(state, state.merge(mergeId))
         && new ProductionQueue(state).mayPlan(task, change);
   }
 
@@ -118,13 +136,13 @@ final class MergeDriver implements SwitchDriver.Owner {
    * The merge calls off a rebase that nobody asked for, unless that has begun. It then waits, since
    * the change that it will hand to the branch must start from the rebased schema.
    */
-  private boolean isBeingRebased(CatalogState state) {
-    return state.queue(state.merge(mergeId).branch()).stream()
+  static boolean isBeingRebased(CatalogState state, Merge merge) {
+    return state.queue(merge.branch()).stream()
         .anyMatch(
             other -> other.command() instanceof Task.Follow && state.findSwitch(other).isPresent());
   }
 
-  private static boolean gives(MergeResult diff, SchemaChange change) {
+  static boolean gives(MergeResult diff, SchemaChange change) {
     // Lineages say how a change came about, not what it does, and a plan of 0.1.0 has none.
     return diff.isClean()
         && diff.forProduction().withoutLineages().equals(change.withoutLineages());

@@ -34,6 +34,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out what a merge would do to production as it is now, and refuses one that cannot succeed.
@@ -58,6 +59,11 @@ public final class MergePlanner {
 
   /** Returns the plan, or throws {@link Stopped} for a conflict or a lack of disk. */
   public static Plan plan(Leader leader, CatalogState state, Branch branch) {
+    return plan(leader, state, branch, 1);
+  }
+
+  /** Like that, but the disks must have room for so many times what the merge needs. */
+  static Plan plan(Leader leader, CatalogState state, Branch branch, int room) {
     MergeResult diff = state.diff(branch);
     if (!diff.isClean()) {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
@@ -76,7 +82,7 @@ public final class MergePlanner {
         costs.isEmpty()
             ? List.of()
             : leader.production().askAll(new SwitchRequests.Measure(DatabaseId.PRODUCTION, copies));
-    requireRoom(leader, sizes, costs);
+    requireRoom(leader, sizes, costs, room);
     double forecast =
         Math.max(
             modelledSeconds(leader, sizes, costs), rehearsedSeconds(leader, branch, sizes, costs));
@@ -84,12 +90,26 @@ public final class MergePlanner {
     double fixed = switchSeconds(state) * (costs.isEmpty() ? 1 : 2);
     return new Plan(
         diff,
-        new Merge.Proposal(
-            changesOf(diff),
-            Approvals.warnings(state, branch, diff),
+        proposal(
+            state,
+            branch,
+            diff,
             estimate(sizes, costs, fixed + forecast * correction(state)),
-            Rewrites.of(diff.forProduction()),
             new Merge.Timing(forecast, null)));
+  }
+
+  static Merge.Proposal proposal(
+      CatalogState state,
+      Branch branch,
+      MergeResult diff,
+      MergeStatus.Estimate estimate,
+      Merge.@Nullable Timing timing) {
+    return new Merge.Proposal(
+        changesOf(diff),
+        Approvals.warnings(state, branch, diff),
+        estimate,
+        Rewrites.of(diff.forProduction()),
+        timing);
   }
 
   private static MergeStatus.Estimate estimate(
@@ -233,7 +253,8 @@ public final class MergePlanner {
   }
 
   /** A leader reports its node's free space, which all the replicas on that node must share. */
-  private static void requireRoom(Leader leader, List<Sizes> sizes, Map<TableId, TableCost> costs) {
+  private static void requireRoom(
+      Leader leader, List<Sizes> sizes, Map<TableId, TableCost> costs, int times) {
     for (int shard = 0; shard < sizes.size(); shard++) {
       NodeId node = leader.production().leader(shard);
       long needed =
@@ -242,7 +263,7 @@ public final class MergePlanner {
               .mapToLong(other -> (long) sum(sizes.get(other), costs, TableCost::diskBytes))
               .sum();
       long free = sizes.get(shard).freeDiskBytes();
-      if (needed > free) {
+      if (needed * times > free) {
         throw new Stopped(
             new Failure(
                 Problem.Kind.REFUSED,

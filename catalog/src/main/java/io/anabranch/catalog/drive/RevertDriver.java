@@ -94,6 +94,7 @@ final class RevertDriver implements SwitchDriver.Owner {
         queue.mergeOf(other).ifPresent(RevertDriver::refuseBeside);
       }
     }
+    HeadStarts.makeWay(draft, task, plan.change());
     if (ahead.isEmpty()) {
       long id = draft.nextOrder();
       draft.put(task, new Switch(id, DatabaseId.PRODUCTION, queue.beside(id, plan), List.of()));

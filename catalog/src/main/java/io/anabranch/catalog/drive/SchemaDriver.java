@@ -224,6 +224,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     Set<TableId> mustBeEmpty = emptyTables(change);
     boolean planned =
         term.decide(draft -> {
+          HeadStarts.makeWay(draft, task, change);
           var queue = new ProductionQueue(draft.state());
           if (draft.state().production().current().version() != edited.fromVersion()
               || !queue.mayPlan(task, change)) {

@@ -149,7 +149,9 @@ final class SwitchDriver {
         term.update(draft -> draft.put(task, current().failed(stopped.failure())));
       }
     }
-    cancel(failure, owner);
+    cancelOnShards();
+    Failure cause = failure;
+    term.update(draft -> owner.cancelled(draft, task, cause));
   }
 
   private void swap(Owner owner) {
@@ -171,20 +173,11 @@ final class SwitchDriver {
   }
 
   private Built build(Owner owner) {
-    Switch change = current();
     while (true) {
       leader.checkCancelled(task);
       readyAtVersion = term.state().production().current().version();
       boolean pause = owner.wantsPause(term.state());
-      List<Progress> reports = unsent ? begin(change) : watch(pause ? 0 : Shards.POLL_MILLIS);
-      unsent = false;
-      if (any(reports, Phase.UNKNOWN)) {
-        reports = begin(change);
-      }
-      requireAlive(reports);
-      if (pause ? !all(reports, Phase.PAUSED) : any(reports, Phase.PAUSED)) {
-        reports = shards.askAll(new SwitchRequests.Pause(database, change.id(), pause));
-      }
+      List<Progress> reports = look(pause, pause ? 0 : Shards.POLL_MILLIS);
       SwitchReport report = show(reports);
       if (owner.isParked(term.state()) || any(reports, Phase.BUILDING)) {
         patience.renew();
@@ -204,6 +197,33 @@ final class SwitchDriver {
         missed(owner, "shard " + shard + " was committing a large transaction");
       }
     }
+  }
+
+  /** Makes sure that every shard builds, or has paused, and returns how far they are. */
+  private List<Progress> look(boolean pause, int waitMillis) {
+    Switch change = current();
+    List<Progress> reports = unsent ? begin(change) : watch(waitMillis);
+    unsent = false;
+    if (any(reports, Phase.UNKNOWN)) {
+      reports = begin(change);
+    }
+    requireAlive(reports);
+    boolean differs = pause ? !all(reports, Phase.PAUSED) : any(reports, Phase.PAUSED);
+    return differs
+        ? shards.askAll(new SwitchRequests.Pause(database, change.id(), pause))
+        : reports;
+  }
+
+  /** Looks once after the build of a switch that this task will never try to swap. */
+  void tend(boolean pause) {
+    show(look(pause, 0));
+  }
+
+  /** Cancels such a switch, and ends the task. */
+  void abandon(Failure failure) {
+    term.update(draft -> draft.put(task, current().failed(failure)));
+    cancelOnShards();
+    term.update(draft -> draft.fail(task, failure));
   }
 
   private static boolean isPutOff(Progress shard) {
@@ -353,7 +373,7 @@ final class SwitchDriver {
   }
 
   /** No attempt is open here, and each earlier one was aborted, so it cannot be too late. */
-  private void cancel(Failure failure, Owner owner) {
+  private void cancelOnShards() {
     var cancel = new SwitchRequests.Cancel(database, current().id());
     Failpoints.reach("catalog.switch.cancelling");
     if (shards.ask(SwitchRequests.DECISION_SHARD, cancel).phase() == Phase.SWAPPED) {
@@ -362,7 +382,6 @@ final class SwitchDriver {
     }
     shards.askAll(cancel);
     Failpoints.reach("catalog.switch.cancelled");
-    term.update(draft -> owner.cancelled(draft, task, failure));
   }
 
   private SwitchReport show(List<Progress> reports) {

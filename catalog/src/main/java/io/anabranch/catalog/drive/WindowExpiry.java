@@ -53,7 +53,9 @@ final class WindowExpiry {
   /** Returns whether no other task works on the window or its tables. */
   private static boolean isFree(CatalogState state, RevertWindow window) {
     return !state.isClosing(window)
-        && new ProductionQueue(state).mayPlan(finishing(window, 0), window.kept().change());
+        && new ProductionQueue(state)
+            .ahead(finishing(window, 0), window.kept().change())
+            .allMatch(ProductionQueue::isHeadStart);
   }
 
   private static Task finishing(RevertWindow window, long number) {

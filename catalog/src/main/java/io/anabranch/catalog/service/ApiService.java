@@ -80,6 +80,10 @@ public final class ApiService {
       routes.add(Endpoint.RECORDINGS, REVIEWERS, (_, name, _) -> recordings.show(name));
       routes.add(Endpoint.RECORDED, DEVELOPERS, recordings::recorded);
       addAccounts(routes, new Accounts(leader));
+      var sessions = new SessionCommands(term, nodes);
+      routes.add(Endpoint.SESSIONS, ANYONE, (caller, _, _) -> sessions.list(caller));
+      routes.add(
+          Endpoint.SESSION_STOP, ANYONE, (caller, _, request) -> sessions.stop(caller, request));
       var config = new ConfigCommands(term, layouts, healer);
       routes.add(Endpoint.MOVES, ANYONE, (_, _, _) -> config.moves());
       routes.add(

@@ -195,7 +195,11 @@ final class MergeReports {
                   revertibleUntil(state, merge),
                   migrationTables(merge),
                   merge.migrations().recordedAt() != null,
-                  conflicts(state, merge));
+                  conflicts(state, merge),
+                  Optional.ofNullable(state.branches().get(merge.branch()))
+                      .map(branch -> branch.created().user())
+                      .orElse(null),
+                  closing(state, merge));
             })
             .toList());
   }
@@ -208,7 +212,12 @@ final class MergeReports {
     Merge merge = current(state, stored);
     Branch branch = state.branch(merge.branch());
     Review.Rows rows = Objects.requireNonNullElse(merge.review().rows(), Review.Rows.NONE);
-    ProgressBoard.Activity live = leader.board().of(merge.taskId());
+    Optional<Task> headStart =
+        new ProductionQueue(state)
+            .headStartOf(merge)
+            .filter(task -> merge.isOpen() && state.findSwitch(task).isPresent());
+    String builder = headStart.map(Task::id).orElse(merge.taskId());
+    ProgressBoard.Activity live = leader.board().of(builder);
     boolean still = merge.state() == State.PAUSED && !merge.isPausing();
     SwitchReport report =
         merge.isOpen() && !still && !live.report().shards().isEmpty()
@@ -221,7 +230,7 @@ final class MergeReports {
                 .toList()
             : report.shards();
     Failure failure = merge.standing().failure();
-    Forecast.Estimate forecast = merge.isOpen() ? leader.board().estimateOf(merge.taskId()) : null;
+    Forecast.Estimate forecast = merge.isOpen() ? leader.board().estimateOf(builder) : null;
     return new MergeStatus(
         merge.state() == State.BUILDING && live.verifying() ? State.VERIFYING : merge.state(),
         report.rowsCopied(),
@@ -254,7 +263,23 @@ final class MergeReports {
         leader.board().troubleOf(merge.isOpen() ? merge.taskId() : merge.adoptionId()),
         forecast == null ? null : forecast.secondsLeft(),
         forecast == null ? null : forecast.slowest(),
-        revertibleUntil(state, merge));
+        revertibleUntil(state, merge),
+        headStart.isPresent(),
+        closing(state, merge));
+  }
+
+  private MergeStatus.@Nullable Closing closing(CatalogState state, Merge merge) {
+    if (!state.windows().containsKey(merge.id())) {
+      return null;
+    }
+    for (Task task : state.tasks().values()) {
+      if (task.command() instanceof Task.CloseWindow close && close.mergeId() == merge.id()) {
+        ProgressBoard.Activity activity = leader.board().of(task.id());
+        return new MergeStatus.Closing(
+            close instanceof Task.RevertMerge, activity.text(), activity.done(), activity.total());
+      }
+    }
+    return null;
   }
 
   private static List<String> migrationTables(Merge merge) {
@@ -315,6 +340,7 @@ final class MergeReports {
     var queue = new ProductionQueue(state);
     return queue
         .ahead(own, state.diff(state.branch(merge.branch())).forProduction())
+        .filter(task -> !ProductionQueue.isHeadStart(task))
         .map(task ->
             queue
                 .mergeOf(task)

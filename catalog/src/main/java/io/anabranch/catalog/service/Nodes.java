@@ -28,7 +28,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Asks the nodes themselves how they are, which needs no catalog leader. */
 public final class Nodes {
@@ -109,7 +111,19 @@ public final class Nodes {
 
   /** Asks every node, and gives the answers that came in time. */
   <R> SequencedMap<NodeId, Optional<R>> askAll(Request<R> request) {
-    List<Member> asked = members();
+    return askEach(members(), request);
+  }
+
+  <R> SequencedMap<NodeId, Optional<R>> askGateways(Predicate<NodeId> which, Request<R> request) {
+    return askEach(
+        Stream.of(NodeKind.PRODUCTION_GATEWAY, NodeKind.BRANCH_GATEWAY)
+            .flatMap(kind -> ofKind(kind).stream())
+            .filter(member -> which.test(member.id()))
+            .toList(),
+        request);
+  }
+
+  private <R> SequencedMap<NodeId, Optional<R>> askEach(List<Member> asked, Request<R> request) {
     List<Optional<R>> answers = ask(asked, request);
     var byNode = new LinkedHashMap<NodeId, Optional<R>>();
     for (int i = 0; i < asked.size(); i++) {

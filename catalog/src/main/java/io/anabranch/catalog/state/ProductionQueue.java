@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /**
  * Says which of production's tasks may go on side by side. From its switch's plan to its end, a
  * task holds the tables and names that it touches, and no others. Merges that want the same ones
- * get them in the order in which they were applied.
+ * get them in the order in which they were applied. A head start gives way to all.
  */
 public final class ProductionQueue {
   private final CatalogState state;
@@ -40,6 +40,42 @@ public final class ProductionQueue {
 
   public boolean mayPlan(Task task, SchemaChange change) {
     return ahead(task, change).findAny().isEmpty();
+  }
+
+  public Stream<Task> headStarts() {
+    return tasks.stream().filter(ProductionQueue::isHeadStart);
+  }
+
+  public Optional<Task> headStartOf(Merge merge) {
+    return tasks.stream()
+        .filter(task ->
+            task.command() instanceof Task.BuildAhead ahead && ahead.mergeId() == merge.id())
+        .findFirst();
+  }
+
+  /** Returns the head starts that a task must cancel. A merge will inherit its own. */
+  public List<Task> inTheWayOf(Task task, SchemaChange change) {
+    Optional<Task> own = mergeOf(task).flatMap(this::headStartOf);
+    return ahead(task, change)
+        .filter(
+            other -> isHeadStart(other) && !other.cancelled() && !own.equals(Optional.of(other)))
+        .toList();
+  }
+
+  /** Returns whether no other task can want what a change touches. DDL says so only in its plan. */
+  public boolean isUnwanted(Task task, SchemaChange change) {
+    Footprint wanted = Footprint.of(change, SchemaChange.NONE);
+    return tasks.stream()
+        .filter(other -> !other.id().equals(task.id()))
+        .allMatch(other ->
+            (isHeadStart(other)
+                    || mergeOf(other).isPresent()
+                    || state.findSwitch(other).isPresent())
+                && !wanted.overlaps(footprintOf(other)));
+  }
+
+  public static boolean isHeadStart(Task task) {
+    return task.command() instanceof Task.BuildAhead;
   }
 
   /** Returns the merge that a task applies, if it applies one. */

@@ -3,6 +3,7 @@ package io.anabranch.catalog.state;
 import com.google.common.base.Ascii;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.WireTag;
+import io.anabranch.model.change.KeptMerge;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.protocol.DatabaseId;
@@ -96,6 +97,14 @@ public record Task(
   @WireTag(0x2af68f)
   public record RunMerge(long mergeId) implements SwitchCommand {}
 
+  /**
+   * Builds a merge's shadows while it is reviewed.
+   *
+   * @param kept what its switch keeps for a revert; null until that is planned
+   */
+  @WireTag(0x10c531)
+  public record BuildAhead(long mergeId, @Nullable KeptMerge kept) implements SwitchCommand {}
+
   /** A command that ends the chance to revert a merge. */
   public sealed interface CloseWindow extends SwitchCommand {
     long mergeId();
@@ -145,6 +154,10 @@ public record Task(
 
   public Result failed(Failure failure) {
     return new Result(id, databaseName, 0, List.of(), failure);
+  }
+
+  public Task with(Command next) {
+    return new Task(id, database, databaseName, user, next, cancelled);
   }
 
   Task cancel() {
