@@ -58,6 +58,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [one-round-commits](one-round-commits.md) | All shards vote at once, the acknowledgement waits for positions, and a hot row is held for no Raft round |
 | [large-commits](large-commits.md) | A large transaction is staged, committed and drained |
 | [one-instant](one-instant.md) | Logical stamps let a query read all shards at one instant |
+| [branches of the past](branches-of-the-past.md) | Pause at the present, and undo the log in the freeze |
 | [backups](backups.md) | The catalog orders, followers send, and a restore rebuilds beside the store |
 | [moments](moments.md) | The change log is cut at a stamp, and a time only labels it |
 | [locking-cursors](locking-cursors.md) | A cursor that locks runs once, and only the plain form skips changed rows |

@@ -79,6 +79,7 @@ export async function branchPage(context, name) {
   const about = status && [
     badge(status.state),
     lock(status),
+    status.at && h("span", { class: "quiet" }, `production as of ${status.at}`),
     h("span", { class: "quiet" }, `owned by ${status.owner}`),
   ];
   return [

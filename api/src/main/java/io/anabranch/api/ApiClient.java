@@ -5,6 +5,7 @@ import static io.anabranch.api.Messages.Empty.EMPTY;
 import com.google.common.base.Stopwatch;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
@@ -73,10 +74,18 @@ public final class ApiClient {
   }
 
   public Operation createBranch(String branch, boolean paused, @Nullable Duration expires) {
+    return createBranch(branch, paused, expires, null);
+  }
+
+  public Operation createBranch(
+      String branch, boolean paused, @Nullable Duration expires, @Nullable Instant at) {
     return call(
         Endpoint.CREATE,
         branch,
-        new Messages.CreateBranch(paused, expires == null ? null : expires.toSeconds()));
+        new Messages.CreateBranch(
+            paused,
+            expires == null ? null : expires.toSeconds(),
+            at == null ? null : at.toString()));
   }
 
   public Operation dropBranch(String branch) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterDiskBytes what the mirror and all branches take, counting one replica of each shard
  * @param problem why it is not being fed
  * @param rebased the last time that it was rebased unasked, if ever
+ * @param at the time of the earlier moment that it shows, if it was created at one
  */
 public record BranchStatus(
     String name,
@@ -26,7 +27,8 @@ public record BranchStatus(
     long clusterDiskBytes,
     @Nullable String problem,
     @Nullable Rebased rebased,
-    boolean locked) {
+    boolean locked,
+    @Nullable String at) {
   /** A rebase that production's rewrite of some tables brought about. */
   public record Rebased(String at, List<String> tables) {}
 

@@ -14,7 +14,11 @@ public final class Messages {
   }
 
   /** Creates a branch, which is dropped by itself if it has an expiry. */
-  public record CreateBranch(boolean paused, @Nullable Long expiresInSeconds) {}
+  public record CreateBranch(boolean paused, @Nullable Long expiresInSeconds, @Nullable String at) {
+    public CreateBranch(boolean paused, @Nullable Long expiresInSeconds) {
+      this(paused, expiresInSeconds, null);
+    }
+  }
 
   /**
    * Asks for the URL of migration sessions, whose tool has these tables if they have unusual names.

@@ -19,6 +19,7 @@ import io.anabranch.branching.mirror.LostRows;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.mirror.MirrorMachine;
+import io.anabranch.branching.past.Rewinder;
 import io.anabranch.branching.seed.GuardedDatabase;
 import io.anabranch.branching.seed.SeedCopier;
 import io.anabranch.branching.seed.SeedWitness;
@@ -57,7 +58,12 @@ import org.jspecify.annotations.Nullable;
 public final class BranchRole implements ShardRole {
   /** What runs while this replica leads. */
   record Leadership(
-      Feeder feeder, Verifier verifier, Quota quota, BuildWatch builds, FeedDeletes deletes) {}
+      Feeder feeder,
+      Verifier verifier,
+      Quota quota,
+      BuildWatch builds,
+      FeedDeletes deletes,
+      Rewinder rewinder) {}
 
   private record Decoded(Bytes bytes, MirrorCommand command) {}
 
@@ -388,7 +394,8 @@ public final class BranchRole implements ShardRole {
             new Verifier(host, production, feeder),
             new Quota(),
             new BuildWatch(host),
-            new FeedDeletes(lastFedPosition()));
+            new FeedDeletes(lastFedPosition()),
+            new Rewinder(host, production));
     feeder.start();
     leadership.builds().stateChanged();
     clashes.stateChanged();
@@ -419,6 +426,7 @@ public final class BranchRole implements ShardRole {
     if (leadership != null) {
       leadership.feeder().stop();
       leadership.builds().stop();
+      leadership.rewinder().stop();
       leadership.deletes().close();
       leadership = null;
       copier.setLeading(false);

@@ -109,6 +109,8 @@ final class BranchService {
     handlers.serve(
         BranchRequests.Drop.class, CATALOG, drop -> log(new MirrorCommand.Drop(drop.branch())));
     handlers.serve(BranchRequests.Lock.class, CATALOG, this::lock);
+    handlers.serveAsLeader(
+        BranchRequests.Rewind.class, CATALOG, order -> leadership.get().rewinder().serve(order));
     handlers.serveAsLeader(BranchRequests.Await.class, CATALOG, this::await);
     var inspections = new SharedWork<>(host.shard().loop(), this::inspect);
     handlers.serveAsLeader(BranchRequests.Inspect.class, CATALOG, _ -> inspections.ask());

@@ -6,6 +6,7 @@ import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.catalog.backup.MomentDuty;
 import io.anabranch.catalog.drive.BranchRoom;
 import io.anabranch.catalog.drive.Dispatcher;
 import io.anabranch.catalog.drive.Leader;
@@ -258,6 +259,7 @@ public final class Catalog implements AutoCloseable {
           dispatcher.run();
         });
     during(term, "catalog-moves", new MoveDriver(leader, layouts, healer::silent)::run);
+    during(term, "catalog-moments", new MomentDuty(leader)::run);
     during(term, "catalog-healer", healer::look);
     during(term, "catalog-upgrades", leading::driveUpgrades);
     for (Runnable duty : leading.backupDuties()) {

@@ -5,6 +5,7 @@ import io.anabranch.api.BranchState;
 import io.anabranch.api.Operation;
 import io.anabranch.api.Verification;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -28,13 +29,19 @@ final class BranchCommand extends Subcommand {
       @Parameters(paramLabel = "NAME", description = "Letters, digits, _ and -.") String name,
       @Option(names = "--paused", description = "Hold it still from the start.") boolean paused,
       @Option(
+              names = "--at",
+              paramLabel = "TIME",
+              description =
+                  "Show production as it was then, paused and locked: 2027-01-08T14:03:10Z, or an age such as 10m.")
+          @Nullable Instant at,
+      @Option(
               names = "--expires",
               paramLabel = "TIME",
               description = "Drop it after this long, such as 12h or 7d.")
           @Nullable Duration expires,
       @Option(names = "--no-wait", description = "Return at once.") boolean noWait) {
     ApiClient client = tool.client();
-    Operation creation = client.createBranch(name, paused, expires);
+    Operation creation = client.createBranch(name, paused, expires, at);
     if (!noWait) {
       follow(client, creation);
     }
@@ -160,6 +167,9 @@ final class BranchCommand extends Subcommand {
                 ? name
                     + " is held before a merge that rewrote values.\nNext: anabranch branch rebase "
                     + name
-                : name + " is " + Words.name(status.state()) + ".");
+                : name
+                    + " is "
+                    + Words.name(status.state())
+                    + (status.at() == null ? "." : " at " + status.at() + "."));
   }
 }

@@ -53,6 +53,7 @@ final class Reports {
             ? "That count of misfits is from an earlier search. For the present one: anabranch branch misfits %s\n"
                 .formatted(status.name())
             : "")
+        + (status.at() == null ? "" : "It shows production as of " + status.at() + ".\n")
         + (status.locked() ? "It is locked.\n" : "")
         + (status.building() ? "It is building tables or indexes.\n" : "")
         + (rebased == null

@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
 import java.util.List;
@@ -30,6 +31,28 @@ public final class BranchRequests {
   /** Sent before the cut is made, and again with a new cut id if that one was void. */
   public record CreateAt(DatabaseId branch, long step, String name, long cutId, boolean paused)
       implements Request<Done> {}
+
+  /**
+   * Takes a branch that was started paused, and is not yet open, back to a moment. Reports once it
+   * is there, or after the wait. Fails with 55000 if that cannot be done exactly.
+   *
+   * @param schema production's at the moment, as clients saw it
+   */
+  public record Rewind(DatabaseId branch, long cutId, Moment moment, Schema schema, int waitMillis)
+      implements Request<Rewinding> {}
+
+  /** How far a branch has been taken back, in entries of the change log. */
+  public record Rewinding(State state, long done, long total) {
+    /** One that is interrupted stands nowhere, and must be started again at a new cut. */
+    public enum State {
+      @WireTag(0xbac040)
+      UNDER_WAY,
+      @WireTag(0xbac041)
+      ARRIVED,
+      @WireTag(0xbac042)
+      INTERRUPTED
+    }
+  }
 
   /** Lets clients find a branch, once the catalog has recorded that its cut was true. */
   public record Open(DatabaseId branch) implements Request<Done> {}

@@ -10,6 +10,7 @@ import java.util.Map;
  *
  * @param time read from one clock after the last shard was closed, so it holds no commit that began
  *     later. Nothing else depends on that clock.
+ * @param starts for each shard, a position through which its log has only such entries
  * @param positions for each shard, a position after which its log has no such entry
  * @param checksums of each log through that position, which a shard that is put back gives again
  * @param counters by id, a number above all that each counter had given out
@@ -18,6 +19,11 @@ public record Moment(
     long stamp,
     Instant time,
     long schemaVersion,
+    List<Long> starts,
     List<Long> positions,
     List<Long> checksums,
-    Map<Long, Long> counters) {}
+    Map<Long, Long> counters) {
+  public Moment withoutCounters() {
+    return new Moment(stamp, time, schemaVersion, starts, positions, checksums, Map.of());
+  }
+}

@@ -44,7 +44,19 @@ public final class MomentMaker {
 
   /** Begins a moment that holds every commit acknowledged so far, unless a swap is under way. */
   public void begin() {
+    begin(askAll(new MomentRequests.Look()));
+  }
+
+  /** Does the same, unless no log has changed since an earlier moment was begun. */
+  public void beginIfChanged(Moment since) {
     List<Looked> shards = askAll(new MomentRequests.Look());
+    if (!since.starts().equals(since.positions())
+        || !since.checksums().equals(shards.stream().map(Looked::checksum).toList())) {
+      begin(shards);
+    }
+  }
+
+  private void begin(List<Looked> shards) {
     long version = shards.getFirst().schemaVersion();
     if (unsealed.size() < MOST_UNSEALED
         && shards.stream()
@@ -72,6 +84,7 @@ public final class MomentMaker {
                 closed.stamp(),
                 closed.time(),
                 closed.schemaVersion(),
+                closed.looked().stream().map(Looked::position).toList(),
                 shards.stream().map(Sealed::position).toList(),
                 shards.stream().map(Sealed::checksum).toList(),
                 shards.get(ShardRequests.Lease.SHARD).counters()));

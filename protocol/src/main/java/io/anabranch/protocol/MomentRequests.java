@@ -2,8 +2,10 @@ package io.anabranch.protocol;
 
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the catalog sends to production's leaders to fix one moment in all their change logs: {@link
@@ -50,6 +52,28 @@ public final class MomentRequests {
       long checksum,
       long schemaVersion,
       Map<Long, Long> counters) {}
+
+  /** Has one shard keep a moment, for as long as a change log may be kept. */
+  public record Keep(Moment moment) implements Request<Done> {
+    public static final int SHARD = 0;
+  }
+
+  /** Asks that shard for the last moment at or before a time. */
+  public record Find(Instant time) implements Request<Found> {}
+
+  /** The moment, if one is kept. */
+  public record Found(@Nullable Moment moment) {}
+
+  /** Asks what a shard's change log has after a moment. */
+  public record Trace(Moment moment) implements Request<Traced> {}
+
+  /**
+   * The answer.
+   *
+   * @param whole whether the log has all that has happened since
+   * @param next when the first of that was logged, by the shard's clock, if there is any
+   */
+  public record Traced(boolean whole, @Nullable Instant next) {}
 
   /** Has a restored shard go on from a moment's counters. */
   public record RaiseCounters(Map<Long, Long> counters) implements Request<Done> {}

@@ -2,6 +2,7 @@ package io.anabranch.store;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.store.tree.Draft;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,15 @@ public interface Batch extends RootWriter {
    * false, and does nothing, if the draft no longer holds.
    */
   boolean tryWrite(Draft draft);
+
+  /**
+   * Returns what changes the rows that a freeze holds, and no live tree. The trees that it holds
+   * follow their sources. Nothing may have been built from the freeze, and the batch may neither
+   * write other rows nor reshape.
+   *
+   * @param trees all that the freeze holds, as they were defined when it was made
+   */
+  RootWriter amend(FreezeId freeze, Map<TreeId, TreeDef> trees);
 
   void putMeta(Bytes key, Bytes value);
 

@@ -168,6 +168,7 @@ final class Sweeper {
     runInTurn(() -> {
       unused.families().forEach(rocks.families()::drop);
       unused.ranges().delete();
+      Failpoints.reach("store.swept");
     });
     if (!unused.families().isEmpty()) {
       deleteOrphans();

@@ -102,6 +102,31 @@ public final class BranchDraft {
     }
   }
 
+  /** Notes that the paused rows stand nowhere, until {@link #reachPast}. */
+  public void leaveForPast(long stamp) {
+    Hold held = Objects.requireNonNull(hold);
+    hold = held.with(held.at(), new Hold.Past(stamp, false));
+  }
+
+  /** Starts to switch a branch without edits or own rows to an earlier schema of production's. */
+  public void beginSwitchBack(Schema earlier) {
+    keepsRows = true;
+    begin(
+        SchemaChange.NONE,
+        new SwitchPlan.Anchor(earlier.version(), SchemaChange.NONE, anchor.shortcuts()),
+        Overlay.create(context.draft(), earlier),
+        null);
+  }
+
+  public void reachPast(LogTail at) {
+    Hold held = Objects.requireNonNull(hold);
+    hold = held.with(at, new Hold.Past(Objects.requireNonNull(held.past()).stamp(), true));
+    startPosition = at.position();
+    if (pending != null) {
+      swap();
+    }
+  }
+
   public void resume() {
     paused = false;
   }
@@ -120,18 +145,13 @@ public final class BranchDraft {
 
   public void beginSwitch(
       SchemaChange change, SwitchPlan.Anchor next, @Nullable Boolean defersBuild) {
+    begin(change, next, overlay.shadow(context.draft(), change, context.rules()), defersBuild);
+  }
+
+  private void begin(
+      SchemaChange change, SwitchPlan.Anchor next, Overlay own, @Nullable Boolean defersBuild) {
     pending =
-        new Branch.Pending(
-            change,
-            next,
-            overlay.shadow(context.draft(), change, context.rules()),
-            null,
-            false,
-            Map.of(),
-            defersBuild,
-            null,
-            null,
-            null);
+        new Branch.Pending(change, next, own, null, false, Map.of(), defersBuild, null, null, null);
   }
 
   /** From now on, copies no table whose change leaves the stored bytes as they are. */
@@ -464,6 +484,6 @@ public final class BranchDraft {
         trees.stream()
             .filter(forest::containsKey)
             .collect(Collectors.toMap(tree -> tree, forest::get));
-    hold = new Hold(freeze, at, mirror, frozen, withoutTargets(base), null, null);
+    hold = new Hold(freeze, at, mirror, frozen, withoutTargets(base), null, null, null);
   }
 }

@@ -8,12 +8,16 @@ import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.Placer;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.branching.read.Trees;
+import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.store.Batch;
 import io.anabranch.store.FreezeId;
+import io.anabranch.store.RootWriter;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param base what the branch reads: frozen trees, and any that were built from them since
  * @param moves only for the {@link OldRules}
  * @param swap only for the {@link OldRules}
+ * @param past set if the frozen rows are those of an earlier moment. The mirror's tables are then
+ *     of a later position than P.
  */
 public record Hold(
     FreezeId freeze,
@@ -35,10 +41,29 @@ public record Hold(
     Map<TreeId, TreeDef> frozen,
     Base base,
     @Nullable Map<TableId, Rekeying> moves,
-    @Nullable Swap swap) {
+    @Nullable Swap swap,
+    @Nullable Past past) {
+  /**
+   * A moment to which the frozen rows are taken back. It also holds the commits after P that have
+   * at most its stamp.
+   */
+  public record Past(long stamp, boolean reached) {}
+
+  Hold with(LogTail position, Past next) {
+    return new Hold(freeze, position, mirror, frozen, base, moves, swap, next);
+  }
 
   public Trees trees(StoreReader store) {
     return Trees.of(store, tree -> frozen.containsKey(tree) ? freeze : null);
+  }
+
+  /** Changes frozen rows, which are given as the mirror stored them. */
+  public void amend(Batch batch, List<RowChange> changes) {
+    RootWriter writer = batch.amend(freeze, frozen);
+    for (RowChange change : changes) {
+      writer.write(
+          mirror.placement(change.table()).rows(), change.key(), change.before(), change.after());
+    }
   }
 
   /** Returns the trees of a base that the freeze does not keep by itself. */
@@ -55,7 +80,7 @@ public record Hold(
   }
 
   Hold withBase(Base next) {
-    return new Hold(freeze, at, mirror, frozen, next, moves, swap);
+    return new Hold(freeze, at, mirror, frozen, next, moves, swap, past);
   }
 
   /** Returns a planner that uses frozen trees where they serve, and otherwise builds from them. */

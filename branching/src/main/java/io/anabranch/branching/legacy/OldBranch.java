@@ -71,7 +71,14 @@ final class OldBranch {
 
   static Hold with(Hold hold, @Nullable Map<TableId, Rekeying> moves, @Nullable Swap swap) {
     return new Hold(
-        hold.freeze(), hold.at(), hold.mirror(), hold.frozen(), hold.base(), moves, swap);
+        hold.freeze(),
+        hold.at(),
+        hold.mirror(),
+        hold.frozen(),
+        hold.base(),
+        moves,
+        swap,
+        hold.past());
   }
 
   static Branch.Pending with(

@@ -13,6 +13,7 @@ import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.OwnWriteRequests;
+import io.anabranch.store.FreezeId;
 import io.anabranch.store.TreeId;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +97,13 @@ public sealed interface MirrorCommand {
       BranchEntry.CutOrder order,
       @Nullable Boolean closed)
       implements MirrorCommand {}
+
+  /**
+   * Takes a step back in time, unless the branch has left that freeze. This command alone must be
+   * logged only once, so no leader goes on from another's steps.
+   */
+  @WireTag(0xbac047)
+  record Rewind(DatabaseId branch, FreezeId freeze, RewindStep step) implements MirrorCommand {}
 
   /** Lets clients find a branch that has started. */
   @WireTag(0x3e91d4)

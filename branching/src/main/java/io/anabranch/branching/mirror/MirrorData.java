@@ -14,6 +14,7 @@ import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.store.Batch;
+import io.anabranch.store.FreezeId;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
 import java.util.Collection;
@@ -163,6 +164,15 @@ public final class MirrorData {
   public @Nullable Branch branch(DatabaseId id) {
     BranchEntry entry = entry(id);
     return entry == null ? null : entry.branch();
+  }
+
+  /** Returns whether a branch is paused in this freeze. */
+  public boolean isPausedIn(DatabaseId id, FreezeId freeze) {
+    Branch branch = branch(id);
+    return branch != null
+        && branch.paused()
+        && branch.hold() != null
+        && branch.hold().freeze().equals(freeze);
   }
 
   /** Returns a branch that has started, or fails as for any database that does not exist. */

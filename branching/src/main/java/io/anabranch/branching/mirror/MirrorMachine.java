@@ -23,10 +23,12 @@ import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.txn.FeedDeletes;
 import io.anabranch.store.Batch;
+import io.anabranch.store.FreezeId;
 import io.anabranch.store.LogExtent;
 import io.anabranch.store.TreeId;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -74,6 +76,9 @@ public final class MirrorMachine {
       case MirrorCommand.CaughtUp caughtUp when isAwaited(caughtUp) -> caughtUp.trees();
       case MirrorCommand.Built built ->
           awaitedTables(built).flatMap(Set::stream).collect(Collectors.toSet());
+      case MirrorCommand.Rewind(DatabaseId id, FreezeId freeze, RewindStep.Arrive _)
+          when data.isPausedIn(id, freeze) ->
+          data.started(id).switchTrees();
       default -> Set.of();
     };
   }
@@ -115,6 +120,11 @@ public final class MirrorMachine {
         }
       }
       case MirrorCommand.Order order -> order(batch, order);
+      case MirrorCommand.Rewind(DatabaseId id, FreezeId freeze, RewindStep step) -> {
+        if (data.isPausedIn(id, freeze)) {
+          rewind(batch, id, step);
+        }
+      }
       case MirrorCommand.Open(DatabaseId id) -> {
         BranchEntry entry = data.entry(id);
         if (entry != null) {
@@ -176,6 +186,23 @@ public final class MirrorMachine {
           edit(batch, id, swap);
           data.written().swap(batch, id, before, data.started(id), plan, committingIn(id));
         });
+  }
+
+  private void rewind(Batch batch, DatabaseId id, RewindStep step) {
+    switch (step) {
+      case RewindStep.Leave(long stamp, var history) -> {
+        history.forEach((version, change) -> data.remember(batch, version, change));
+        edit(batch, id, branch -> branch.leaveForPast(stamp));
+      }
+      case RewindStep.Undo(List<RowChange> changes) -> {
+        if (!data.lost().rowsOf(data.started(id))) {
+          Objects.requireNonNull(data.started(id).hold()).amend(batch, changes);
+        }
+      }
+      case RewindStep.Reshape(var schema) ->
+          edit(batch, id, branch -> branch.beginSwitchBack(schema));
+      case RewindStep.Arrive(LogTail at) -> edit(batch, id, branch -> branch.reachPast(at));
+    }
   }
 
   private void relist(Batch batch, Branch branch, MirrorCommand.Relist relist) {
@@ -500,6 +527,7 @@ public final class MirrorMachine {
     if (order.start()
         && (branch == null
             || branch.hold() != null
+            || (!entry.isOpen() && branch.pending() != null)
             || branch.anchor().productionVersion() != mirror.schema().version())) {
       // The orders that start a branch closed are those of the releases that take shortcuts.
       branch = BranchDraft.unedited(reshaping.context(), mirror, entry.closed());

@@ -4,7 +4,6 @@ import io.anabranch.backup.BackupRequests;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.branching.backup.BackupServer;
-import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.support.Handlers;
@@ -16,7 +15,6 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
-import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.Origin;
@@ -46,6 +44,7 @@ public final class ProductionRole implements ShardRole {
   private final CheckpointServer checkpoints;
   private final PinServer pins;
   private final BackupServer backups;
+  private final MomentServer moments;
 
   /** Set when the log says to take a restore's tables, which this replica has lost or never had. */
   private volatile boolean lacksRestoredTables;
@@ -65,11 +64,13 @@ public final class ProductionRole implements ShardRole {
     pins = new PinServer(host, this::data, handlers);
     backups = new BackupServer(host, waiters, () -> data().position(), ProductionData::export);
     backups.register(handlers);
+    moments = new MomentServer(host, this::data, retention);
+    moments.register(handlers);
     handlers.serve(
         BackupRequests.TakeTables.class,
         Set.of(NodeKind.CATALOG),
         take ->
-            host.propose(Wire.encode(RoleCommand.class, new RoleCommand(0, take)))
+            host.propose(Wire.encode(RoleCommand.class, new RoleCommand(0, take, null)))
                 .thenApply(_ -> Done.DONE));
   }
 
@@ -111,16 +112,7 @@ public final class ProductionRole implements ShardRole {
 
   @Override
   public CompletableFuture<Boolean> logPasses(long position, long checksum) {
-    if (position == data().position()) {
-      return CompletableFuture.completedFuture(checksum == logChecksum());
-    }
-    Store store = host.store();
-    return host.scheduler()
-        .offload(() ->
-            MemoryAccount.LARGE_ROWS.run(() -> store.readLog(position + 1, 1)).stream()
-                .map(LogEntry::new)
-                .anyMatch(next -> next.intact() && next.previousChecksum() == checksum))
-        .whenCompleteAsync((_, _) -> {}, host.loop());
+    return moments.passes(position, checksum);
   }
 
   @Override
@@ -219,7 +211,9 @@ public final class ProductionRole implements ShardRole {
   @Override
   public void apply(Batch batch, Bytes command) {
     RoleCommand decoded = Wire.decode(RoleCommand.class, command);
-    if (decoded.restored() == null) {
+    if (decoded.note() != null) {
+      decoded.note().apply(batch);
+    } else if (decoded.restored() == null) {
       batch.trimLog(decoded.trimThrough());
     } else {
       data().take(batch, decoded.restored());

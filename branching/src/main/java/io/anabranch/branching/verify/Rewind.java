@@ -1,6 +1,7 @@
 package io.anabranch.branching.verify;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.branching.branch.Hold;
 import io.anabranch.branching.feed.ProductionLink;
 import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;
@@ -19,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The before-images from production's own log that take its rows back to a held branch's position.
@@ -35,7 +37,9 @@ final class Rewind {
   private Rewind() {}
 
   /** Returns nothing if the log no longer reaches back, holds a swap, or has changed too much. */
-  static Optional<Rewind> read(ProductionLink production, LogTail to, long from) {
+  static Optional<Rewind> read(
+      ProductionLink production, LogTail to, @Nullable Hold hold, long from) {
+    long keptStamp = hold == null || hold.past() == null ? -1 : hold.past().stamp();
     Rewind rewind = new Rewind();
     for (LogTail tail = to; tail.position() < from; ) {
       List<LogEntry> page = production.readLog(tail.position() + 1, Duration.ZERO).run().entries();
@@ -43,7 +47,10 @@ final class Rewind {
         return Optional.empty();
       }
       for (LogEntry entry : page.stream().limit(from - tail.position()).toList()) {
-        if (!entry.intact() || !entry.follows(tail) || !rewind.add(entry.event())) {
+        if (!entry.intact()
+            || !entry.follows(tail)
+            || ((!entry.isCommit() || entry.origin().stamp() > keptStamp)
+                && !rewind.add(entry.event()))) {
           return Optional.empty();
         }
         tail = entry.tail();

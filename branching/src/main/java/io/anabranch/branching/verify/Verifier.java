@@ -198,7 +198,7 @@ public final class Verifier {
     Optional<Rewind> rewind =
         feeder.diverged()
             ? Optional.empty()
-            : Rewind.read(production, scene.applied(), scene.pinned().position());
+            : Rewind.read(production, scene.applied(), branch.hold(), scene.pinned().position());
     check.findings().start(scene.applied().position(), rewind.isPresent());
     for (Table table : scene.mirror().schema().tables()) {
       TreeReader mirror = scene.snapshot().tree(scene.mirror().placement(table.id()).rows(), null);

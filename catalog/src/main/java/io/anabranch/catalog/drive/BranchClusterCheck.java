@@ -156,6 +156,7 @@ final class BranchClusterCheck {
             null,
             null,
             true,
+            null,
             null);
     draft.put(branch);
     draft.audit(FINDER, "branch.found", branch.name(), "only the branch cluster knew of it");

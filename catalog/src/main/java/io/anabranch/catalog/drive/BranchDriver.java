@@ -20,10 +20,12 @@ import io.anabranch.protocol.BranchRequests.MirrorReport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests.ReadCatalogMarks;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates, pauses, resumes and drops a branch. Each run takes a new step from the log, so the
@@ -56,19 +58,38 @@ final class BranchDriver {
    * Clients find the branch only once its start is recorded. Before that, this run or a later
    * leader's may start it anew, which would discard their writes.
    */
-  void create(boolean paused) {
+  void create(Task.Create create) {
     if (term.state().branch(id).phase() == Branch.Phase.SEEDING) {
-      start(paused);
+      if (create.at() == null) {
+        start(create.paused(), null);
+      } else {
+        startInPast(create.at());
+      }
     }
     if (term.state().branch(id).phase() == Branch.Phase.DROPPING) {
       leader.checkCancelled(task);
+    }
+    if (create.at() != null) {
+      tellLock(true);
     }
     shards.askAll(new BranchRequests.Open(id));
     shards.witnessEachOther(id);
     term.update(draft -> draft.end(task.done()));
   }
 
-  private void start(boolean paused) {
+  private void startInPast(Instant time) {
+    try {
+      start(true, new PastDriver(leader, task, time));
+    } catch (SqlException e) {
+      throw abandon(
+          Failure.refused(
+              "no branch can show %s: %s. If a backup covers that time, use: anabranch restore"
+                  .formatted(time, e.getMessage())),
+          "its time cannot be shown");
+    }
+  }
+
+  private void start(boolean paused, @Nullable PastDriver past) {
     var keep = new BranchRequests.KeepMirror(nextStep(), Shards.POLL_MILLIS);
     long startNanos = leader.scheduler().nanos();
     seedMirror(keep);
@@ -87,9 +108,19 @@ final class BranchDriver {
               this::takeProductionSchema);
       if (cut instanceof CutMaker.Made(long cutId) && actedOn(cutId)) {
         requireWholeSchema();
+        if (past != null && !past.rewind(cutId)) {
+          obstacle = "a branch shard changed its leader";
+          backOff(tries);
+          continue;
+        }
         Failpoints.reach("catalog.branch.started");
         Branch.Phase phase = paused ? Branch.Phase.PAUSED : Branch.Phase.LIVE;
-        term.update(draft -> draft.put(draft.state().branch(id).with(phase)));
+        term.update(draft -> {
+          draft.put(draft.state().branch(id).with(phase));
+          if (past != null) {
+            past.record(draft);
+          }
+        });
         return;
       }
       Optional<Failure> failure = missed(cut, patience);
@@ -291,11 +322,15 @@ final class BranchDriver {
   }
 
   void setLock(boolean locked) {
+    tellLock(locked);
+    finish(term.state().branch(id).phase());
+  }
+
+  private void tellLock(boolean locked) {
     var request = new BranchRequests.Lock(id, nextStep(), locked);
     do {
       leader.checkCancelled(task);
     } while (shards.askAll(request).contains(false));
-    finish(term.state().branch(id).phase());
   }
 
   void drop() {

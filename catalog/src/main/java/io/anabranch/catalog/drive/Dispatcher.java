@@ -175,7 +175,7 @@ public final class Dispatcher {
   private void runOnce(Task task) {
     try {
       switch (task.command()) {
-        case Task.Create(boolean paused) -> new BranchDriver(leader, cuts, task).create(paused);
+        case Task.Create create -> new BranchDriver(leader, cuts, task).create(create);
         case Task.Pause _ -> new BranchDriver(leader, cuts, task).pause();
         case Task.Resume _ -> new BranchDriver(leader, cuts, task).resume();
         case Task.SetLock(boolean locked) -> new BranchDriver(leader, cuts, task).setLock(locked);

@@ -26,7 +26,6 @@ import io.anabranch.net.layout.ClusterLayout;
 import io.anabranch.net.layout.ShardLayout;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -166,7 +165,7 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
   /** Joins the restore that is under way, or takes its place if it is of something else. */
   private long restore(Caller caller, Backups.Restore request) {
     Location location = location(request.location());
-    Instant wanted = request.at() == null ? null : time(request.at());
+    Instant wanted = request.at() == null ? null : Guards.time(request.at());
     return caller.once(
         leader.term(),
         draft -> {
@@ -270,14 +269,6 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
               .formatted(SHORTEST_KEEP.toSeconds(), LONGEST_KEEP.toDays()));
     }
     return Duration.ofSeconds(seconds);
-  }
-
-  private static Instant time(String text) {
-    try {
-      return Instant.parse(text);
-    } catch (DateTimeParseException _) {
-      throw new ApiException(Kind.BAD_REQUEST, "a time is written as in 2027-01-08T14:03:10Z");
-    }
   }
 
   private static void audit(Draft draft, Caller caller, String action, String detail) {

@@ -21,6 +21,7 @@ import io.anabranch.catalog.state.Term;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -47,11 +48,17 @@ final class BranchCommands {
       throw new ApiException(
           Kind.BAD_REQUEST, "a branch expires after 1 second to " + MAX_EXPIRY.toDays() + " days");
     }
+    Instant at = request.at() == null ? null : Guards.time(request.at());
     return submit(
         caller,
         "branch.create",
         name,
+        at == null ? "" : "at " + at,
         draft -> {
+          if (at != null && at.isAfter(draft.now().plusMillis(1))) {
+            throw Guards.refused(
+                "%s is in the future; the catalog's time is %s".formatted(at, draft.now()));
+          }
           CatalogState state = draft.state();
           Guards.requireNoRestore(state);
           state
@@ -87,10 +94,15 @@ final class BranchCommands {
                   null,
                   null,
                   null,
+                  at == null ? null : new Act(caller.name(), draft.now()),
                   null);
           draft.put(branch);
           draft.put(
-              new Task(caller.taskId(), branch, caller.name(), new Task.Create(request.paused())));
+              new Task(
+                  caller.taskId(),
+                  branch,
+                  caller.name(),
+                  new Task.Create(request.paused() || at != null, at)));
         });
   }
 

@@ -221,7 +221,8 @@ final class BranchReports {
         rebased == null
             ? null
             : new BranchStatus.Rebased(rebased.time().toString(), rebased.tables()),
-        branch.isLocked());
+        branch.isLocked(),
+        branch.past() == null ? null : branch.past().toString());
   }
 
   /** Gives each shard's count. A report on all branches leaves out the longer searches. */

@@ -9,6 +9,8 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.Task;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 
 /** The checks that several commands share. Each throws {@link ApiException}. */
 final class Guards {
@@ -56,6 +58,14 @@ final class Guards {
               + branch.name()
               + " is being merged; wait for the merge, or run: anabranch merge cancel "
               + branch.name());
+    }
+  }
+
+  static Instant time(String text) {
+    try {
+      return Instant.parse(text);
+    } catch (DateTimeParseException _) {
+      throw new ApiException(Kind.BAD_REQUEST, "a time is written as in 2027-01-08T14:03:10Z");
     }
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param rebased the last time that it was rebased unasked, if ever
  * @param forgotten true if its shards have a later schema, which an older copy of the catalog lacks
  * @param locked who locked it, while it is locked
+ * @param past the time of the earlier moment that it was created at, until it is resumed
  */
 public record Branch(
     DatabaseId id,
@@ -31,7 +32,8 @@ public record Branch(
     @Nullable Duration countedAge,
     @Nullable Rebased rebased,
     @Nullable Boolean forgotten,
-    @Nullable Act locked) {
+    @Nullable Act locked,
+    @Nullable Instant past) {
   /** A rebase that production's rewrite of some tables brought about. */
   public record Rebased(Instant time, List<String> tables) {}
 
@@ -108,7 +110,8 @@ public record Branch(
         countedAge,
         rebased,
         forgotten,
-        locked);
+        locked,
+        next == Phase.LIVE ? null : past);
   }
 
   public Branch with(Definition next) {
@@ -123,7 +126,8 @@ public record Branch(
         countedAge,
         rebased,
         forgotten,
-        locked);
+        locked,
+        past);
   }
 
   public Duration age() {
@@ -142,7 +146,8 @@ public record Branch(
         age,
         rebased,
         forgotten,
-        locked);
+        locked,
+        past);
   }
 
   public Branch with(Rebased latest) {
@@ -157,7 +162,8 @@ public record Branch(
         countedAge,
         latest,
         forgotten,
-        locked);
+        locked,
+        past);
   }
 
   public boolean isForgotten() {
@@ -176,7 +182,8 @@ public record Branch(
         countedAge,
         rebased,
         true,
-        locked);
+        locked,
+        past);
   }
 
   public boolean isLocked() {
@@ -195,6 +202,23 @@ public record Branch(
         countedAge,
         rebased,
         forgotten,
-        next);
+        next,
+        past);
+  }
+
+  public Branch withPast(Instant time) {
+    return new Branch(
+        id,
+        name,
+        created,
+        expires,
+        phase,
+        definition,
+        rowsPerSecond,
+        countedAge,
+        rebased,
+        forgotten,
+        locked,
+        time);
   }
 }

@@ -31,6 +31,10 @@ public sealed interface Edit {
   @WireTag(0x7e4a15)
   record ReplaceProduction(Schema schema) implements Edit {}
 
+  /** Takes back changes since a version that were forgotten, for a branch that is based there. */
+  @WireTag(0xbac048)
+  record RecallProduction(long version, List<SchemaChange> since) implements Edit {}
+
   /** Adds or replaces a branch. */
   @WireTag(0x9771ae)
   record PutBranch(Branch branch) implements Edit {}

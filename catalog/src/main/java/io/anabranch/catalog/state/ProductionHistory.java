@@ -69,6 +69,17 @@ public record ProductionHistory(Schema oldest, List<SchemaChange> changes, Schem
         change.applyTo(current));
   }
 
+  /** Returns a history that reaches back to a version, given at least the changes that it lacks. */
+  public ProductionHistory backTo(long version, List<SchemaChange> since) {
+    List<SchemaChange> lacking = since.subList(0, Math.max(0, -indexOf(version)));
+    Schema schema = oldest;
+    for (SchemaChange change : lacking.reversed()) {
+      schema = change.takeFrom(schema);
+    }
+    return new ProductionHistory(
+        schema, Stream.concat(lacking.stream(), changes.stream()).toList(), current);
+  }
+
   ProductionHistory from(long version) {
     return new ProductionHistory(at(version), List.copyOf(changesSince(version)), current);
   }

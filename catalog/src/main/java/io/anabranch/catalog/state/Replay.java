@@ -98,6 +98,8 @@ final class Replay {
         production = new ProductionHistory(schema, List.of(), schema);
         loss = new CatalogState.Loss(lastNumber, schema.version());
       }
+      case Edit.RecallProduction recall ->
+          production = production.backTo(recall.version(), recall.since());
       case Edit.PutBranch(Branch branch) -> branches = with(branches, branch.id(), branch);
       case Edit.RemoveBranch(DatabaseId id) -> branches = without(branches, id);
       case Edit.PutMerge(Merge merge) -> putMerge(merge);

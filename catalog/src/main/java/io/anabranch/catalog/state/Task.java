@@ -7,6 +7,7 @@ import io.anabranch.model.change.KeptMerge;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.protocol.DatabaseId;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +30,9 @@ public record Task(
   /** A command that does nothing but switch a schema. */
   public sealed interface SwitchCommand extends Command {}
 
-  /** Seeds the mirror if need be, and starts the branch at a cut. */
+  /** Seeds the mirror if need be, starts the branch at a cut, and may take it back to a time. */
   @WireTag(0x4c6cff)
-  public record Create(boolean paused) implements Command {}
+  public record Create(boolean paused, @Nullable Instant at) implements Command {}
 
   /** Holds the branch at a cut. */
   @WireTag(0x0e2077)

@@ -102,6 +102,26 @@ public record SchemaChange(
         namespaces().stream().map(NamespaceChange::reversed).toList());
   }
 
+  /** Returns the schema before this change. A table that it dropped comes last there. */
+  public Schema takeFrom(Schema after) {
+    Map<TableId, Table> result = new LinkedHashMap<>();
+    after.tables().forEach(table -> result.put(table.id(), table));
+    for (TableChange change : tables) {
+      switch (change) {
+        case TableChange.Created _ -> result.remove(change.id());
+        case TableChange.Altered altered -> result.put(change.id(), altered.before());
+        case TableChange.Dropped dropped -> result.put(change.id(), dropped.before());
+      }
+    }
+    SchemaChange back = definitionsReversed();
+    return new Schema(
+        after.version() - 1,
+        List.copyOf(result.values()),
+        back.typesAfter(after),
+        back.commentsAfter(after),
+        back.namespacesAfter(after));
+  }
+
   public SchemaChange withoutLineages() {
     return new SchemaChange(tables, null, types, comments, namespaces, reversal);
   }

@@ -88,7 +88,7 @@ class TurnsSimulationTest {
           () -> edit("CREATE INDEX by_body ON notes (body)"));
       waits(PRODUCTION_SHARD, "build.started", "build.ingested", this::merge);
       edit("DROP INDEX by_body");
-      waits(PRODUCTION_SHARD, "switch.armed", "store.sweep", this::merge);
+      waits(PRODUCTION_SHARD, "store.sweep", "store.swept", this::mergeAndOutlastVersions);
 
       waits(PRODUCTION_SHARD, null, "raft.handing-over", this::handOverProduction);
 
@@ -190,6 +190,12 @@ class TurnsSimulationTest {
 
     private void edit(String statement) {
       client.insist(BRANCH, sql -> sql.run(statement));
+    }
+
+    /** A sweep waits for the versions that the moments before the swap have left. */
+    private void mergeAndOutlastVersions() {
+      merge();
+      director.sleep(Duration.ofSeconds(10));
     }
 
     private void merge() {

@@ -203,7 +203,7 @@ public final class Writes {
   }
 
   /** Looks at the pending writes and the stored keys between them in turn, and no further. */
-  private @Nullable Entry first(Space space, KeyRange range) {
+  public @Nullable Entry first(Space space, KeyRange range) {
     NavigableMap<Bytes, Optional<Bytes>> written = pendingIn(space);
     Bytes from = range.from();
     for (var write :

@@ -66,9 +66,7 @@ final class IndexFollower implements Follower {
       return null;
     }
     Writes.Entry first =
-        writer
-            .writes()
-            .first(spaces.entries(), Span.of(entry.bytes()).copy(0, entry.prefixLength()));
+        writer.first(spaces.entries(), Span.of(entry.bytes()).copy(0, entry.prefixLength()));
     return first == null ? null : Keys.suffix(first.key(), entry.prefixLength());
   }
 }

@@ -6,8 +6,10 @@ import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.SlotCodec;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Forest;
+import io.anabranch.store.FreezeId;
 import io.anabranch.store.PackedEntries;
 import io.anabranch.store.RootWriter;
+import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.log.ChangeLog;
 import io.anabranch.store.rocks.Rocks;
@@ -295,6 +297,16 @@ public final class Ledger {
         throw new IllegalStateException("no row may be written after a reshape");
       }
       writer.changeRow(spacesOf(root), key, before, after, followers.of(root));
+    }
+
+    @Override
+    public RootWriter amend(FreezeId freeze, Map<TreeId, TreeDef> trees) {
+      requireOpen();
+      var frozen =
+          new FreezeWriter(
+              writer, stepBytes, Objects.requireNonNull(shape.freezes.get(freeze)), trees);
+      edit(editor -> editor.update(freeze, frozen.freeze()));
+      return frozen;
     }
 
     @Override

@@ -60,7 +60,7 @@ final class RekeyedRowsFollower implements Follower {
       return;
     }
     Writes.Entry heir =
-        writer.isEmpty(spaces.misfits()) ? null : writer.writes().first(spaces.claims(), key);
+        writer.isEmpty(spaces.misfits()) ? null : writer.first(spaces.claims(), key);
     if (heir != null) {
       writer.change(spaces.claims(), heir.key(), heir.value(), SHOWS);
       writer.replace(spaces.misfits(), Keys.suffix(heir.key(), key.length()), null);
@@ -71,7 +71,7 @@ final class RekeyedRowsFollower implements Follower {
   private void claim(Writer writer, Bytes source, Translator.Translated row) {
     Bytes claim = Keys.join(row.key(), source);
     Bytes shown = writer.get(spaces.entries(), row.key());
-    Writes.Entry holder = shown == null ? null : writer.writes().first(spaces.claims(), row.key());
+    Writes.Entry holder = shown == null ? null : writer.first(spaces.claims(), row.key());
     if (holder != null && holder.key().compareTo(claim) < 0) {
       writer.change(spaces.claims(), claim, null, row.row());
       writer.replace(spaces.misfits(), source, Reason.DUPLICATE);

@@ -290,6 +290,10 @@ final class ShapeEditor {
     return definition instanceof TreeDef.Entries entries && !entries.unique();
   }
 
+  void update(FreezeId id, Freeze amended) {
+    draft.putFreeze(id, amended);
+  }
+
   private void freeze(FreezeId id, Set<TreeId> wanted) {
     Freeze present = draft.freezes().get(id);
     if (present != null && present.trees().keySet().equals(wanted)) {

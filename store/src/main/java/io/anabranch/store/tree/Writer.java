@@ -49,6 +49,11 @@ abstract class Writer {
     return writes.get(space, key);
   }
 
+  /** Returns the lowest entry whose key starts with the prefix. */
+  Writes.@Nullable Entry first(Space space, Bytes prefix) {
+    return writes.first(space, prefix);
+  }
+
   /** Returns a row in its tree's layout. */
   @Nullable Bytes row(Spaces tree, Bytes key) {
     Bytes stored = get(tree.entries(), key);
@@ -80,17 +85,21 @@ abstract class Writer {
     if (Objects.equals(before, after)) {
       return false;
     }
+    set(space, key, before, after);
+    count(space, key, before, after);
+    if (writes.treeBytes() >= heapBytes) {
+      spill();
+    }
+    return true;
+  }
+
+  void set(Space space, Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
     for (Space images : shape.imagesOf(space)) {
       if (writes.get(images, key) == null) {
         writes.set(images, key, Frozen.image(before));
       }
     }
     writes.set(space, key, after);
-    count(space, key, before, after);
-    if (writes.treeBytes() >= heapBytes) {
-      spill();
-    }
-    return true;
   }
 
   static int length(@Nullable Bytes value) {

@@ -86,13 +86,17 @@ final class Bank implements AutoCloseable {
    * lacks.
    */
   int check(TestCluster restored, Instant at) throws SQLException {
+    return check(restored, PRODUCTION, at);
+  }
+
+  int check(TestCluster cluster, String database, Instant at) throws SQLException {
     var balances = new long[ACCOUNTS];
     int lacking = 0;
     for (int client = 0; client < CLIENTS; client++) {
       List<Transfer> record = clients.get(client).join();
       List<String> held =
-          restored.query(
-              PRODUCTION,
+          cluster.query(
+              database,
               "SELECT turn, amount FROM transfers WHERE client = " + client + " ORDER BY turn");
       for (int turn = 0; turn < held.size(); turn++) {
         Transfer transfer = record.get(turn);
@@ -106,7 +110,7 @@ final class Bank implements AutoCloseable {
       }
       lacking += record.size() - held.size();
     }
-    assertThat(restored.query(PRODUCTION, "SELECT balance FROM accounts ORDER BY id"))
+    assertThat(cluster.query(database, "SELECT balance FROM accounts ORDER BY id"))
         .as("the balances at " + at)
         .isEqualTo(Arrays.stream(balances).mapToObj(Long::toString).toList());
     return lacking;

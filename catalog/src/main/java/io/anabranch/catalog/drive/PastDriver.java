@@ -1,0 +1,141 @@
+package io.anabranch.catalog.drive;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.Edit;
+import io.anabranch.catalog.state.Task;
+import io.anabranch.model.change.Reversal;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.StoredChanges;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.BranchRequests;
+import io.anabranch.protocol.BranchRequests.Rewinding;
+import io.anabranch.protocol.Moment;
+import io.anabranch.protocol.MomentRequests;
+import io.anabranch.protocol.ShardRequests;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Takes a new branch back to the last moment before a time. Its methods throw {@link SqlException}
+ * with the reason, if the branch could not show that moment exactly.
+ */
+final class PastDriver {
+  /** A failover leaves a few seconds without a moment. */
+  private static final Duration LONGEST_MISSED = Duration.ofSeconds(10);
+
+  private final Leader leader;
+  private final Task task;
+  private final Moment moment;
+
+  /** Production's schema changes since the moment, as clients saw them. */
+  private final List<SchemaChange> since = new ArrayList<>();
+
+  /** Finds the moment, and checks what can be known before a mirror is copied for it. */
+  PastDriver(Leader leader, Task task, Instant time) {
+    this.leader = leader;
+    this.task = task;
+    Moment found =
+        leader.production().ask(MomentRequests.Keep.SHARD, new MomentRequests.Find(time)).moment();
+    if (found == null) {
+      throw unfit("production keeps no moment that early");
+    }
+    moment = found;
+    Instant lately = time.minus(LONGEST_MISSED);
+    for (MomentRequests.Traced log : leader.production().askAll(new MomentRequests.Trace(moment))) {
+      if (!log.whole()) {
+        throw unfit("the change log no longer reaches back that far");
+      }
+      if (moment.time().isBefore(lately) && log.next() != null && log.next().isBefore(lately)) {
+        throw unfit(
+            "the last moment before it was fixed at %s, and writes followed"
+                .formatted(moment.time()));
+      }
+    }
+    readChangesThrough(leader.term().state().production().current().version());
+  }
+
+  private void readChangesThrough(long version) {
+    for (long next = moment.schemaVersion() + since.size(); next < version; next++) {
+      since.add(
+          StoredChanges.visible(
+              leader
+                  .production()
+                  .ask(MomentRequests.Keep.SHARD, new ShardRequests.ReadChange(next))));
+    }
+    Set<TableId> newer = new HashSet<>();
+    for (SchemaChange change : Reversal.cancelPairs(since)) {
+      for (TableChange table : change.tables()) {
+        if (table instanceof TableChange.Created) {
+          newer.add(table.id());
+        } else if (!newer.contains(table.id())) {
+          requireWayBack(change, table);
+        }
+      }
+    }
+  }
+
+  private static void requireWayBack(SchemaChange change, TableChange table) {
+    if (table instanceof TableChange.Dropped(Table before)) {
+      throw unfit("table \"%s\" has been dropped since".formatted(before.name()));
+    }
+    if (table instanceof TableChange.Altered altered
+        && change.inverseOf(altered).filter(back -> back.lost().isEmpty()).isEmpty()) {
+      throw unfit(
+          "values of table \"%s\" have been dropped or rewritten since"
+              .formatted(altered.before().name()));
+    }
+  }
+
+  /** Returns false if a shard was interrupted, so that the branch must start at a new cut. */
+  boolean rewind(long cutId) {
+    CatalogState state = leader.term().state();
+    readChangesThrough(state.branch(task.database()).definition().baseVersion());
+    var order =
+        new BranchRequests.Rewind(
+            task.database(),
+            cutId,
+            moment,
+            state.production().backTo(moment.schemaVersion(), since).at(moment.schemaVersion()),
+            Shards.POLL_MILLIS);
+    while (true) {
+      leader.checkCancelled(task);
+      List<Rewinding> shards = leader.branches().askAll(order);
+      if (shards.stream().anyMatch(shard -> shard.state() == Rewinding.State.INTERRUPTED)) {
+        return false;
+      }
+      if (shards.stream().allMatch(shard -> shard.state() == Rewinding.State.ARRIVED)) {
+        return true;
+      }
+      long total = Math.max(1, shards.stream().mapToLong(Rewinding::total).sum());
+      long percent = 100 * shards.stream().mapToLong(Rewinding::done).sum() / total;
+      leader
+          .board()
+          .show(task, new ProgressBoard.Activity("undoing later writes, " + percent + "%"));
+    }
+  }
+
+  /** Records that the branch has arrived. */
+  void record(Draft draft) {
+    draft.add(new Edit.RecallProduction(moment.schemaVersion(), List.copyOf(since)));
+    draft.put(
+        draft
+            .state()
+            .branch(task.database())
+            .with(Branch.Definition.unedited(moment.schemaVersion()))
+            .withPast(moment.time()));
+  }
+
+  private static SqlException unfit(String reason) {
+    return new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, reason);
+  }
+}

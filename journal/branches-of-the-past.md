@@ -1,0 +1,41 @@
+# Branches of the past
+
+## The problem
+
+After a wrong `DELETE`, the change log held every lost row, and no user could read it. A restore takes a second cluster, and time by the size of the data.
+We wanted a branch of any time that the log covers, also if no branch or backup existed then.
+
+## Where the old rows live
+
+Only the last was built. The others were rejected on paper.
+
+| option | why not |
+| --- | --- |
+| Rolling freezes in the mirror, say one a minute | A branch would be ready at once. But each freeze costs every fed row a read and a write, and there is none without a mirror. |
+| Undo the log as the branch's own writes | Needs nothing new in the store. But `reset` would discard the past, `resume` would keep it for good, and the quota of own writes would bound it. |
+| A second overlay below the own writes | Every reader, index and build would have to learn of it. |
+| **Pause at the present, then write the log's before-images into that freeze** | Chosen. The result is an ordinary paused branch, so reads, DDL, rebases, `resume` and `verify` needed almost no change. |
+
+A freeze is the live tree under an image of each changed key, so "writing to a freeze" only sets images. The store's own followers keep its indexes, through a writer that sends their reads and writes there.
+
+The log is read backwards. Forwards, only a key's first change counts, which takes a read to know, and another for the row whose index entries go. Backwards each change brings both rows along.
+The leader nets the changes of a few thousand rows before it logs them, so a busy key costs one write.
+
+That netting makes the steps depend on the leader, so no other can go on from them. A new leader reports the branch as interrupted, and the catalog starts it at a new cut, which it could do already.
+
+## Moments without a backup
+
+We first hoped to cut the logs by their own times, and mend torn transactions by their ids. But with two clocks apart, that keeps a connection's later commit without its earlier one.
+Stamps alone do not do either, since they only rise when something reads or commits across shards. So the catalog fixes a [moment](moments.md) in each second with writes, at two small log entries.
+
+We had missed one cost, which a simulation showed. Each rise of the stamp keeps a version for readers, for six seconds. So under writes a dropped table's disk is now always freed that much later, as it was beside any query of several shards.
+A rise without a version would fail a reader that had just been given that stamp.
+
+Shard 0 keeps the moments, keyed by time. The catalog's state is one value that is saved whole, and a day has 86,400 moments.
+
+## Across merges
+
+The frozen tables have today's schema. A change from before a swap is put through that swap's mapping before it is undone, as production did with the row. The branch then switches to the old schema as any older branch reads newer rows.
+That way back must be exact, so dropped and rewritten values are refused. A merge and its revert cancel out.
+
+Values that are only hidden for a revert could be served too. We left that out: whoever wants them back can revert.

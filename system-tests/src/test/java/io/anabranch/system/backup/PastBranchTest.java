@@ -1,0 +1,259 @@
+package io.anabranch.system.backup;
+
+import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.anabranch.testkit.cluster.Outcome;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Branches of production as it was at an earlier time. */
+class PastBranchTest {
+  @AutoClose static final TestCluster CLUSTER = TestCluster.start(2, 3, "--log-retention", "16MB");
+
+  private static final String PAST = "past";
+
+  @BeforeAll
+  static void createMarks() throws SQLException {
+    CLUSTER.execute(PRODUCTION, "CREATE TABLE marks (id uuid PRIMARY KEY)");
+  }
+
+  @AfterEach
+  void dropBranches() {
+    for (JsonNode branch : CLUSTER.ok("branch", "list").get("branches")) {
+      CLUSTER.ok("branch", "drop", branch.get("name").asText());
+    }
+  }
+
+  @Test
+  void theManualUndoesAWrongDeleteAndKeepsLaterWrites() throws Exception {
+    CLUSTER.execute(
+        PRODUCTION,
+        "CREATE TABLE invoices (id int PRIMARY KEY, account_id int, note text)",
+        "INSERT INTO invoices VALUES (1, 7, 'it''s; \\ x'), (2, 7, NULL), (3, 7, 'old'), (4, 8, 'old'), (5, 8, 'old')");
+    Instant before = mark();
+    CLUSTER.execute(
+        PRODUCTION,
+        "DELETE FROM invoices WHERE account_id = 7",
+        "INSERT INTO invoices VALUES (3, 7, 'again'), (6, 7, 'new')",
+        "UPDATE invoices SET note = 'paid' WHERE id = 4",
+        "DELETE FROM invoices WHERE id = 5");
+
+    createAt(before);
+    Matcher recipe =
+        Pattern.compile("(?s)-Atc \"(SELECT format.*?)\"")
+            .matcher(Files.readString(Path.of("../docs/past.md")));
+    assertThat(recipe.find()).isTrue();
+    CLUSTER.execute(PRODUCTION, String.join("\n", CLUSTER.query(PAST, recipe.group(1))));
+
+    assertThat(
+            CLUSTER.query(PRODUCTION, "SELECT id, coalesce(note, '-') FROM invoices ORDER BY id"))
+        .containsExactly("1|it's; \\ x", "2|-", "3|again", "4|paid", "6|new");
+    assertThatThrownBy(() -> CLUSTER.execute(PAST, "DELETE FROM invoices"))
+        .hasMessageContaining("is locked");
+    assertThat(CLUSTER.ok("audit").toString()).contains("at " + before);
+  }
+
+  @Test
+  void everyTimeShowsWhatTheClientsWereToldThroughCrashes() throws Exception {
+    List<Instant> times = new ArrayList<>();
+    var bank = new Bank(CLUSTER);
+    try (bank) {
+      times.add(mark());
+      CLUSTER.kill(CLUSTER.leader("production", 0));
+      times.add(Instant.now());
+      CLUSTER.up();
+      times.add(Instant.now().minusMillis(200));
+    }
+    for (Instant time : times) {
+      assertThat(bank.check(CLUSTER, PAST, createAt(time))).isPositive();
+      assertThat(CLUSTER.ok("branch", "verify", PAST).get("direct").asBoolean()).isTrue();
+      CLUSTER.ok("branch", "drop", PAST);
+    }
+    for (String point : List.of("past.undone", "catalog.branch.started")) {
+      try (var crash = CLUSTER.crashAt(point)) {
+        assertThat(bank.check(CLUSTER, PAST, createAt(times.getFirst()))).isPositive();
+        crash.awaitReached();
+      }
+      CLUSTER.up();
+      CLUSTER.ok("branch", "verify", PAST);
+      CLUSTER.ok("branch", "drop", PAST);
+    }
+  }
+
+  @Test
+  void itShowsTheSchemaOfThenAndCanGoOnFromThere() throws Exception {
+    CLUSTER.execute(
+        PRODUCTION,
+        "CREATE TYPE mood AS ENUM ('low', 'high')",
+        "CREATE TABLE items (id int PRIMARY KEY, code int, cents int, note text, mood mood)",
+        "CREATE INDEX by_note ON items (note)",
+        "CREATE TABLE tags (id int PRIMARY KEY, gone text, tag text)",
+        "INSERT INTO tags SELECT n, 'gone', 'tag ' || n FROM generate_series(1, 50) n",
+        "INSERT INTO items SELECT n, nullif(n % 5, 0), n, 'note ' || n % 9, 'low' FROM generate_series(1, 40000) n");
+    migrate("ALTER TABLE tags DROP gone");
+    List<String> queries =
+        List.of(
+            "SELECT * FROM items ORDER BY id",
+            "SELECT id FROM items WHERE note = 'note 3' ORDER BY id",
+            "SELECT count(*) FROM items",
+            "SELECT * FROM tags ORDER BY id",
+            "SELECT table_name, column_name, data_type, is_nullable FROM information_schema.columns"
+                + " WHERE table_schema = 'public' ORDER BY 1, 2");
+    List<List<String>> then = answers(PRODUCTION, queries);
+    Instant before = mark();
+
+    CLUSTER.execute(
+        PRODUCTION, "UPDATE items SET cents = cents + 1", "DELETE FROM items WHERE code IS NULL");
+    migrate(
+        "ALTER TABLE items ALTER code SET NOT NULL, ADD extra int DEFAULT 4, ALTER cents TYPE numeric");
+    CLUSTER.execute(PRODUCTION, "UPDATE items SET cents = 1.5, note = 'note 3' WHERE id < 100");
+    migrate(
+        "ALTER TYPE mood ADD VALUE 'wild'",
+        "DROP INDEX by_note",
+        "ALTER TABLE items RENAME TO goods");
+    CLUSTER.execute(
+        PRODUCTION,
+        "INSERT INTO goods VALUES (5, 1, 2.5, 'new', 'wild', 9)",
+        "CREATE TABLE later (id int PRIMARY KEY)",
+        "INSERT INTO later VALUES (1)",
+        "CREATE TABLE passing (id int PRIMARY KEY)",
+        "INSERT INTO passing VALUES (1)",
+        "DELETE FROM passing",
+        "DROP TABLE passing",
+        "UPDATE tags SET tag = 'early' WHERE id < 9");
+    CLUSTER.ok("branch", "create", "oops");
+    CLUSTER.execute("oops", "ALTER TABLE tags DROP tag");
+    CLUSTER.merge("oops");
+    CLUSTER.execute(PRODUCTION, "DELETE FROM tags WHERE id BETWEEN 5 AND 20");
+    assertRefused(before, "values of table \"tags\" have been dropped");
+    CLUSTER.ok("merge", "revert", "oops");
+    CLUSTER.ok("branch", "drop", "oops");
+
+    createAt(before);
+    assertThat(answers(PAST, queries)).isEqualTo(then);
+    CLUSTER.ok("branch", "verify", PAST);
+    CLUSTER.execute(PRODUCTION, "UPDATE goods SET cents = 3 WHERE id < 200");
+    migrate("ALTER TABLE goods DROP extra");
+    CLUSTER.kill(CLUSTER.leader("branch", 0));
+    assertThat(answers(PAST, queries)).isEqualTo(then);
+    CLUSTER.up();
+
+    CLUSTER.ok("branch", "unlock", PAST);
+    CLUSTER.execute(PAST, "CREATE INDEX ON tags (tag)");
+    assertThat(CLUSTER.query(PAST, "SELECT id FROM tags WHERE tag = 'tag 6'")).containsExactly("6");
+    CLUSTER.ok("branch", "rebase", PAST);
+    assertThat(CLUSTER.query(PAST, "SELECT count(*) FROM later")).containsExactly("0");
+    assertThat(CLUSTER.query(PAST, "SELECT count(*) FROM goods")).containsExactly("40000");
+    assertThat(CLUSTER.ok("branch", "resume", PAST).has("at")).isFalse();
+    CLUSTER.ok("branch", "wait", PAST);
+    assertThat(CLUSTER.query(PAST, "SELECT count(*) FROM goods")).containsExactly("32001");
+    CLUSTER.merge(PAST);
+  }
+
+  @Test
+  void aTimeThatCannotBeShownExactlyIsRefused() throws Exception {
+    CLUSTER.execute(
+        PRODUCTION,
+        "CREATE TABLE a (id int PRIMARY KEY, v int NOT NULL, note text)",
+        "INSERT INTO a VALUES (1, 1)");
+    assertRefused(Instant.parse("2001-01-01T00:00:00Z"), "no moment that early");
+    assertThat(CLUSTER.run("branch", "create", PAST, "--at", "2999-01-01T00:00:00Z").toString())
+        .contains("in the future");
+
+    Instant before = mark();
+    CLUSTER.execute(PRODUCTION, "UPDATE a SET v = 2");
+    migrate("ALTER TABLE a DROP CONSTRAINT a_pkey, ADD PRIMARY KEY (id, v)");
+    assertRefused(before, "another primary key");
+    before = mark();
+    migrate("ALTER TABLE a ALTER v TYPE int USING v / 10");
+    assertRefused(before, "rewritten since");
+    before = mark();
+    migrate("DROP TABLE a");
+    assertRefused(before, "table \"a\" has been dropped");
+
+    CLUSTER.execute(PRODUCTION, "CREATE TABLE b (id int PRIMARY KEY, note text)");
+    Instant trimmed = mark();
+    CLUSTER.execute(
+        PRODUCTION,
+        "INSERT INTO b SELECT n, repeat('x', 10000) FROM generate_series(1, 2500) n",
+        "DELETE FROM b");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> {
+          dropBranches();
+          assertRefused(trimmed, "no longer reaches back");
+        });
+  }
+
+  private static void migrate(String... statements) throws SQLException {
+    CLUSTER.ok("branch", "create", "migration");
+    CLUSTER.execute("migration", statements);
+    CLUSTER.merge("migration");
+    CLUSTER.ok("branch", "drop", "migration");
+  }
+
+  private static List<List<String>> answers(String database, List<String> queries)
+      throws SQLException {
+    List<List<String>> answers = new ArrayList<>();
+    for (String query : queries) {
+      answers.add(CLUSTER.query(database, query));
+    }
+    return answers;
+  }
+
+  private static void assertRefused(Instant time, String reason) {
+    Outcome outcome = CLUSTER.run("branch", "create", PAST, "--at", time.toString());
+    assertThat((outcome.output() + outcome.errors()).replace("\\", ""))
+        .contains(reason, "anabranch restore");
+    assertThat(outcome.exitCode()).isEqualTo(3);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !CLUSTER.ok("branch", "list").toString().contains(PAST));
+  }
+
+  private static Instant createAt(Instant time) {
+    JsonNode status = CLUSTER.ok("branch", "create", PAST, "--at", time.toString());
+    assertThat(status.get("state").asText()).isEqualTo("paused");
+    assertThat(Waits.time(status, "at")).isBeforeOrEqualTo(time);
+    return Waits.time(status, "at");
+  }
+
+  /** Returns the time of a kept moment that holds all that has been acknowledged. */
+  private static Instant mark() throws SQLException {
+    String id = UUID.randomUUID().toString();
+    CLUSTER.execute(PRODUCTION, "INSERT INTO marks VALUES ('" + id + "')");
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> momentWith(id), Optional::isPresent)
+        .orElseThrow();
+  }
+
+  private static Optional<Instant> momentWith(String mark) throws SQLException {
+    String probe = UUID.randomUUID().toString();
+    if (CLUSTER.run("branch", "create", probe, "--at", "0s").exitCode() != 0) {
+      return Optional.empty();
+    }
+    Instant at = Waits.time(CLUSTER.ok("branch", "status", probe), "at");
+    boolean holds = CLUSTER.query(probe, "SELECT id FROM marks").contains(mark);
+    CLUSTER.ok("branch", "drop", probe);
+    return Optional.of(at).filter(_ -> holds);
+  }
+}
