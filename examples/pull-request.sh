@@ -1,18 +1,19 @@
 #!/bin/sh
 # A branch for each pull request. See docs/ci-branches.md.
 #
-#   pull-request.sh test NUMBER COMMAND...   runs COMMAND on a fresh branch, then requests its merge
-#   pull-request.sh run NUMBER COMMAND...    runs another COMMAND on that branch
-#   pull-request.sh merge NUMBER             applies the approved merge, records its migrations in
-#                                            production, and drops the branch
+#   pull-request.sh test NUMBER COMMAND...   migrates a fresh branch by COMMAND, then requests its merge
+#   pull-request.sh run NUMBER COMMAND...    runs tests on that branch
+#   pull-request.sh merge NUMBER [FILE...]   applies the approved merge, records its migrations in
+#                                            production, runs each FILE's statement there as a
+#                                            backfill, and drops the branch
 #   pull-request.sh close NUMBER             drops the branch
 #
-#   RECORD_TOKEN      the token that records migrations, if the usual one may not write production
+#   RECORD_TOKEN      the token for the history and backfills, if the usual one may not write production
 #   MIGRATION_TABLE   the migration tool's history table, if its name is unusual
 set -eu
 
 usage() {
-  echo "usage: $0 test NUMBER COMMAND... | run NUMBER COMMAND... | merge NUMBER | close NUMBER" >&2
+  echo "usage: $0 test NUMBER COMMAND... | run NUMBER COMMAND... | merge NUMBER [FILE...] | close NUMBER" >&2
   exit 2
 }
 
@@ -28,9 +29,8 @@ drop_if_present() {
   esac
 }
 
-on_branch() {
-  url=$(anabranch url "$branch")
-  DATABASE_URL=$url "$@"
+as_writer() {
+  ANABRANCH_TOKEN=${RECORD_TOKEN:-${ANABRANCH_TOKEN:-}} anabranch "$@"
 }
 
 # The branch holds the only record of what was run, so a failure here must keep it.
@@ -39,8 +39,7 @@ record_migrations() {
   case $merge in
     *'"migration_tables":[]'*) [ -n "${MIGRATION_TABLE:-}" ] || return 0 ;;
   esac
-  ANABRANCH_TOKEN=${RECORD_TOKEN:-${ANABRANCH_TOKEN:-}} \
-    anabranch record-migrations "$branch" ${MIGRATION_TABLE:+--table "$MIGRATION_TABLE"}
+  as_writer record-migrations "$branch" ${MIGRATION_TABLE:+--table "$MIGRATION_TABLE"}
 }
 
 case $action in
@@ -50,16 +49,22 @@ case $action in
     anabranch branch create "$branch" --expires 14d
     # The history of the last merge must have arrived, or its migrations would run again.
     anabranch branch wait "$branch"
-    on_branch "$@"
+    url=$(anabranch url "$branch" --migration ${MIGRATION_TABLE:+--history-table "$MIGRATION_TABLE"})
+    DATABASE_URL=$url "$@"
     anabranch merge request "$branch" ${MIGRATION_TABLE:+--history-table "$MIGRATION_TABLE"}
     ;;
   run)
     [ $# -ge 1 ] || usage
-    on_branch "$@"
+    url=$(anabranch url "$branch")
+    DATABASE_URL=$url "$@"
     ;;
   merge)
     anabranch merge apply "$branch"
     record_migrations
+    for file; do
+      sql=$(cat "$file")
+      as_writer backfill -- "$sql"
+    done
     anabranch branch drop "$branch"
     ;;
   close)

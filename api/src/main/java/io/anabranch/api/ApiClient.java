@@ -61,6 +61,10 @@ public final class ApiClient {
     return call(Endpoint.MIGRATION_URL, branch, new Messages.Migrate(historyTables));
   }
 
+  public BackfillPlan planBackfill(String sql) {
+    return call(Endpoint.BACKFILL, "", new BackfillPlan.Request(sql));
+  }
+
   public Messages.SchemaText schema(String database) {
     return call(Endpoint.SCHEMA, database);
   }

@@ -1,5 +1,6 @@
 package io.anabranch.api;
 
+import java.net.URL;
 import io.anabranch.api.Messages.Apply;
 import io.anabranch.api.Messages.Approve;
 import io.anabranch.api.Messages.CreateBranch;
@@ -107,6 +108,9 @@ public record Endpoint<Q, R>(Method method, String path, Class<Q> request, Class
   public static final Endpoint<Recordings.Done, Empty> RECORDED =
       new Endpoint<>(
           Method.POST, "/branches/{name}/recordings", Recordings.Done.class, Empty.class);
+
+  public static final Endpoint<BackfillPlan.Request, BackfillPlan> BACKFILL =
+      new Endpoint<>(Method.POST, "/backfills", BackfillPlan.Request.class, BackfillPlan.class);
 
   public static final Endpoint<Empty, Users.User> ME = get("/me", Users.User.class);
   public static final Endpoint<Empty, Users> USERS = get("/users", Users.class);

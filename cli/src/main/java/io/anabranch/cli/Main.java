@@ -42,6 +42,7 @@ public final class Main {
           new Entry("diff", () -> new DiffCommand()),
           new Entry("merge", () -> new MergeCommand()),
           new Entry("record-migrations", () -> new RecordMigrationsCommand()),
+          new Entry("backfill", () -> new BackfillCommand()),
           new Entry("upgrade", () -> new UpgradeCommand()),
           new Entry("backup", () -> new BackupCommand()),
           new Entry("restore", () -> new RestoreCommand()),

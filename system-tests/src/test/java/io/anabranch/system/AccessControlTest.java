@@ -96,7 +96,9 @@ class AccessControlTest {
 
     String rowsAlone =
         "psql \"$DATABASE_URL\" -c \"DELETE FROM t; INSERT INTO knex_migrations (name) VALUES ('rows')\"";
-    assertThat(example(bin, ci, "test", "9", "sh", "-c", rowsAlone)).isEqualTo(3);
+    assertThat(example(bin, ci, "test", "9", "sh", "-c", rowsAlone)).as("psql's failure").isOne();
+    String withoutOptions = rowsAlone.replace("$DATABASE_URL", "${DATABASE_URL%[?]*}");
+    assertThat(example(bin, ci, "test", "9", "sh", "-c", withoutOptions)).isEqualTo(3);
     assertThat(example(bin, ci, "merge", "9")).isEqualTo(3);
   }
 
@@ -104,13 +106,16 @@ class AccessControlTest {
       throws Exception {
     String migrate =
         "psql \"$DATABASE_URL\" -c 'CREATE TABLE knex_migrations (id serial PRIMARY KEY, name text)'"
+            + " -c \"UPDATE t SET note = 'edited'\""
             + " -c \"INSERT INTO knex_migrations (name) VALUES ('first')\"";
     assertThat(example(bin, ci, "test", "8", "sh", "-c", migrate)).isZero();
     assertThat(as(reviewer, "merge", "approve", "pr-8").exitCode()).isZero();
     assertThat(example(bin, ci, "merge", "8")).as("with no right to write production").isOne();
     Map<String, String> recording = new HashMap<>(environment(ci));
     recording.put("RECORD_TOKEN", addUser("recorder", "developer,application"));
-    assertThat(example(bin, recording, "merge", "8")).isZero();
+    Path backfill = Files.writeString(bin.resolve("fill.sql"), "-- later\nUPDATE t SET note = note || ', filled';");
+    assertThat(example(bin, recording, "merge", "8", backfill.toString())).isZero();
+    assertThat(cluster.query(PRODUCTION, "SELECT note FROM t")).containsExactly("edited, filled");
     assertThat(cluster.query(PRODUCTION, "SELECT * FROM knex_migrations"))
         .containsExactly("1|first");
   }

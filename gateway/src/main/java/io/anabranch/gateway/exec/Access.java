@@ -1,5 +1,7 @@
 package io.anabranch.gateway.exec;
 
+import io.anabranch.model.expr.Exprs;
+import java.util.Objects;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Expr;
@@ -185,11 +187,24 @@ public final class Access {
     return routed;
   }
 
+  /** Returns all the shards, or the one that {@code anabranch_shard_of(key) = N} leaves. */
+  private Set<Integer> possibleShards(int count) {
+    IntStream shards = IntStream.range(0, count);
+    for (Expr condition : Exprs.conjuncts(Objects.requireNonNullElse(path.filter(), Exprs.TRUE))) {
+      if (condition instanceof Expr.Compare(Expr.Comparison comparison, Expr.Call call, Expr.Constant named)
+          && comparison == Expr.Comparison.EQUAL
+          && call.function().equals("anabranch_shard_of")
+          && call.arguments().equals(List.of(table.column(table.shardKey()).reference(), Exprs.constant(Type.INTEGER, (long) count)))
+          && Exprs.value(named) instanceof Long only) {
+        shards = shards.filter(shard -> shard == only);
+      }
+    }
+    return shards.boxed().collect(Collectors.toSet());
+  }
+
   private Set<Integer> shardsOf(KeySpan span, Execution execution) {
     return span.shardKeys() == null
-        ? IntStream.range(0, table.shardsUsed(Exchange.of(execution).shardCount()))
-            .boxed()
-            .collect(Collectors.toSet())
+        ? possibleShards(table.shardsUsed(Exchange.of(execution).shardCount()))
         : KeySpan.values(span.shardKeys(), execution).stream()
             .map(value -> shardOf(value, execution))
             .collect(Collectors.toSet());

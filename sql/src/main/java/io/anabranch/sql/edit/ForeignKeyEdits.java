@@ -145,19 +145,15 @@ final class ForeignKeyEdits {
    * Refuses a migration's update of a column, if a key would do more than the search for orphans.
    */
   void requireUpdatable(Column column) {
-    boolean acts =
-        schema.tables().stream()
-            .flatMap(child -> child.foreignKeys.stream())
-            .anyMatch(key ->
-                key.referenced().contains(column.id())
-                    && (!key.valid() || key.options().onUpdate() != ForeignKey.Action.NO_ACTION));
-    if (acts
-        || table.foreignKeys.stream()
-            .anyMatch(key -> !key.valid() && key.columns().contains(column.id()))) {
+    if (schema.tables().stream()
+        .flatMap(child -> child.foreignKeys.stream())
+        .anyMatch(key -> key.referenced().contains(column.id()))) {
       throw UpdateRules.refusal(
-          "an UPDATE of column \""
-              + column.name()
-              + "\", whose foreign key is NOT VALID or acts ON UPDATE,",
+          "an UPDATE of the referenced column \"" + column.name() + "\"", UpdateRules.NEW_COLUMN);
+    }
+    if (table.foreignKeys.stream().anyMatch(key -> !key.valid() && key.columns().contains(column.id()))) {
+      throw UpdateRules.refusal(
+          "an UPDATE of column \"" + column.name() + "\", whose foreign key is NOT VALID,",
           UpdateRules.BACKFILL);
     }
   }

@@ -111,8 +111,7 @@ enum Migrator {
       String[] user = database.getUserInfo().split(":", 2);
       return Flyway.configure()
           .dataSource(
-              "jdbc:postgresql://%s:%d%s"
-                  .formatted(database.getHost(), database.getPort(), database.getPath()),
+              "jdbc:" + database.toString().replace(database.getRawUserInfo() + "@", ""),
               user[0],
               user[1])
           .locations("filesystem:" + project.resolve("migrations"))

@@ -42,6 +42,9 @@ record Program(Process process, Path log) {
                 user[1],
                 "PGCLIENTENCODING",
                 "UTF8"));
+    if (database.getQuery() != null && database.getQuery().startsWith("options=")) {
+      builder.environment().put("PGOPTIONS", database.getQuery().substring("options=".length()));
+    }
     return new Program(builder.start(), log);
   }
 

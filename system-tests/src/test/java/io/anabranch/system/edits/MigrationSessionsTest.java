@@ -135,6 +135,26 @@ class MigrationSessionsTest {
   }
 
   @Test
+  void anUpdateMakesNoOrphanAndLeavesReferencedKeysAlone() throws SQLException {
+    migrate(
+        name,
+        "ALTER TABLE @ ADD parent text REFERENCES @ (code)",
+        "UPDATE @ SET parent = 'c' || n");
+    assertThatThrownBy(() -> migrate(name, "UPDATE @ SET code = code")).hasMessageContaining("referenced column");
+    assertThatThrownBy(() -> migrate(name, "UPDATE @ SET parent = s")).hasMessageContaining("foreign key");
+    onProduction("UPDATE @ SET n = 9 WHERE id = 1");
+    assertThat(apply(name)).isEqualTo(MergeStatus.State.BLOCKED);
+    onProduction("UPDATE @ SET n = 2 WHERE id = 1");
+    api.applyMerge(name, false);
+    api.awaitMerge(name, _ -> {});
+    assertThat(rows(PRODUCTION, "parent")).containsExactly("c2", "c2", "c3");
+
+    migrate(name, "UPDATE @ SET parent = 'c' || (n - 1)");
+    onProduction("UPDATE @ SET n = 1 WHERE id = 1");
+    assertThat(apply(name)).isEqualTo(MergeStatus.State.BLOCKED);
+  }
+
+  @Test
   void aMistakeAfterDdlIsNamed() {
     assertThatThrownBy(
             () -> migrate(name, "BEGIN", "ALTER TABLE @ ADD x int", "UPDATE @ SET y = 1"))
@@ -263,10 +283,14 @@ class MigrationSessionsTest {
   }
 
   private static void merge(String branch) {
+    assertThat(apply(branch)).isEqualTo(MergeStatus.State.MERGED);
+  }
+
+  private static MergeStatus.State apply(String branch) {
     api.requestMerge(branch);
     api.approveMerge(branch, null);
     api.applyMerge(branch, false);
-    assertThat(api.awaitMerge(branch, _ -> {}).state()).isEqualTo(MergeStatus.State.MERGED);
+    return api.awaitMerge(branch, _ -> {}).state();
   }
 
   private void revert() {

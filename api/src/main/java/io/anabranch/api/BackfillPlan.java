@@ -1,0 +1,30 @@
+package io.anabranch.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/**
+ * An UPDATE or DELETE, taken apart so that a client can run it by ranges of keys.
+ *
+ * @param id the same for statements that differ only in spacing, comments and case
+ * @param head the statement up to its WHERE
+ * @param condition its WHERE, or {@code true}
+ * @param table as an item of FROM
+ * @param keyId changes if positions in the table's key would come to mean other rows
+ * @param rows in the table
+ */
+public record BackfillPlan(
+    String id, String head, String condition, String table, String keyId, long rows, List<Part> parts) {
+  /** Asks for a plan. */
+  public record Request(@Nullable String sql) {}
+
+  /**
+   * Rows of one shard.
+   *
+   * @param slot a shard key of that shard, under which the part's progress is kept
+   * @param key the columns that order the rows and tell them apart
+   */
+  public record Part(int number, int slot, String condition, List<KeyColumn> key) {}
+
+  /** A column and its type, as SQL. */
+  public record KeyColumn(String name, String type) {}
+}

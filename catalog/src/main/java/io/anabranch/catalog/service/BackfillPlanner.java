@@ -1,0 +1,145 @@
+package io.anabranch.catalog.service;
+
+import io.anabranch.model.type.Type;
+import java.util.List;
+import io.anabranch.sql.syntax.Parsed;
+import io.anabranch.model.schema.Table;
+import java.util.Set;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.sql.syntax.Write;
+import io.anabranch.protocol.SwitchRequests;
+import java.util.stream.IntStream;
+import io.anabranch.sql.print.SqlPrinter;
+import io.anabranch.catalog.state.CatalogState;
+import java.util.stream.Collectors;
+import io.anabranch.sql.parse.StatementText;
+import io.anabranch.api.BackfillPlan;
+import io.anabranch.sql.parse.Parser;
+import io.anabranch.model.row.Sharding;
+import io.anabranch.api.ApiException;
+import io.anabranch.model.schema.Column;
+import java.util.function.Function;
+import io.anabranch.api.Problem;
+import io.anabranch.base.SqlException;
+import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.model.expr.Exprs;
+import java.util.Objects;
+import java.util.ArrayList;
+import io.anabranch.catalog.drive.Leader;
+
+/** The catalog's part of {@code backfill}, which does the rest as an SQL client. */
+final class BackfillPlanner {
+  private final Leader leader;
+
+  BackfillPlanner(Leader leader) {
+    this.leader = leader;
+  }
+
+  BackfillPlan plan(Caller caller, BackfillPlan.Request request) {
+    String sql = Objects.requireNonNullElse(request.sql(), "");
+    List<Parsed> statements = parse(sql);
+    if (statements.size() != 1
+        || !(statements.getFirst().statement() instanceof Write.OfTable write)
+        || write instanceof Write.Insert
+        || !write.returning().isEmpty()) {
+      throw bad("a backfill is one UPDATE or DELETE, without WITH or RETURNING");
+    }
+    RelationName name = write.table().name();
+    Table table =
+        leader.term().state().production().current().findTable(name.name())
+            .filter(name::standsFor)
+            .orElseThrow(() -> bad("production has no table " + name));
+    if (write instanceof Write.Update update) {
+      requireKeyKept(update, table);
+    }
+    String text = statements.getFirst().text();
+    StatementText.Split split = StatementText.atWhere(text);
+    String alias = SqlPrinter.identifier(write.table().alias());
+    var plan =
+        new BackfillPlan(
+            StatementText.fingerprint(text),
+            split.head(),
+            split.condition(),
+            SqlPrinter.name(table) + " AS " + alias,
+            keyId(table),
+            rows(table),
+            parts(table, alias));
+    caller.once(
+        leader.term(),
+        draft -> {
+          draft.audit(caller.name(), "backfill", CatalogState.PRODUCTION_NAME, text);
+          return 0;
+        });
+    return plan;
+  }
+
+  private static List<Parsed> parse(String sql) {
+    try {
+      return Parser.parse(sql);
+    } catch (SqlException e) {
+      throw bad(e.getMessage());
+    }
+  }
+
+  private static void requireKeyKept(Write.Update update, Table table) {
+    Set<String> key =
+        table.keyColumns().stream()
+            .map(column -> Objects.requireNonNullElse(column.generated(), column.reference()))
+            .flatMap(value -> Exprs.columns(value).stream())
+            .map(id -> table.column(id).name())
+            .collect(Collectors.toSet());
+    for (Write.Assignment assignment : update.assignments()) {
+      if (key.contains(assignment.column())) {
+        throw bad("a backfill cannot set %s, since a row with a new key could be reached twice".formatted(assignment.column()));
+      }
+    }
+  }
+
+  /** Widening an integer or a limit keeps the order of the keys. */
+  private static String keyId(Table table) {
+    return table.keyColumns().stream()
+        .map(column -> column.id().value() + " " + (column.type().isText() ? "text" : widest(column.type()).sqlName()))
+        .collect(Collectors.joining(", "));
+  }
+
+  private static Type widest(Type type) {
+    return type.isInteger() ? Type.BIGINT : type.unlimited();
+  }
+
+  private long rows(Table table) {
+    return leader.production().askAll(new SwitchRequests.Measure(DatabaseId.PRODUCTION)).stream()
+        .flatMap(sizes -> sizes.tables().stream())
+        .filter(size -> size.table().equals(table.id()))
+        .mapToLong(SwitchRequests.TableSize::rows)
+        .sum();
+  }
+
+  private List<BackfillPlan.Part> parts(Table table, String alias) {
+    Function<Column, BackfillPlan.KeyColumn> written =
+        column -> new BackfillPlan.KeyColumn(alias + "." + SqlPrinter.identifier(column.name()), widest(column.type()).sqlName());
+    List<BackfillPlan.KeyColumn> key = table.keyColumns().stream().map(written).toList();
+    String shardKey = written.apply(table.column(table.shardKey())).name();
+    int shards = table.shardsUsed(leader.production().count());
+    List<BackfillPlan.Part> parts = new ArrayList<>();
+    for (int shard = 0; shard < shards; shard++) {
+      String condition = shards == 1 ? shardKey + " IS NOT NULL" : "anabranch_shard_of(" + shardKey + ") = " + shard;
+      parts.add(new BackfillPlan.Part(shard, slotOn(shard), condition, key));
+    }
+    // Without a primary key the shard key may be NULL, which no range holds.
+    if (!table.hasPrimaryKey() && key.size() > 1) {
+      parts.add(new BackfillPlan.Part(shards, slotOn(0), shardKey + " IS NULL", List.of(key.getLast())));
+    }
+    return parts;
+  }
+
+  private int slotOn(int shard) {
+    return IntStream.iterate(0, slot -> slot + 1)
+        .filter(slot -> Sharding.shardOf(Type.INTEGER, (long) slot, leader.production().count()) == shard)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static ApiException bad(String message) {
+    return new ApiException(Problem.Kind.BAD_REQUEST, message);
+  }
+}

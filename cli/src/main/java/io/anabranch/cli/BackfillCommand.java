@@ -1,0 +1,76 @@
+package io.anabranch.cli;
+
+import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import io.anabranch.api.BackfillPlan;
+import io.anabranch.api.ApiException;
+import io.anabranch.api.Problem;
+import io.anabranch.api.ApiClient;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.sql.PreparedStatement;
+import io.anabranch.api.Json;
+import io.anabranch.api.Operation;
+
+
+import io.anabranch.cli.backfill.Backfill;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs one UPDATE or DELETE on production in small transactions. */
+@Command(
+    name = "backfill",
+    description = {
+      "Run one UPDATE or DELETE on production in small transactions, on all shards at once.",
+      "It logs in as you, so it needs the role application. If it is stopped, the same command carries on, and no row is changed twice."
+    })
+final class BackfillCommand extends Subcommand implements Callable<Integer> {
+  @Parameters(paramLabel = "SQL")
+  String sql = "";
+
+  @Option(names = "--repeat", description = "Run it again, if the same statement has finished before.")
+  boolean repeat;
+
+  private volatile String url = "";
+
+  @Override
+  public Integer call() throws InterruptedException {
+    ApiClient client = tool.client();
+    BackfillPlan plan = client.planBackfill(sql);
+    url = client.url("production").url();
+    Backfill.Result result;
+    try (var bar = tool.progress()) {
+      result =
+          new Backfill(plan, () -> connect(client))
+              .run(repeat, rows -> bar.update("backfilling", rows, plan.rows(), Operation.Unit.ROWS));
+    } catch (SQLException e) {
+      throw new ApiException(
+          Problem.Kind.FAILED,
+          "the backfill stopped. Its finished batches stay, and the same statement carries on after them. " + e.getMessage());
+    }
+    tool.print(result, BackfillCommand::words);
+    return ExitCode.DONE;
+  }
+
+  /** After a failure, the next try goes to a gateway that the catalog knows to be up. */
+  private Connection connect(ApiClient client) throws SQLException {
+    try {
+      return connect(url);
+    } catch (SQLException e) {
+      try {
+        url = client.url("production").url();
+      } catch (ApiException unanswered) {
+        e.addSuppressed(unanswered);
+      }
+      throw e;
+    }
+  }
+
+  private static String words(Backfill.Result result) {
+    String rows = Words.count(result.rowsChanged());
+    return result.alreadyFinished()
+        ? "This backfill has finished before. Rows changed then: " + rows + ". To run it again, add --repeat."
+        : "The backfill has finished. Rows changed: " + rows + ".";
+  }
+}

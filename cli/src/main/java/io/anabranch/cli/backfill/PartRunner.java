@@ -1,0 +1,110 @@
+package io.anabranch.cli.backfill;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.time.Duration;
+import java.util.function.Consumer;
+import io.anabranch.api.BackfillPlan;
+import java.util.ArrayList;
+import java.sql.ResultSet;
+import com.google.common.base.Stopwatch;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.sql.PreparedStatement;
+import io.anabranch.api.Json;
+import io.anabranch.api.Operation;
+
+
+import io.anabranch.cli.backfill.ProgressTable.Position;
+
+/** Runs the batches of one part. Each is sized to hold its rows briefly, and is followed by a rest. */
+final class PartRunner {
+  private static final Duration WRITE_TIME = Duration.ofMillis(10);
+  private static final int FIRST_ROWS = 50;
+  private static final int MOST_ROWS = 2_000;
+
+  private final BackfillPlan plan;
+  private final BackfillPlan.Part part;
+  private final KeyRanges ranges;
+  private int rows = FIRST_ROWS;
+  private long quickestNanos;
+
+  PartRunner(BackfillPlan plan, BackfillPlan.Part part) {
+    this.plan = plan;
+    this.part = part;
+    this.ranges = new KeyRanges(plan, part);
+  }
+
+  Position run(Backfill.Login login, Consumer<Position> reached) throws SQLException, InterruptedException {
+    try (var session = new RetryingSession(login)) {
+      Stopwatch worked = Stopwatch.createUnstarted();
+      while (true) {
+        Position position =
+            session.call(connection -> {
+              worked.reset().start();
+              return batch(connection);
+            });
+        reached.accept(position);
+        if (position.finished()) {
+          return position;
+        }
+        Thread.sleep(worked.elapsed());
+      }
+    }
+  }
+
+  private Position batch(Connection connection) throws SQLException {
+    var progress = new ProgressTable(connection, plan);
+    Position from = progress.read(part);
+    if (from.finished()) {
+      return from;
+    }
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      List<String> last = findEnd(statement, from.lastKey());
+      long passed = from.passed() + (last.isEmpty() ? 0 : rows);
+      long changed = write(statement, ranges.write(from.lastKey(), last));
+      var to = new Position(from.step() + 1, last, last.isEmpty(), passed, from.changed() + changed);
+      if (!progress.advance(part, from, to)) {
+        return from;
+      }
+      connection.commit();
+      return to;
+    }
+  }
+
+  private List<String> findEnd(Statement statement, List<String> after) throws SQLException {
+    List<String> key = new ArrayList<>();
+    try (ResultSet row = statement.executeQuery(ranges.findEnd(after, rows))) {
+      if (row.next()) {
+        for (int i = 1; i <= part.key().size(); i++) {
+          key.add(row.getString(i));
+        }
+      }
+    }
+    return key;
+  }
+
+  private long write(Statement statement, String sql) throws SQLException {
+    // Only a batch of one row keeps nobody waiting while it waits itself.
+    statement.execute("SET LOCAL lock_timeout = " + (rows == 1 ? "'1s'" : "'20ms'"));
+    Stopwatch took = Stopwatch.createStarted();
+    try {
+      long changed = statement.executeLargeUpdate(sql);
+      resize(Math.max(1, took.elapsed().toNanos()), changed > 0);
+      return changed;
+    } catch (SQLException e) {
+      rows = Math.max(1, rows / 4);
+      throw e;
+    }
+  }
+
+  /** No smaller batch would save what the quickest took, which is mostly planning and round trips. */
+  private void resize(long nanos, boolean wrote) {
+    if (wrote && (quickestNanos == 0 || nanos < quickestNanos)) {
+      quickestNanos = nanos;
+    }
+    long fitting = rows * (quickestNanos + WRITE_TIME.toNanos()) / nanos;
+    rows = Math.min(2 * rows, Math.clamp(fitting, FIRST_ROWS, MOST_ROWS));
+  }
+}

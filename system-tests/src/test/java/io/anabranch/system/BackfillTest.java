@@ -1,0 +1,161 @@
+package io.anabranch.system;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.time.Duration;
+import java.util.HashMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.anabranch.system.edits.Control;
+import java.io.IOException;
+import java.io.File;
+import io.anabranch.api.ApiException;
+import org.junit.jupiter.api.Test;
+import io.anabranch.api.Problem;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Map;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.util.ArrayList;
+import org.junit.jupiter.api.AfterEach;
+import io.anabranch.api.ApiClient;
+import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import java.sql.Statement;
+import java.sql.Connection;
+import io.anabranch.testkit.cluster.CommandLine;
+import io.anabranch.testkit.cluster.Outcome;
+
+/** A backfill changes each row exactly once, whatever stops it on the way. */
+class BackfillTest {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 3);
+
+  private final List<Process> started = new ArrayList<>();
+
+  @AfterEach
+  void stop() {
+    started.forEach(Process::destroyForcibly);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          uneven;  (a int, b int, c int, PRIMARY KEY (a, b, c), n int);           greatest(g - 700, 0) / 9, g % 3, g
+          texts;   (a char(9), b timestamptz, PRIMARY KEY (a, b), n int);         chr(39) || '?\\{' || g % 7, to_timestamp(g / 7.0)
+          scales;  (a numeric, b bytea, PRIMARY KEY (a, b), n int);               round(g % 2, g % 5), convert_to(g::text, 'UTF8')
+          single;  (a float8 PRIMARY KEY, n int) WITH (placement = 'single');     g / 7.0
+          keyless; (a int, n int);                                                nullif(g % 4, 0)
+          """)
+  void everyKindOfKeyIsPassedOnce(String table, String definition, String key) throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE " + table + definition,
+        "INSERT INTO %s SELECT %s, 0 FROM generate_series(1, 1500) g".formatted(table, key));
+    assertThat(changedBy("UPDATE " + table + " SET n = n + 1 -- all")).isEqualTo(1500);
+    assertThat(counts(table)).containsExactly("1|1500");
+  }
+
+  @Test
+  void itFillsFromAnotherTableDeletesAndRunsAgainOnlyWhenTold() throws SQLException {
+    create("filled");
+    cluster.execute(
+        PRODUCTION, "CREATE TABLE rates (id int PRIMARY KEY, rate int)", "INSERT INTO rates VALUES (0, 10), (1, 20)");
+    String fill = "UPDATE filled f SET n = n + r.rate FROM rates r WHERE r.id = f.id % 3 OR false";
+    assertThat(changedBy(fill)).isEqualTo(2000);
+    assertThat(cluster.ok("backfill", fill.replace("SET", " set ") + ";").get("already_finished").asBoolean()).isTrue();
+    assertThat(counts("filled")).containsExactly("0|1000", "10|1000", "20|1000");
+    cluster.ok("backfill", fill, "--repeat");
+    assertThat(changedBy("DELETE FROM filled WHERE n IN (SELECT rate FROM rates WHERE id = 1)")).isEqualTo(1000);
+    assertThat(counts("filled")).containsExactly("0|1000", "40|1000");
+    assertThat(cluster.ok("audit").get("entries")).anyMatch(entry -> entry.get("detail").asText().equals(fill));
+  }
+
+  @Test
+  void itGivesWayAtALockedRowAndOutlivesItsClientALeaderAndTheGateway() throws Exception {
+    create("busy");
+    String add = "UPDATE busy SET n = n + 1";
+    try (Connection holder = cluster.connect(PRODUCTION);
+        Statement statement = holder.createStatement()) {
+      statement.execute("BEGIN; SELECT id FROM busy WHERE id = 1500 FOR UPDATE");
+      Process first = start(add);
+      await()
+          .atMost(PATIENCE)
+          .until(() -> cluster.query(PRODUCTION, "SELECT min(id) FROM busy WHERE n = 0"), List.of("1500")::equals);
+      cluster.execute(PRODUCTION, "UPDATE busy SET n = n + 10 WHERE id <> 1500");
+      first.destroyForcibly().waitFor();
+      start(add);
+      start(add);
+      await()
+          .atMost(PATIENCE)
+          .until(() ->
+              cluster.query(PRODUCTION, "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock'").size() >= 2);
+      cluster.kill(cluster.leader(PRODUCTION, Integer.parseInt(cluster.query(PRODUCTION, "SELECT anabranch_shard_of(1500)").getFirst())));
+      cluster.nodes().stream().filter(node -> node.role().equals("gateway")).forEach(cluster::kill);
+    }
+    cluster.up();
+    for (Process process : started.subList(1, 3)) {
+      assertThat(process.waitFor(PATIENCE)).isTrue();
+      assertThat(process.exitValue()).isZero();
+    }
+    assertThat(counts("busy")).containsExactly("1|1", "11|2999");
+  }
+
+  @Test
+  void itStopsAtARowThatFailsAndCarriesOnOnceThatIsFixed() throws SQLException {
+    create("failing");
+    cluster.execute(PRODUCTION, "UPDATE failing SET n = 2147483647 WHERE id = 2000");
+    String add = "UPDATE failing SET n = n + 1";
+    Outcome stopped = cluster.run("backfill", add);
+    assertThat(stopped.exitCode()).isOne();
+    assertThat(stopped.output()).contains("out of range");
+    cluster.execute(PRODUCTION, "UPDATE failing SET n = 0 WHERE id = 2000");
+    assertThat(changedBy(add)).isEqualTo(3000);
+    assertThat(counts("failing")).containsExactly("1|3000");
+  }
+
+  @Test
+  void itRefusesWhatItCouldNotRunOnceForEachRowAndThoseWhoMayNotWrite() throws Exception {
+    create("kept");
+    ApiClient api = Control.client(cluster);
+    for (String sql :
+        List.of("", "UPDATE", "SELECT 1", "INSERT INTO kept VALUES (0)", "DELETE FROM kept; DELETE FROM kept",
+            "DELETE FROM kept RETURNING id", "DELETE FROM missing", "UPDATE kept SET id = id + 5000")) {
+      assertThatThrownBy(() -> api.planBackfill(sql), sql)
+          .isInstanceOfSatisfying(ApiException.class, e -> assertThat(e.problem().kind()).isEqualTo(Problem.Kind.BAD_REQUEST));
+    }
+    Map<String, String> developer = new HashMap<>(cluster.environment());
+    developer.put("ANABRANCH_TOKEN", cluster.ok("user", "add", "dev", "--role", "developer").get("token").asText());
+    assertThat(CommandLine.run(developer, List.of("backfill", "DELETE FROM kept")).errors()).contains("lacks the role");
+    assertThat(counts("kept")).containsExactly("0|3000");
+  }
+
+  private Process start(String sql) throws IOException {
+    started.add(
+        CommandLine.prepare(cluster.environment(), List.of("backfill", sql))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(new File("target/backfill.log")))
+            .start());
+    return started.getLast();
+  }
+
+  private static void create(String table) throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE " + table + " (id int PRIMARY KEY, n int)",
+        "INSERT INTO " + table + " SELECT g, 0 FROM generate_series(1, 3000) g");
+  }
+
+  private static long changedBy(String sql) {
+    return cluster.ok("backfill", sql).get("rows_changed").asLong();
+  }
+
+  private static List<String> counts(String table) throws SQLException {
+    return cluster.query(PRODUCTION, "SELECT n, count(*) FROM " + table + " GROUP BY n ORDER BY n");
+  }
+}
