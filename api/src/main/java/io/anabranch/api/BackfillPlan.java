@@ -2,6 +2,7 @@ package io.anabranch.api;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * An UPDATE or DELETE, taken apart so that a client can run it by ranges of keys.
  *
@@ -13,7 +14,13 @@ import org.jspecify.annotations.Nullable;
  * @param rows in the table
  */
 public record BackfillPlan(
-    String id, String head, String condition, String table, String keyId, long rows, List<Part> parts) {
+    String id,
+    String head,
+    String condition,
+    String table,
+    String keyId,
+    long rows,
+    List<Part> parts) {
   /** Asks for a plan. */
   public record Request(@Nullable String sql) {}
 

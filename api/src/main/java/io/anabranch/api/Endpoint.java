@@ -1,6 +1,5 @@
 package io.anabranch.api;
 
-import java.net.URL;
 import io.anabranch.api.Messages.Apply;
 import io.anabranch.api.Messages.Approve;
 import io.anabranch.api.Messages.CreateBranch;

@@ -1,19 +1,14 @@
 package io.anabranch.cli;
 
+import io.anabranch.api.ApiClient;
+import io.anabranch.api.ApiException;
+import io.anabranch.api.BackfillPlan;
+import io.anabranch.api.Operation;
+import io.anabranch.api.Problem;
+import io.anabranch.cli.backfill.Backfill;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
-import io.anabranch.api.BackfillPlan;
-import io.anabranch.api.ApiException;
-import io.anabranch.api.Problem;
-import io.anabranch.api.ApiClient;
-import java.sql.Connection;
-import java.sql.Statement;
-import java.sql.PreparedStatement;
-import io.anabranch.api.Json;
-import io.anabranch.api.Operation;
-
-
-import io.anabranch.cli.backfill.Backfill;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -29,7 +24,9 @@ final class BackfillCommand extends Subcommand implements Callable<Integer> {
   @Parameters(paramLabel = "SQL")
   String sql = "";
 
-  @Option(names = "--repeat", description = "Run it again, if the same statement has finished before.")
+  @Option(
+      names = "--repeat",
+      description = "Run it again, if the same statement has finished before.")
   boolean repeat;
 
   private volatile String url = "";
@@ -43,11 +40,14 @@ final class BackfillCommand extends Subcommand implements Callable<Integer> {
     try (var bar = tool.progress()) {
       result =
           new Backfill(plan, () -> connect(client))
-              .run(repeat, rows -> bar.update("backfilling", rows, plan.rows(), Operation.Unit.ROWS));
+              .run(
+                  repeat,
+                  rows -> bar.update("backfilling", rows, plan.rows(), Operation.Unit.ROWS));
     } catch (SQLException e) {
       throw new ApiException(
           Problem.Kind.FAILED,
-          "the backfill stopped. Its finished batches stay, and the same statement carries on after them. " + e.getMessage());
+          "the backfill stopped. Its finished batches stay, and the same statement carries on after them. "
+              + e.getMessage());
     }
     tool.print(result, BackfillCommand::words);
     return ExitCode.DONE;
@@ -70,7 +70,9 @@ final class BackfillCommand extends Subcommand implements Callable<Integer> {
   private static String words(Backfill.Result result) {
     String rows = Words.count(result.rowsChanged());
     return result.alreadyFinished()
-        ? "This backfill has finished before. Rows changed then: " + rows + ". To run it again, add --repeat."
+        ? "This backfill has finished before. Rows changed then: "
+            + rows
+            + ". To run it again, add --repeat."
         : "The backfill has finished. Rows changed: " + rows + ".";
   }
 }

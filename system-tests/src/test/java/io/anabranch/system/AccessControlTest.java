@@ -113,7 +113,9 @@ class AccessControlTest {
     assertThat(example(bin, ci, "merge", "8")).as("with no right to write production").isOne();
     Map<String, String> recording = new HashMap<>(environment(ci));
     recording.put("RECORD_TOKEN", addUser("recorder", "developer,application"));
-    Path backfill = Files.writeString(bin.resolve("fill.sql"), "-- later\nUPDATE t SET note = note || ', filled';");
+    Path backfill =
+        Files.writeString(
+            bin.resolve("fill.sql"), "-- later\nUPDATE t SET note = note || ', filled';");
     assertThat(example(bin, recording, "merge", "8", backfill.toString())).isZero();
     assertThat(cluster.query(PRODUCTION, "SELECT note FROM t")).containsExactly("edited, filled");
     assertThat(cluster.query(PRODUCTION, "SELECT * FROM knex_migrations"))

@@ -1,31 +1,32 @@
 package io.anabranch.system;
 
-import java.sql.SQLException;
-import java.util.List;
-import java.time.Duration;
-import java.util.HashMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.anabranch.system.edits.Control;
-import java.io.IOException;
-import java.io.File;
-import io.anabranch.api.ApiException;
-import org.junit.jupiter.api.Test;
-import io.anabranch.api.Problem;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Map;
-import io.anabranch.testkit.cluster.TestCluster;
-import java.util.ArrayList;
-import org.junit.jupiter.api.AfterEach;
-import io.anabranch.api.ApiClient;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
-import java.sql.Statement;
-import java.sql.Connection;
+
+import io.anabranch.api.ApiClient;
+import io.anabranch.api.ApiException;
+import io.anabranch.api.Problem;
+import io.anabranch.system.edits.Control;
 import io.anabranch.testkit.cluster.CommandLine;
 import io.anabranch.testkit.cluster.Outcome;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.io.File;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A backfill changes each row exactly once, whatever stops it on the way. */
 class BackfillTest {
@@ -65,15 +66,24 @@ class BackfillTest {
   void itFillsFromAnotherTableDeletesAndRunsAgainOnlyWhenTold() throws SQLException {
     create("filled");
     cluster.execute(
-        PRODUCTION, "CREATE TABLE rates (id int PRIMARY KEY, rate int)", "INSERT INTO rates VALUES (0, 10), (1, 20)");
+        PRODUCTION,
+        "CREATE TABLE rates (id int PRIMARY KEY, rate int)",
+        "INSERT INTO rates VALUES (0, 10), (1, 20)");
     String fill = "UPDATE filled f SET n = n + r.rate FROM rates r WHERE r.id = f.id % 3 OR false";
     assertThat(changedBy(fill)).isEqualTo(2000);
-    assertThat(cluster.ok("backfill", fill.replace("SET", " set ") + ";").get("already_finished").asBoolean()).isTrue();
+    assertThat(
+            cluster
+                .ok("backfill", fill.replace("SET", " set ") + ";")
+                .get("already_finished")
+                .asBoolean())
+        .isTrue();
     assertThat(counts("filled")).containsExactly("0|1000", "10|1000", "20|1000");
     cluster.ok("backfill", fill, "--repeat");
-    assertThat(changedBy("DELETE FROM filled WHERE n IN (SELECT rate FROM rates WHERE id = 1)")).isEqualTo(1000);
+    assertThat(changedBy("DELETE FROM filled WHERE n IN (SELECT rate FROM rates WHERE id = 1)"))
+        .isEqualTo(1000);
     assertThat(counts("filled")).containsExactly("0|1000", "40|1000");
-    assertThat(cluster.ok("audit").get("entries")).anyMatch(entry -> entry.get("detail").asText().equals(fill));
+    assertThat(cluster.ok("audit").get("entries"))
+        .anyMatch(entry -> entry.get("detail").asText().equals(fill));
   }
 
   @Test
@@ -86,7 +96,9 @@ class BackfillTest {
       Process first = start(add);
       await()
           .atMost(PATIENCE)
-          .until(() -> cluster.query(PRODUCTION, "SELECT min(id) FROM busy WHERE n = 0"), List.of("1500")::equals);
+          .until(
+              () -> cluster.query(PRODUCTION, "SELECT min(id) FROM busy WHERE n = 0"),
+              List.of("1500")::equals);
       cluster.execute(PRODUCTION, "UPDATE busy SET n = n + 10 WHERE id <> 1500");
       first.destroyForcibly().waitFor();
       start(add);
@@ -94,8 +106,17 @@ class BackfillTest {
       await()
           .atMost(PATIENCE)
           .until(() ->
-              cluster.query(PRODUCTION, "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock'").size() >= 2);
-      cluster.kill(cluster.leader(PRODUCTION, Integer.parseInt(cluster.query(PRODUCTION, "SELECT anabranch_shard_of(1500)").getFirst())));
+              cluster
+                      .query(
+                          PRODUCTION,
+                          "SELECT pid FROM pg_stat_activity WHERE wait_event_type = 'Lock'")
+                      .size()
+                  >= 2);
+      cluster.kill(
+          cluster.leader(
+              PRODUCTION,
+              Integer.parseInt(
+                  cluster.query(PRODUCTION, "SELECT anabranch_shard_of(1500)").getFirst())));
       cluster.nodes().stream().filter(node -> node.role().equals("gateway")).forEach(cluster::kill);
     }
     cluster.up();
@@ -124,14 +145,26 @@ class BackfillTest {
     create("kept");
     ApiClient api = Control.client(cluster);
     for (String sql :
-        List.of("", "UPDATE", "SELECT 1", "INSERT INTO kept VALUES (0)", "DELETE FROM kept; DELETE FROM kept",
-            "DELETE FROM kept RETURNING id", "DELETE FROM missing", "UPDATE kept SET id = id + 5000")) {
+        List.of(
+            "",
+            "UPDATE",
+            "SELECT 1",
+            "INSERT INTO kept VALUES (0)",
+            "DELETE FROM kept; DELETE FROM kept",
+            "DELETE FROM kept RETURNING id",
+            "DELETE FROM missing",
+            "UPDATE kept SET id = id + 5000")) {
       assertThatThrownBy(() -> api.planBackfill(sql), sql)
-          .isInstanceOfSatisfying(ApiException.class, e -> assertThat(e.problem().kind()).isEqualTo(Problem.Kind.BAD_REQUEST));
+          .isInstanceOfSatisfying(
+              ApiException.class,
+              e -> assertThat(e.problem().kind()).isEqualTo(Problem.Kind.BAD_REQUEST));
     }
     Map<String, String> developer = new HashMap<>(cluster.environment());
-    developer.put("ANABRANCH_TOKEN", cluster.ok("user", "add", "dev", "--role", "developer").get("token").asText());
-    assertThat(CommandLine.run(developer, List.of("backfill", "DELETE FROM kept")).errors()).contains("lacks the role");
+    developer.put(
+        "ANABRANCH_TOKEN",
+        cluster.ok("user", "add", "dev", "--role", "developer").get("token").asText());
+    assertThat(CommandLine.run(developer, List.of("backfill", "DELETE FROM kept")).errors())
+        .contains("lacks the role");
     assertThat(counts("kept")).containsExactly("0|3000");
   }
 

@@ -79,7 +79,10 @@ public final class ApiService {
       var recordings = new RecordingCommands(leader);
       routes.add(Endpoint.RECORDINGS, REVIEWERS, (_, name, _) -> recordings.show(name));
       routes.add(Endpoint.RECORDED, DEVELOPERS, recordings::recorded);
-      routes.add(Endpoint.BACKFILL, Set.of(Role.APPLICATION), (caller, _, request) -> new BackfillPlanner(leader).plan(caller, request));
+      routes.add(
+          Endpoint.BACKFILL,
+          Set.of(Role.APPLICATION),
+          (caller, _, request) -> new BackfillPlanner(leader).plan(caller, request));
       addAccounts(routes, new Accounts(leader));
       var sessions = new SessionCommands(term, nodes);
       routes.add(Endpoint.SESSIONS, ANYONE, (caller, _, _) -> sessions.list(caller));

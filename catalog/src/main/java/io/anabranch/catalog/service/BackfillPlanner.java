@@ -1,31 +1,31 @@
 package io.anabranch.catalog.service;
 
-import io.anabranch.model.type.Type;
-import java.util.List;
-import io.anabranch.sql.syntax.Parsed;
-import io.anabranch.model.schema.Table;
-import java.util.Set;
-import io.anabranch.protocol.DatabaseId;
-import io.anabranch.sql.syntax.Write;
-import io.anabranch.protocol.SwitchRequests;
-import java.util.stream.IntStream;
-import io.anabranch.sql.print.SqlPrinter;
-import io.anabranch.catalog.state.CatalogState;
-import java.util.stream.Collectors;
-import io.anabranch.sql.parse.StatementText;
-import io.anabranch.api.BackfillPlan;
-import io.anabranch.sql.parse.Parser;
-import io.anabranch.model.row.Sharding;
 import io.anabranch.api.ApiException;
-import io.anabranch.model.schema.Column;
-import java.util.function.Function;
+import io.anabranch.api.BackfillPlan;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
-import io.anabranch.sql.syntax.RelationName;
-import io.anabranch.model.expr.Exprs;
-import java.util.Objects;
-import java.util.ArrayList;
 import io.anabranch.catalog.drive.Leader;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.row.Sharding;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Type;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.sql.parse.Parser;
+import io.anabranch.sql.parse.StatementText;
+import io.anabranch.sql.print.SqlPrinter;
+import io.anabranch.sql.syntax.Parsed;
+import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.Write;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The catalog's part of {@code backfill}, which does the rest as an SQL client. */
 final class BackfillPlanner {
@@ -46,7 +46,12 @@ final class BackfillPlanner {
     }
     RelationName name = write.table().name();
     Table table =
-        leader.term().state().production().current().findTable(name.name())
+        leader
+            .term()
+            .state()
+            .production()
+            .current()
+            .findTable(name.name())
             .filter(name::standsFor)
             .orElseThrow(() -> bad("production has no table " + name));
     if (write instanceof Write.Update update) {
@@ -90,7 +95,9 @@ final class BackfillPlanner {
             .collect(Collectors.toSet());
     for (Write.Assignment assignment : update.assignments()) {
       if (key.contains(assignment.column())) {
-        throw bad("a backfill cannot set %s, since a row with a new key could be reached twice".formatted(assignment.column()));
+        throw bad(
+            "a backfill cannot set %s, since a row with a new key could be reached twice"
+                .formatted(assignment.column()));
       }
     }
   }
@@ -98,7 +105,10 @@ final class BackfillPlanner {
   /** Widening an integer or a limit keeps the order of the keys. */
   private static String keyId(Table table) {
     return table.keyColumns().stream()
-        .map(column -> column.id().value() + " " + (column.type().isText() ? "text" : widest(column.type()).sqlName()))
+        .map(column ->
+            column.id().value()
+                + " "
+                + (column.type().isText() ? "text" : widest(column.type()).sqlName()))
         .collect(Collectors.joining(", "));
   }
 
@@ -116,25 +126,33 @@ final class BackfillPlanner {
 
   private List<BackfillPlan.Part> parts(Table table, String alias) {
     Function<Column, BackfillPlan.KeyColumn> written =
-        column -> new BackfillPlan.KeyColumn(alias + "." + SqlPrinter.identifier(column.name()), widest(column.type()).sqlName());
+        column ->
+            new BackfillPlan.KeyColumn(
+                alias + "." + SqlPrinter.identifier(column.name()),
+                widest(column.type()).sqlName());
     List<BackfillPlan.KeyColumn> key = table.keyColumns().stream().map(written).toList();
     String shardKey = written.apply(table.column(table.shardKey())).name();
     int shards = table.shardsUsed(leader.production().count());
     List<BackfillPlan.Part> parts = new ArrayList<>();
     for (int shard = 0; shard < shards; shard++) {
-      String condition = shards == 1 ? shardKey + " IS NOT NULL" : "anabranch_shard_of(" + shardKey + ") = " + shard;
+      String condition =
+          shards == 1
+              ? shardKey + " IS NOT NULL"
+              : "anabranch_shard_of(" + shardKey + ") = " + shard;
       parts.add(new BackfillPlan.Part(shard, slotOn(shard), condition, key));
     }
     // Without a primary key the shard key may be NULL, which no range holds.
     if (!table.hasPrimaryKey() && key.size() > 1) {
-      parts.add(new BackfillPlan.Part(shards, slotOn(0), shardKey + " IS NULL", List.of(key.getLast())));
+      parts.add(
+          new BackfillPlan.Part(shards, slotOn(0), shardKey + " IS NULL", List.of(key.getLast())));
     }
     return parts;
   }
 
   private int slotOn(int shard) {
     return IntStream.iterate(0, slot -> slot + 1)
-        .filter(slot -> Sharding.shardOf(Type.INTEGER, (long) slot, leader.production().count()) == shard)
+        .filter(slot ->
+            Sharding.shardOf(Type.INTEGER, (long) slot, leader.production().count()) == shard)
         .findFirst()
         .orElseThrow();
   }

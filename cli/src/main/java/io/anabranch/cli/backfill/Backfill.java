@@ -1,26 +1,21 @@
 package io.anabranch.cli.backfill;
 
-import java.sql.SQLException;
-import java.util.List;
-import java.util.concurrent.ExecutionException;
+import com.google.common.base.Throwables;
 import io.anabranch.api.BackfillPlan;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.ToLongFunction;
+import io.anabranch.cli.backfill.ProgressTable.Position;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import com.google.common.base.Throwables;
-import java.util.function.LongConsumer;
-import java.sql.Connection;
-import java.sql.Statement;
-import java.sql.PreparedStatement;
-import io.anabranch.api.Json;
-import io.anabranch.api.Operation;
-
-
-import io.anabranch.cli.backfill.ProgressTable.Position;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 
 /** Runs all the parts of a backfill side by side, from wherever an earlier run left each. */
 public final class Backfill {
@@ -51,7 +46,8 @@ public final class Backfill {
    * @param repeat whether a backfill that has finished starts again
    * @param progress is told how many rows have been passed
    */
-  public Result run(boolean repeat, LongConsumer progress) throws SQLException, InterruptedException {
+  public Result run(boolean repeat, LongConsumer progress)
+      throws SQLException, InterruptedException {
     try (var session = new RetryingSession(login)) {
       if (session.call(this::open)) {
         if (!repeat) {
@@ -64,11 +60,15 @@ public final class Backfill {
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       var parts = new ExecutorCompletionService<Position>(threads);
       for (BackfillPlan.Part part : plan.parts()) {
-        var _ = parts.submit(() ->
-            new PartRunner(plan, part).run(login, position -> {
-              positions.put(part, position);
-              progress.accept(sum(Position::passed));
-            }));
+        var _ =
+            parts.submit(() ->
+                new PartRunner(plan, part)
+                    .run(
+                        login,
+                        position -> {
+                          positions.put(part, position);
+                          progress.accept(sum(Position::passed));
+                        }));
       }
       try {
         for (int left = plan.parts().size(); left > 0; left--) {

@@ -1,11 +1,12 @@
 package io.anabranch.cli.backfill;
 
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.ArrayList;
 import io.anabranch.api.BackfillPlan;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+
 /** Writes the statements for one part's ranges. A bound is a key as texts, or empty for none. */
 record KeyRanges(BackfillPlan plan, BackfillPlan.Part part) {
   /** Returns the query for the key that ends a range of so many rows. */
@@ -33,7 +34,9 @@ record KeyRanges(BackfillPlan plan, BackfillPlan.Part part) {
     return String.join(" AND ", conditions);
   }
 
-  /** Says the same again as alternatives, since the planner narrows a scan by only one such list. */
+  /**
+   * Says the same again as alternatives, since the planner narrows a scan by only one such list.
+   */
   private String spans(List<String> after, List<String> last) {
     int shared = 0;
     while (shared < after.size() - 1 && after.get(shared).equals(last.get(shared))) {

@@ -1,23 +1,20 @@
 package io.anabranch.cli.backfill;
 
-import java.sql.SQLException;
-import java.util.List;
-import java.time.Duration;
-import java.util.function.Consumer;
-import io.anabranch.api.BackfillPlan;
-import java.util.ArrayList;
-import java.sql.ResultSet;
 import com.google.common.base.Stopwatch;
-import java.sql.Connection;
-import java.sql.Statement;
-import java.sql.PreparedStatement;
-import io.anabranch.api.Json;
-import io.anabranch.api.Operation;
-
-
+import io.anabranch.api.BackfillPlan;
 import io.anabranch.cli.backfill.ProgressTable.Position;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 
-/** Runs the batches of one part. Each is sized to hold its rows briefly, and is followed by a rest. */
+/**
+ * Runs the batches of one part. Each is sized to hold its rows briefly, and is followed by a rest.
+ */
 final class PartRunner {
   private static final Duration WRITE_TIME = Duration.ofMillis(10);
   private static final int FIRST_ROWS = 50;
@@ -35,7 +32,8 @@ final class PartRunner {
     this.ranges = new KeyRanges(plan, part);
   }
 
-  Position run(Backfill.Login login, Consumer<Position> reached) throws SQLException, InterruptedException {
+  Position run(Backfill.Login login, Consumer<Position> reached)
+      throws SQLException, InterruptedException {
     try (var session = new RetryingSession(login)) {
       Stopwatch worked = Stopwatch.createUnstarted();
       while (true) {
@@ -64,7 +62,8 @@ final class PartRunner {
       List<String> last = findEnd(statement, from.lastKey());
       long passed = from.passed() + (last.isEmpty() ? 0 : rows);
       long changed = write(statement, ranges.write(from.lastKey(), last));
-      var to = new Position(from.step() + 1, last, last.isEmpty(), passed, from.changed() + changed);
+      var to =
+          new Position(from.step() + 1, last, last.isEmpty(), passed, from.changed() + changed);
       if (!progress.advance(part, from, to)) {
         return from;
       }
@@ -99,7 +98,9 @@ final class PartRunner {
     }
   }
 
-  /** No smaller batch would save what the quickest took, which is mostly planning and round trips. */
+  /**
+   * No smaller batch would save what the quickest took, which is mostly planning and round trips.
+   */
   private void resize(long nanos, boolean wrote) {
     if (wrote && (quickestNanos == 0 || nanos < quickestNanos)) {
       quickestNanos = nanos;

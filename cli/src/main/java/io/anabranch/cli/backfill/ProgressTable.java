@@ -1,17 +1,15 @@
 package io.anabranch.cli.backfill;
 
-import java.sql.SQLException;
-import java.util.List;
-import io.anabranch.api.Problem;
-import io.anabranch.api.BackfillPlan;
-import java.sql.ResultSet;
 import io.anabranch.api.ApiException;
-import java.sql.Connection;
-import java.sql.Statement;
-import java.sql.PreparedStatement;
+import io.anabranch.api.BackfillPlan;
 import io.anabranch.api.Json;
-import io.anabranch.api.Operation;
-
+import io.anabranch.api.Problem;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
 
 /**
  * A backfill's progress, as rows of production. Each part's row is on that part's shard and commits
@@ -47,7 +45,11 @@ record ProgressTable(Connection connection, BackfillPlan plan) {
     for (BackfillPlan.Part part : plan.parts()) {
       update(
           "INSERT INTO " + TABLE + " VALUES (?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
-          part.slot(), plan.id(), part.number(), plan.head() + " WHERE " + plan.condition(), plan.keyId());
+          part.slot(),
+          plan.id(),
+          part.number(),
+          plan.head() + " WHERE " + plan.condition(),
+          plan.keyId());
     }
     connection.commit();
   }
@@ -55,10 +57,15 @@ record ProgressTable(Connection connection, BackfillPlan plan) {
   /** Locks the row, and so waits for a batch whose commit is still under way. */
   Position read(BackfillPlan.Part part) throws SQLException {
     try (PreparedStatement query =
-            prepare("SELECT * FROM " + TABLE + " WHERE slot = ? AND id = ? AND part = ? FOR UPDATE", part.slot(), plan.id(), part.number());
+            prepare(
+                "SELECT * FROM " + TABLE + " WHERE slot = ? AND id = ? AND part = ? FOR UPDATE",
+                part.slot(),
+                plan.id(),
+                part.number());
         ResultSet row = query.executeQuery()) {
       if (!row.next()) {
-        throw new ApiException(Problem.Kind.FAILED, "this backfill's progress was deleted from " + TABLE);
+        throw new ApiException(
+            Problem.Kind.FAILED, "this backfill's progress was deleted from " + TABLE);
       }
       var position =
           new Position(
@@ -79,10 +86,20 @@ record ProgressTable(Connection connection, BackfillPlan plan) {
   /** Returns false if the part is no longer where it was. */
   boolean advance(BackfillPlan.Part part, Position from, Position to) throws SQLException {
     return update(
-            "UPDATE " + TABLE + " SET step = ?, last_key = ?, finished = ?, rows_passed = ?, rows_changed = ?,"
+            "UPDATE "
+                + TABLE
+                + " SET step = ?, last_key = ?, finished = ?, rows_passed = ?, rows_changed = ?,"
                 + " key_id = ?, updated_at = now() WHERE slot = ? AND id = ? AND part = ? AND step = ?",
-            to.step(), Json.write(to.lastKey()), to.finished(), to.passed(), to.changed(), plan.keyId(),
-            part.slot(), plan.id(), part.number(), from.step())
+            to.step(),
+            Json.write(to.lastKey()),
+            to.finished(),
+            to.passed(),
+            to.changed(),
+            plan.keyId(),
+            part.slot(),
+            plan.id(),
+            part.number(),
+            from.step())
         == 1;
   }
 

@@ -1,17 +1,13 @@
 package io.anabranch.cli.backfill;
 
-import java.sql.SQLException;
-import java.time.Duration;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import com.google.common.base.Stopwatch;
-import java.sql.Connection;
-import java.sql.Statement;
-import java.sql.PreparedStatement;
-import io.anabranch.api.Json;
-import io.anabranch.api.Operation;
-
 
 /** A connection that repeats its work through failovers, lost gateways and busy rows. */
 final class RetryingSession implements AutoCloseable {
@@ -21,7 +17,8 @@ final class RetryingSession implements AutoCloseable {
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
 
   /** Lost connections, rollbacks, overload, shutdowns, busy rows and lost snapshots. */
-  private static final Pattern PASSING = Pattern.compile("08...|40...|53[03]00|57P0[123]|55P03|25P03|72000");
+  private static final Pattern PASSING =
+      Pattern.compile("08...|40...|53[03]00|57P0[123]|55P03|25P03|72000");
 
   /** Work that is safe to repeat, even after a commit whose answer was lost. */
   interface Work<T> {
@@ -38,11 +35,14 @@ final class RetryingSession implements AutoCloseable {
   /** Runs the work, and rolls back what it has not committed. */
   <T> T call(Work<T> work) throws SQLException, InterruptedException {
     Stopwatch tried = Stopwatch.createStarted();
-    for (Duration pause = FIRST_PAUSE; ; pause = Comparators.min(pause.multipliedBy(2), LONGEST_PAUSE)) {
+    for (Duration pause = FIRST_PAUSE;
+        ;
+        pause = Comparators.min(pause.multipliedBy(2), LONGEST_PAUSE)) {
       try {
         return work.run(connected());
       } catch (SQLException e) {
-        if (!PASSING.matcher(String.valueOf(e.getSQLState())).matches() || tried.elapsed().compareTo(PATIENCE) > 0) {
+        if (!PASSING.matcher(String.valueOf(e.getSQLState())).matches()
+            || tried.elapsed().compareTo(PATIENCE) > 0) {
           throw e;
         }
       } finally {

@@ -1,10 +1,9 @@
 package io.anabranch.gateway.exec;
 
-import io.anabranch.model.expr.Exprs;
-import java.util.Objects;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.Sharding;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
@@ -191,10 +191,16 @@ public final class Access {
   private Set<Integer> possibleShards(int count) {
     IntStream shards = IntStream.range(0, count);
     for (Expr condition : Exprs.conjuncts(Objects.requireNonNullElse(path.filter(), Exprs.TRUE))) {
-      if (condition instanceof Expr.Compare(Expr.Comparison comparison, Expr.Call call, Expr.Constant named)
+      if (condition
+              instanceof
+              Expr.Compare(Expr.Comparison comparison, Expr.Call call, Expr.Constant named)
           && comparison == Expr.Comparison.EQUAL
           && call.function().equals("anabranch_shard_of")
-          && call.arguments().equals(List.of(table.column(table.shardKey()).reference(), Exprs.constant(Type.INTEGER, (long) count)))
+          && call.arguments()
+              .equals(
+                  List.of(
+                      table.column(table.shardKey()).reference(),
+                      Exprs.constant(Type.INTEGER, (long) count)))
           && Exprs.value(named) instanceof Long only) {
         shards = shards.filter(shard -> shard == only);
       }

@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.session.Migration;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.DatabaseId;
@@ -32,6 +33,8 @@ public final class StatementCache {
   Portal portal(Parsed parsed, Session session) {
     Optional<Literals.Lifted> lifted =
         !session.work().hasDdl()
+                // An edit is made from the text, and a shared statement has its first user's.
+                && !Migration.isOn(session)
                 && (parsed.statement() instanceof Query || parsed.statement() instanceof Write)
             ? Literals.lift(parsed.statement(), session.schema())
             : Optional.empty();

@@ -151,7 +151,8 @@ final class ForeignKeyEdits {
       throw UpdateRules.refusal(
           "an UPDATE of the referenced column \"" + column.name() + "\"", UpdateRules.NEW_COLUMN);
     }
-    if (table.foreignKeys.stream().anyMatch(key -> !key.valid() && key.columns().contains(column.id()))) {
+    if (table.foreignKeys.stream()
+        .anyMatch(key -> !key.valid() && key.columns().contains(column.id()))) {
       throw UpdateRules.refusal(
           "an UPDATE of column \"" + column.name() + "\", whose foreign key is NOT VALID,",
           UpdateRules.BACKFILL);

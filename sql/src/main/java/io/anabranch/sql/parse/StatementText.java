@@ -1,7 +1,7 @@
 package io.anabranch.sql.parse;
 
-import com.google.common.hash.Hashing;
 import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.util.List;
@@ -52,17 +52,25 @@ public final class StatementText {
       Token token = tokens.get(i);
       depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
       if (depth == 0 && token.is("where") && !tokens.get(i - 1).is(".")) {
-        return new Split(sql.substring(0, tokens.get(i - 1).end()), sql.substring(tokens.get(i + 1).start(), end));
+        return new Split(
+            sql.substring(0, tokens.get(i - 1).end()),
+            sql.substring(tokens.get(i + 1).start(), end));
       }
     }
     return new Split(sql.substring(0, end), "true");
   }
 
-  /** Hashes all but spacing, comments and the case of words. Backfills store it, so it must not change. */
+  /**
+   * Hashes all but spacing, comments and the case of words. Backfills store it, so it must not
+   * change.
+   */
   public static String fingerprint(String sql) {
     Hasher hasher = Hashing.sha256().newHasher();
     for (Token token : tokens(sql)) {
-      String text = token.kind() == Token.Kind.WORD ? token.value() : sql.substring(token.start(), token.end());
+      String text =
+          token.kind() == Token.Kind.WORD
+              ? token.value()
+              : sql.substring(token.start(), token.end());
       hasher.putInt(text.length()).putUnencodedChars(text);
     }
     return hasher.hash().toString();

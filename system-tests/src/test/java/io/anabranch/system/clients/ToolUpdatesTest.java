@@ -1,25 +1,20 @@
 package io.anabranch.system.clients;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.anabranch.testkit.cluster.TestCluster;
-import io.anabranch.system.edits.Control;
-import java.util.List;
-import java.net.URI;
-import java.nio.file.Files;
-import io.anabranch.api.ApiClient;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.io.TempDir;
-import io.anabranch.api.MergeStatus;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
-import java.sql.Statement;
-import java.sql.Connection;
-import io.anabranch.testkit.cluster.CommandLine;
-import io.anabranch.testkit.cluster.Outcome;
+
+import io.anabranch.api.ApiClient;
+import io.anabranch.api.MergeStatus;
+import io.anabranch.system.edits.Control;
+import io.anabranch.testkit.cluster.TestCluster;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The real tools' data migrations merge from a migration session, and reach rows written later. */
 class ToolUpdatesTest {
@@ -31,7 +26,8 @@ class ToolUpdatesTest {
     "ALEMBIC, alembic.py, revisions/versions/3_score.py",
     "FLYWAY, flyway.sql, migrations/V3__score.sql"
   })
-  void aToolsUpdatesAreMergedAndRecorded(Migrator tool, String source, String target, @TempDir Path project) throws Exception {
+  void aToolsUpdatesAreMergedAndRecorded(
+      Migrator tool, String source, String target, @TempDir Path project) throws Exception {
     ApiClient api = Control.client(cluster);
     String branch = tool.label();
     api.await(api.createBranch(branch, false, null), _ -> {});
@@ -45,14 +41,17 @@ class ToolUpdatesTest {
     Files.copy(Migrator.PROJECTS.resolve("updates").resolve(source), project.resolve(target));
     assertThat(tool.migrate(url, project)).isOne();
     cluster.execute(
-        PRODUCTION, "INSERT INTO people (name) VALUES ('Alan')", "UPDATE people SET name = 'Robert' WHERE name = 'Bob'");
+        PRODUCTION,
+        "INSERT INTO people (name) VALUES ('Alan')",
+        "UPDATE people SET name = 'Robert' WHERE name = 'Bob'");
     merge(api, branch);
     cluster.ok("record-migrations", branch);
     assertThat(cluster.query(PRODUCTION, "SELECT name, score FROM people ORDER BY name"))
         .containsExactly("Ada|30", "Alan|40", "Robert|6");
     assertThat(tool.migrate(cluster.url(PRODUCTION), project)).isZero();
 
-    for (String table : cluster.query(branch, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'")) {
+    for (String table :
+        cluster.query(branch, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'")) {
       cluster.execute(branch, "DROP TABLE " + table + " CASCADE");
     }
     merge(api, branch);

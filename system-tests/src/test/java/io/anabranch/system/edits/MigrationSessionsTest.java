@@ -140,8 +140,10 @@ class MigrationSessionsTest {
         name,
         "ALTER TABLE @ ADD parent text REFERENCES @ (code)",
         "UPDATE @ SET parent = 'c' || n");
-    assertThatThrownBy(() -> migrate(name, "UPDATE @ SET code = code")).hasMessageContaining("referenced column");
-    assertThatThrownBy(() -> migrate(name, "UPDATE @ SET parent = s")).hasMessageContaining("foreign key");
+    assertThatThrownBy(() -> migrate(name, "UPDATE @ SET code = code"))
+        .hasMessageContaining("referenced column");
+    assertThatThrownBy(() -> migrate(name, "UPDATE @ SET parent = s"))
+        .hasMessageContaining("foreign key");
     onProduction("UPDATE @ SET n = 9 WHERE id = 1");
     assertThat(apply(name)).isEqualTo(MergeStatus.State.BLOCKED);
     onProduction("UPDATE @ SET n = 2 WHERE id = 1");
@@ -191,6 +193,15 @@ class MigrationSessionsTest {
     api.await(api.resetBranch(name), _ -> {});
     merge(name);
     assertThat(rows(PRODUCTION, "n, s")).containsExactly("6|it's $1", "2|s0", "8|it's $1");
+  }
+
+  @Test
+  void simpleQueriesThatDifferOnlyInTheirLiteralsKeepTheirOwn() throws SQLException {
+    Database.of(api.migrationUrl(name, List.of()).url() + "&preferQueryMode=simple", List.of())
+        .execute(
+            "UPDATE " + name + " SET s = 'one' WHERE n = 1",
+            "UPDATE " + name + " SET s = 'two' WHERE n = 2");
+    assertThat(rows(name, "s")).containsExactly("one", "two", "s0");
   }
 
   @Test
