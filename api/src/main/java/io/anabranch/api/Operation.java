@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param activity what it is doing now, in words
  * @param problem why it failed, once it is finished
  * @param mergeId the merge that it reverts or finishes
+ * @param slowestShard the one whose copy or build will end last, while any is under way
+ * @param secondsLeft until then, unless that shard shows no progress
  */
 public record Operation(
     String id,
@@ -18,7 +20,9 @@ public record Operation(
     long total,
     Unit unit,
     @Nullable Problem problem,
-    @Nullable Long mergeId) {
+    @Nullable Long mergeId,
+    MergeStatus.@Nullable SlowestShard slowestShard,
+    @Nullable Double secondsLeft) {
   /** What progress counts. */
   public enum Unit {
     BYTES,

@@ -1,5 +1,6 @@
 package io.anabranch.cli;
 
+import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Operation;
 import io.anabranch.api.config.CommandContext;
 import java.time.Duration;
@@ -29,6 +30,19 @@ final class ProgressBar implements CommandContext.Progress {
               total,
               unit,
               now == startNanos ? 0 : (done - startDone) * 1e9 / (now - startNanos)));
+    }
+  }
+
+  @Override
+  public void update(Operation step) {
+    MergeStatus.SlowestShard slowest = step.slowestShard();
+    if (slowest == null) {
+      update(step.activity(), step.done(), step.total(), step.unit());
+    } else {
+      update(
+          step.activity(),
+          slowest.done(),
+          amount(step.done(), step.unit()) + ", " + Reports.outlook(slowest, step.secondsLeft()));
     }
   }
 

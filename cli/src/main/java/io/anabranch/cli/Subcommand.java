@@ -23,7 +23,7 @@ abstract class Subcommand {
     try (var progress = tool.progress()) {
       client.await(
           operation,
-          step -> progress.update(step.activity(), step.done(), step.total(), step.unit()));
+          progress::update);
     }
   }
 }

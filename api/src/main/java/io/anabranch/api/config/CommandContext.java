@@ -22,6 +22,9 @@ public interface CommandContext {
     /** Shows the work done so far. A total of 0 is unknown; a new activity starts a new bar. */
     void update(String activity, long done, long total, Operation.Unit unit);
 
+    /** Shows how far one of the catalog's operations is. */
+    void update(Operation step);
+
     @Override
     void close();
   }

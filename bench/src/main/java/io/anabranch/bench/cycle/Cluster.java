@@ -78,11 +78,7 @@ public record Cluster(
   }
 
   public void await(Operation started) {
-    api.await(
-        started,
-        operation ->
-            progress.update(
-                operation.activity(), operation.done(), operation.total(), operation.unit()));
+    api.await(started, progress::update);
   }
 
   public void createBranch(String branch) {

@@ -171,6 +171,7 @@ final class BranchDriver {
   }
 
   private void seedMirror(BranchRequests.KeepMirror keep) {
+    var forecast = new Forecast();
     List<MirrorReport> mirrors;
     do {
       leader.checkCancelled(task);
@@ -192,6 +193,7 @@ final class BranchDriver {
                   Operation.Unit.BYTES,
                   false,
                   SwitchReport.NONE));
+      leader.board().forecast(task, forecast.updateCopies(mirrors, leader.scheduler().nanos()));
     } while (!mirrors.stream().allMatch(MirrorReport::seeded));
   }
 

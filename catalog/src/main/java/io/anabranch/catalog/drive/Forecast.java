@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.protocol.BranchRequests.MirrorReport;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.SwitchRequests.Progress;
@@ -36,6 +37,24 @@ public final class Forecast {
         samples.remove(shard);
       }
     }
+    return slowest();
+  }
+
+  /** Does the same for the copying of production. */
+  Optional<Estimate> updateCopies(List<MirrorReport> mirrors, long nanos) {
+    for (int shard = 0; shard < mirrors.size(); shard++) {
+      MirrorReport mirror = mirrors.get(shard);
+      if (mirror.seeded()) {
+        samples.remove(shard);
+      } else {
+        double done = (double) mirror.bytesCopied() / Math.max(1, mirror.bytesTotal());
+        add(shard, new Sample(nanos, new Wait(done, "production's files")));
+      }
+    }
+    return slowest();
+  }
+
+  private Optional<Estimate> slowest() {
     return samples.entrySet().stream()
         .map(entry -> estimate(entry.getKey(), entry.getValue()))
         .max(

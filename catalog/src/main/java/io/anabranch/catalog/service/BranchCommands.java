@@ -1,5 +1,6 @@
 package io.anabranch.catalog.service;
 
+import io.anabranch.catalog.drive.Forecast;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Operation;
@@ -259,6 +260,7 @@ final class BranchCommands {
     Task task = state.tasks().get(id);
     if (task != null) {
       ProgressBoard.Activity activity = leader.board().of(id);
+      Forecast.Estimate forecast = leader.board().estimateOf(id);
       return new Operation(
           id,
           task.databaseName(),
@@ -268,7 +270,9 @@ final class BranchCommands {
           activity.total(),
           activity.unit(),
           null,
-          mergeId);
+          mergeId,
+          forecast == null ? null : forecast.slowest(),
+          forecast == null ? null : forecast.secondsLeft());
     }
     Task.Result result = state.results().get(id);
     if (result == null) {
@@ -283,7 +287,7 @@ final class BranchCommands {
         0,
         Operation.Unit.ROWS,
         result.failure() == null ? null : problem(result.databaseName(), result.failure()),
-        mergeId);
+        mergeId, null, null);
   }
 
   /** Only a drop cancels an operation. */

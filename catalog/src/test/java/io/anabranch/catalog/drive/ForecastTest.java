@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.protocol.BranchRequests.MirrorReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.api.MergeStatus.SlowestShard;
@@ -39,6 +40,22 @@ class ForecastTest {
     assertThat(at(3, READY, Progress.of(Phase.BUILDING, null))).contains(estimate(1, 0.5, 4.0));
     at(4, READY, done(0.125));
     assertThat(at(5, READY, done(0.25))).contains(estimate(1, 0.25, 6.0));
+  }
+
+  @Test
+  void aCopyEndsWithItsSlowestShardHoweverMuchTheOthersHaveDone() {
+    forecast.updateCopies(List.of(copied(0), copied(0), copied(0)), 0);
+    Estimate estimate =
+        forecast
+            .updateCopies(
+                List.of(copied(100), copied(25), copied(90)), Duration.ofSeconds(10).toNanos())
+            .orElseThrow();
+    assertThat(estimate.slowest().shard()).isEqualTo(1);
+    assertThat(estimate.secondsLeft()).isEqualTo(30.0);
+  }
+
+  private static MirrorReport copied(int percent) {
+    return new MirrorReport(percent == 100, percent, 100, 0, 0, null);
   }
 
   private Optional<Estimate> at(int second, Progress... shards) {
