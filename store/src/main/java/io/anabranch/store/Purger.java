@@ -1,5 +1,7 @@
 package io.anabranch.store;
 
+import io.anabranch.store.tree.PurgeDraft;
+import java.util.ArrayList;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Futures;
@@ -49,25 +51,18 @@ final class Purger {
 
   private static final int RUNS_IN_THE_LEAST_PIECE = 32;
 
-  /** A commit waits for at most one slice. */
-  private static final long SLICE_NANOS = 150_000;
-
-  /** Ends a slice under a simulated clock too, which stands still. */
-  private static final int MOST_ROWS_IN_A_SLICE = 256;
-
   /** What a tree was when a piece of it began. */
   private record Piece(TreeId tree, Space space, Slots slots, Bytes from) {}
 
-  /** Rows that were read ahead, so that the loop does not wait for the disk. */
-  private record Run(KeyRange keys, long bytes, boolean holdsDroppedValues) {}
+  /** Rows that were read and rewritten off the loop. The next run begins at the end. */
+  private record Run(@Nullable Bytes end, long bytes, List<PurgeDraft> drafts) {}
 
   private final Rocks rocks;
   private final Ledger ledger;
   private final Loop loop;
   private final Workers workers;
   private final Scheduler scheduler;
-  private volatile CompletableFuture<?> awaited = new CompletableFuture<>();
-  private volatile boolean stopped;
+  private final LoopSteps steps;
   private volatile boolean busy;
 
   Purger(Rocks rocks, Ledger ledger, Loop loop, Workers workers) {
@@ -76,6 +71,7 @@ final class Purger {
     this.loop = loop;
     this.workers = workers;
     scheduler = workers.scheduler();
+    steps = new LoopSteps(loop, scheduler);
   }
 
   /** Any thread. */
@@ -93,8 +89,7 @@ final class Purger {
 
   /** Any thread. */
   void stop() {
-    stopped = true;
-    awaited.cancel(false);
+    steps.stop();
   }
 
   private void next() {
@@ -130,15 +125,9 @@ final class Purger {
     long left = Math.clamp(tableBytes / LEAST_PIECES, workers.leastRangeBytes(), MOST_PIECE_BYTES);
     Bytes end = piece.from();
     while (end != null && left > 0) {
-      Bytes from = end;
-      long start = scheduler.nanos();
-      Run run = reading(piece, view -> readAhead(view, piece, from));
-      pay(scheduler.nanos() - start);
-      if (run.holdsDroppedValues()) {
-        rewrite(piece, run.keys());
-      }
-      left -= run.holdsDroppedValues() ? run.bytes() : run.bytes() / CLEAN_BYTES_AS_ONE;
-      end = run.keys().to();
+      Run run = rewrite(piece, end);
+      left -= run.drafts().isEmpty() ? run.bytes() / CLEAN_BYTES_AS_ONE : run.bytes();
+      end = run.end();
     }
     Failpoints.reach("store.purge-written");
     KeyRange done = new KeyRange(piece.from(), end);
@@ -151,47 +140,50 @@ final class Purger {
         });
   }
 
-  private Run readAhead(View view, Piece piece, Bytes from) {
+  private Run rewrite(Piece piece, Bytes from) {
+    long used = 0;
+    try {
+      steps.run(() -> ledger.watch(piece.space()));
+      long start = scheduler.nanos();
+      Run run = reading(piece, view -> draft(view, piece, from));
+      used = scheduler.nanos() - start;
+      for (PurgeDraft draft : run.drafts()) {
+        Failpoints.reach("store.purge-drafted");
+        used += onLoop(piece, () -> write(draft));
+      }
+      return run;
+    } finally {
+      steps.run(() -> ledger.watch(null));
+      pay(used);
+    }
+  }
+
+  /** Returns the time that it took. */
+  private long write(PurgeDraft draft) {
+    long start = scheduler.nanos();
+    ledger.purge(draft);
+    return scheduler.nanos() - start;
+  }
+
+  private Run draft(View view, Piece piece, Bytes from) {
     SlotCodec codec = SlotCodec.of(piece.slots());
+    List<PurgeDraft> drafts = new ArrayList<>();
     long bytes = 0;
-    boolean found = false;
+    Bytes end = null;
     try (Scan scan = view.scan(piece.space(), new KeyRange(from, null), SpaceScan.Order.BULK)) {
       while (scan.next()) {
         if (bytes >= workers.leastRangeBytes() / RUNS_IN_THE_LEAST_PIECE) {
-          return new Run(new KeyRange(from, scan.key().copy()), bytes, found);
+          end = scan.key().copy();
+          break;
+        }
+        if (drafts.isEmpty() || drafts.getLast().isFull()) {
+          drafts.add(new PurgeDraft(rocks, piece.space(), codec));
         }
         bytes += scan.key().length() + scan.value().length();
-        if (!found) {
-          Bytes row = scan.value().copy();
-          found = !codec.purged(row).equals(row);
-        }
+        drafts.getLast().add(scan.key(), scan.value().copy());
       }
     }
-    return new Run(new KeyRange(from, null), bytes, found);
-  }
-
-  private void rewrite(Piece piece, KeyRange keys) {
-    record Slice(@Nullable Bytes next, long nanos) {}
-    for (Bytes next = keys.from(); next != null; ) {
-      KeyRange rest = new KeyRange(next, keys.to());
-      Slice slice =
-          onLoop(
-              piece,
-              () -> {
-                long start = scheduler.nanos();
-                AtomicInteger rows = new AtomicInteger();
-                Bytes end =
-                    ledger.purge(
-                        piece.tree(),
-                        rest,
-                        () ->
-                            rows.incrementAndGet() < MOST_ROWS_IN_A_SLICE
-                                && scheduler.nanos() - start < SLICE_NANOS);
-                return new Slice(end, scheduler.nanos() - start);
-              });
-      pay(slice.nanos());
-      next = slice.next();
-    }
+    return new Run(end, bytes, drafts.stream().filter(draft -> !draft.isEmpty()).map(PurgeDraft::seal).toList());
   }
 
   private void pay(long nanos) {
@@ -222,23 +214,14 @@ final class Purger {
     }
   }
 
-  /** Runs a step, unless the tree is gone, is in use or has lost another column. */
+  /** Runs a step, unless the tree is gone, is in use or has other columns. */
   private <T> T onLoop(Piece piece, Supplier<T> step) {
-    CompletableFuture<T> result =
-        CompletableFuture.supplyAsync(
-            () -> {
-              if (!isCurrent(piece)) {
-                throw new CancellationException("the table has changed");
-              }
-              return step.get();
-            },
-            loop);
-    // A loop that has closed drops its tasks, so stopping must end this wait too.
-    awaited = result;
-    if (stopped) {
-      result.cancel(false);
-    }
-    return scheduler.await(result);
+    return steps.call(() -> {
+      if (!isCurrent(piece)) {
+        throw new CancellationException("the table has changed");
+      }
+      return step.get();
+    });
   }
 
   private boolean isCurrent(Piece piece) {
@@ -247,6 +230,6 @@ final class Purger {
     }
     Spaces now = ledger.shape().complete(piece.tree());
     return now.entries().equals(piece.space())
-        && Objects.requireNonNull(now.slots()).dropped() == piece.slots().dropped();
+        && piece.slots().equals(now.slots());
   }
 }

@@ -55,6 +55,7 @@ final class RocksStore implements Store, Ledger.Listener {
   private final Builder builder;
   private final Sweeper sweeper;
   private final Purger purger;
+  private final Mover mover;
   private final AtomicLong donorCount = new AtomicLong();
   private final AtomicLong unflushedBytes = new AtomicLong();
   private final AtomicBoolean flushing = new AtomicBoolean();
@@ -79,6 +80,7 @@ final class RocksStore implements Store, Ledger.Listener {
     sweeper =
         new Sweeper(rocks, ledger, builder, loop, storage.workers(), builds, this::flushGently);
     purger = new Purger(rocks, ledger, loop, storage.workers());
+    mover = new Mover(rocks, ledger, loop, storage.workers(), this::requestSweep);
     Set<String> needed = builder.neededFolders();
     Folders.list(builds).stream()
         .filter(build -> !needed.contains(build.getFileName().toString()))
@@ -132,6 +134,7 @@ final class RocksStore implements Store, Ledger.Listener {
   @Override
   public void written(long bytes) {
     boolean full = countWritten(bytes) > storage.writeBufferShare();
+    mover.written(bytes);
     ChangeLog log = ledger.header().log();
     if (log.isEmpty() && log.trimmedBytes() != sweptLogBytes) {
       sweptLogBytes = log.trimmedBytes();
@@ -285,6 +288,7 @@ final class RocksStore implements Store, Ledger.Listener {
     return ledger.shape().builds().isEmpty()
         && !sweeper.busy()
         && !purger.busy()
+        && !mover.busy()
         && !rocks.holdsTrash();
   }
 
@@ -320,7 +324,7 @@ final class RocksStore implements Store, Ledger.Listener {
   }
 
   private StoreReader latest() {
-    return Reading.latest(rocks, ledger.shape());
+    return ledger.latest();
   }
 
   @Override
@@ -473,6 +477,7 @@ final class RocksStore implements Store, Ledger.Listener {
     }
     builder.stop();
     purger.stop();
+    mover.stop();
 
     rocks.close();
 

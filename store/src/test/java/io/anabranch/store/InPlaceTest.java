@@ -1,5 +1,7 @@
 package io.anabranch.store;
 
+import io.anabranch.base.Failpoints;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Bytes;
@@ -90,6 +92,30 @@ class InPlaceTest {
       Replica.until(replica.store::settled);
       table.check();
       assertThat(onDisk(values)).isEmpty();
+    }
+  }
+
+  @Test
+  void aPurgeKeepsWhatIsWrittenOrAddedAfterItHasReadTheRows() {
+    try (Replica replica = new Replica(folder)) {
+      Table table = new Table(replica, new SplittableRandom(3));
+      table.write(600);
+      var overtaken = new AtomicInteger();
+      Failpoints.listen(point -> {
+        if (point.equals("store.purge-drafted") && overtaken.incrementAndGet() <= 4) {
+          if (overtaken.get() == 3) {
+            table.add();
+          }
+          table.write(800);
+        }
+      });
+      table.drop(table.shown.get(1));
+      Replica.until(() -> overtaken.get() > 4 && replica.store.settled());
+      table.check();
+      // A build compares the stored rows with their tally.
+      replica.await(List.of(table.copy(null, table.shown)));
+    } finally {
+      Failpoints.listen(null);
     }
   }
 

@@ -186,8 +186,8 @@ final class BulkLoad {
     return Failures.call(() -> Files.createLink(link, buildFolder.file(file.name())));
   }
 
-  /** Returns where the members are in the family, and adds the tallies of those spaces. */
-  Map<TreeId, Spaces> spaces(long family, Product product, Map<Space, Tally> tallies) {
+  /** Returns where the members are, and adds the tallies of those spaces. */
+  Map<TreeId, Spaces> spaces(BuiltFamilies families, Product product, Map<Space, Tally> tallies) {
     Map<TreeId, Spaces> spaces = new HashMap<>();
     for (int i = 0; i < build.members().size(); i++) {
       Build.Member member = build.members().get(i);
@@ -196,7 +196,7 @@ final class BulkLoad {
       List<Space> three = new ArrayList<>();
       for (Output.Kind kind : List.of(entries, Output.Kind.MISFITS, Output.Kind.CLAIMS)) {
         Output output = new Output(i, kind);
-        three.add(new Space(family, output.slot()));
+        three.add(new Space(families.of(i), output.slot()));
         tallies.put(three.getLast(), product.tally(output));
       }
       spaces.put(member.id(), Spaces.allocate(member.definition(), three.iterator()::next));

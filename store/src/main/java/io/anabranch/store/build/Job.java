@@ -167,14 +167,11 @@ final class Job {
     });
     BulkLoad load = new BulkLoad(rocks, start, folder, runner, meter);
     Product product = load.write();
-    long family = runner.chore(rocks.families()::create);
-    try {
-      load.ingest(family, product.files());
+    try (var families = new BuiltFamilies(rocks.families(), runner)) {
+      families.create(start.members().size(), product).forEach(load::ingest);
       Map<Space, Tally> tallies = new HashMap<>(Map.of(start.consumed(), product.consumed()));
-      Map<TreeId, Spaces> spaces = load.spaces(family, product, tallies);
+      Map<TreeId, Spaces> spaces = load.spaces(families, product, tallies);
       return onLoop(() -> ledger.load(start, spaces, tallies));
-    } finally {
-      rocks.families().settle(family);
     }
   }
 

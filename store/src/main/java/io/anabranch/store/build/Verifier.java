@@ -76,7 +76,7 @@ final class Verifier {
     });
   }
 
-  /** Reads a build that has a family of its own from that family's files. */
+  /** Reads a build from the files of its own families. No two of its spaces share a slot. */
   void verifyFiles(Meter meter) {
     Moment moment =
         runner.chore(() -> runner.guard(() -> runner.once("moment", Moment.class, this::moment)));
@@ -101,7 +101,7 @@ final class Verifier {
       rocks.families().flush();
       Folders.create(buildFolder.folder());
       List<TableFile> links =
-          rocks.link(spaces.getFirst().family(), _ -> true, buildFolder.folder(), "moment.");
+          spaces.stream().map(Space::family).distinct().flatMap(family -> rocks.link(family, _ -> true, buildFolder.folder(), "moment.").stream()).toList();
       List<Piece> pieces = new ArrayList<>();
       for (Space space : spaces) {
         if (links.stream().anyMatch(file -> file.overlaps(space, KeyRange.ALL))) {

@@ -1,5 +1,6 @@
 package io.anabranch.store.build;
 
+import io.anabranch.store.rocks.Largeness;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.base.worker.Worker;
@@ -29,6 +30,11 @@ public record Workers(
     long smallRows,
     long leastRangeBytes,
     ToLongFunction<Path> freeBytes) {
+  /** Returns the sizes from which a tree is kept apart from the others. */
+  public Largeness largeness() {
+    return new Largeness(5 * smallRows, leastRangeBytes);
+  }
+
   /** Somewhere to run work that blocks. */
   public interface Pool {
     <T> CompletableFuture<T> submit(Supplier<T> task);

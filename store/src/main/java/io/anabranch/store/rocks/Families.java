@@ -86,6 +86,10 @@ public final class Families {
     return rocks.call(db -> db.getColumnFamilyMetaData(handle(family)).fileCount() == 0);
   }
 
+  public int count() {
+    return handles.size();
+  }
+
   /** Returns the families that nobody is still filling. */
   public Set<Long> settled() {
     Set<Long> settled = new TreeSet<>(handles.keySet());

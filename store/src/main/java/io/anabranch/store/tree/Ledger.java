@@ -1,5 +1,8 @@
 package io.anabranch.store.tree;
 
+import io.anabranch.store.StoreReader;
+import java.util.Iterator;
+import java.util.concurrent.ConcurrentHashMap;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.model.row.KeyRange;
@@ -60,6 +63,8 @@ public final class Ledger {
   private final Set<TreeId> deferred = new LinkedHashSet<>();
   private final Set<Long> changedBuilds = new LinkedHashSet<>();
   private final AtomicReference<@Nullable ReshapeDraft> expected = new AtomicReference<>();
+  private final Map<Space, Space> moved = new ConcurrentHashMap<>();
+  private Set<Space> written = new HashSet<>();
   private volatile Header header;
   private volatile Shape shape;
   private Followers followers;
@@ -94,6 +99,18 @@ public final class Ledger {
     List<Long> changed = List.copyOf(changedBuilds);
     changedBuilds.clear();
     return changed;
+  }
+
+  /** Returns the spaces of the trees that were written since the last call. */
+  public Set<Space> takeWrittenSpaces() {
+    Set<Space> taken = written;
+    written = new HashSet<>();
+    return taken;
+  }
+
+  /** Returns a reader of the trees as they are now, which also finds one that moves later. */
+  public StoreReader latest() {
+    return Reading.latest(rocks, shape, moved);
   }
 
   /** Sets what tells how far a build is, from 0 to 1. One that has done little may start again. */
@@ -203,16 +220,24 @@ public final class Ledger {
   }
 
   /**
-   * Takes the dropped values out of a few rows of a tree that {@link Shape#canPurge}. No row
-   * changes for its readers or followers. Returns the key to go on from, or null at the end.
+   * Notes from now on which rows of a space are written, for {@link #purge}, or for null stops. A
+   * {@link Draft} passes unseen, but it cannot replace or delete a row that awaits its purge.
    */
-  public @Nullable Bytes purge(TreeId tree, KeyRange range, BooleanSupplier goOn) {
-    Spaces spaces = shape.complete(tree);
-    SlotCodec codec = SlotCodec.of(Objects.requireNonNull(spaces.slots()));
-    try (View view = rocks.view();
-        Scan scan = view.scan(spaces.entries(), range, SpaceScan.Order.FORWARD)) {
-      return slice(
-          scan, goOn, (key, row) -> writer.change(spaces.entries(), key, row, codec.purged(row)));
+  public void watch(@Nullable Space space) {
+    writer.watch(space);
+  }
+
+  /**
+   * Takes the dropped values out of rows that were read since the {@link #watch} began, of a tree
+   * that {@link Shape#canPurge}. No row changes for its readers or followers.
+   */
+  public void purge(PurgeDraft rows) {
+    Step step = begin();
+    try {
+      rows.addTo(writer, writer.watchedKeys());
+      step.commit();
+    } finally {
+      discard();
     }
   }
 
@@ -236,6 +261,36 @@ public final class Ledger {
       return more ? scan.key().copy() : null;
     } finally {
       discard();
+    }
+  }
+
+  /** Has every write to these trees, and to no others, go to their new spaces too. */
+  public void setMoves(List<Move> moves) {
+    edit(editor -> editor.setMoves(moves));
+  }
+
+  /** Gives a few keys their present values in a move's new space. */
+  public void carry(Move move, Iterator<Bytes> keys, BooleanSupplier goOn) {
+    Step step = begin();
+    try {
+      do {
+        Bytes key = keys.next();
+        writer.writes().set(move.to(), key, writer.get(move.from(), key));
+      } while (keys.hasNext() && goOn.getAsBoolean() && writer.writes().treeBytes() < stepBytes);
+      step.commit();
+    } finally {
+      discard();
+    }
+  }
+
+  /** Ends a move whose new space holds all entries, if the shape still allows it. */
+  public void finish(Move move) {
+    if (shape.allows(move)) {
+      Step step = begin();
+      writer.setTally(move.to(), writer.tally(move.from()));
+      step.edit(editor -> editor.moved(move));
+      step.commit();
+      moved.put(move.from(), move.to());
     }
   }
 
@@ -438,6 +493,7 @@ public final class Ledger {
       writer.writes().set(Space.HEADER, Bytes.EMPTY, Wire.encode(Header.class, next));
       boolean spilled = writer.hasSpilled();
       long bytes = writer.commit();
+      written.addAll(writer.changedTallies().keySet());
       header = next;
       listener.written(bytes);
       if (spilled || droppedScratch) {

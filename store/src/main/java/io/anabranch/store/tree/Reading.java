@@ -1,5 +1,6 @@
 package io.anabranch.store.tree;
 
+import java.util.Map;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
@@ -24,19 +25,22 @@ public final class Reading implements Snapshot {
   private final Rocks rocks;
   private final Shape shape;
   private final @Nullable View view;
+  private final Map<Space, Space> moved;
 
-  private Reading(Rocks rocks, Shape shape, @Nullable View view) {
+  private Reading(Rocks rocks, Shape shape, @Nullable View view, Map<Space, Space> moved) {
+    this.moved = moved;
     this.rocks = rocks;
     this.shape = shape;
     this.view = view;
   }
 
-  public static StoreReader latest(Rocks rocks, Shape shape) {
-    return new Reading(rocks, shape, null);
+  /** The map says where spaces have gone since the shape, whenever it is asked. */
+  static StoreReader latest(Rocks rocks, Shape shape, Map<Space, Space> moved) {
+    return new Reading(rocks, shape, null, moved);
   }
 
   public static Snapshot snapshot(Rocks rocks, Shape shape) {
-    return new Reading(rocks, shape, rocks.view());
+    return new Reading(rocks, shape, rocks.view(), Map.of());
   }
 
   @Override
@@ -109,7 +113,7 @@ public final class Reading implements Snapshot {
   }
 
   private final class Live implements StoredTree.Part, ScratchReader {
-    private final Space space;
+    private final Space first;
     private final @Nullable SlotCodec codec;
 
     Live(Space space) {
@@ -117,18 +121,22 @@ public final class Reading implements Snapshot {
     }
 
     Live(Space space, @Nullable Slots slots) {
-      this.space = space;
+      first = space;
       codec = codec(slots);
+    }
+
+    private Space space() {
+      return moved.getOrDefault(first, first);
     }
 
     @Override
     public @Nullable Bytes get(Bytes key) {
-      return shown(read(space, key), codec);
+      return shown(read(space(), key), codec);
     }
 
     @Override
     public RowCursor scan(KeyRange range, SpaceScan.Order order) {
-      return cursor(from -> from.scan(space, range, order), codec);
+      return cursor(from -> from.scan(space(), range, order), codec);
     }
 
     @Override
@@ -138,7 +146,7 @@ public final class Reading implements Snapshot {
 
     @Override
     public Tally tally() {
-      return Tally.decode(read(Space.TALLIES, Tally.key(space)));
+      return Tally.decode(read(Space.TALLIES, Tally.key(space())));
     }
   }
 

@@ -1,5 +1,7 @@
 package io.anabranch.store.tree;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.anabranch.base.Wire;
 import io.anabranch.store.Forest;
 import io.anabranch.store.FreezeId;
@@ -41,6 +43,9 @@ public final class Shape {
   final SpaceUses uses;
   final Outline outline;
 
+  /** Where the spaces that are being moved go. This alone is not stored. */
+  final PMap<Space, Space> moves;
+
   Shape(ShapeDraft draft) {
     trees = draft.trees();
     freezes = draft.freezes();
@@ -51,6 +56,7 @@ public final class Shape {
     incomplete = draft.incomplete();
     uses = draft.uses();
     outline = draft.outline();
+    moves = draft.moves();
   }
 
   /** A switch asks this of all its trees many times, so it spares the search for each record. */
@@ -76,7 +82,32 @@ public final class Shape {
    * purged row, and a build checks the stored rows against their tally, so both put that off.
    */
   public boolean canPurge(TreeId id) {
-    return unpurged.contains(id) && uses.hasOneUser(complete(id).entries());
+    return unpurged.contains(id) && uses.hasOneUser(complete(id).entries()) && !moves.containsKey(complete(id).entries());
+  }
+
+  /** Returns the trees whose entries are in these spaces, and that could leave others behind. */
+  public Map<TreeId, Space> movableAmong(Set<Space> spaces) {
+    Map<TreeId, Space> found = new LinkedHashMap<>();
+    Multiset<Long> treesOfFamily = HashMultiset.create();
+    trees.forEach((id, tree) -> {
+      if (tree.spaces() != null) {
+        Space entries = tree.spaces().entries();
+        treesOfFamily.add(entries.family());
+        if (spaces.contains(entries) && uses.hasOneUser(entries)) {
+          found.put(id, entries);
+        }
+      }
+    });
+    found.values().removeIf(space ->
+        space.family() != Space.SHARED_FAMILY && treesOfFamily.count(space.family()) == 1);
+    return found;
+  }
+
+  /** Returns whether the tree is still where the move began, and no freeze or build reads there. */
+  public boolean allows(Move move) {
+    return isComplete(move.tree())
+        && complete(move.tree()).entries().equals(move.from())
+        && uses.hasOneUser(move.from());
   }
 
   /** Returns a tree that {@link #canPurge}, if there is one. */

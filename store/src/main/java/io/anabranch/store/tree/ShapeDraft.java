@@ -41,6 +41,7 @@ final class ShapeDraft {
   private PSet<TreeId> unpurged = TreePSet.empty(Comparator.comparingLong(TreeId::value));
   private PSet<TreeId> incomplete = TreePSet.empty(Comparator.comparingLong(TreeId::value));
   private SpaceUses uses = SpaceUses.NONE;
+  private PMap<Space, Space> moves = HashTreePMap.empty();
   private @Nullable Outline outline;
 
   ShapeDraft() {}
@@ -54,6 +55,7 @@ final class ShapeDraft {
     unpurged = shape.unpurged;
     incomplete = shape.incomplete;
     uses = shape.uses;
+    moves = shape.moves;
     outline = shape.outline;
   }
 
@@ -87,6 +89,14 @@ final class ShapeDraft {
 
   SpaceUses uses() {
     return uses;
+  }
+
+  PMap<Space, Space> moves() {
+    return moves;
+  }
+
+  void setMoves(PMap<Space, Space> next) {
+    moves = next;
   }
 
   Outline outline() {

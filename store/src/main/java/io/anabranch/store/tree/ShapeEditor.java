@@ -1,5 +1,7 @@
 package io.anabranch.store.tree;
 
+import org.pcollections.HashTreePMap;
+import java.util.stream.Collectors;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.model.row.Slots;
@@ -204,6 +206,17 @@ final class ShapeEditor {
         writer.newTreeSpace(),
         spaces.slots(),
         spaces.unpurgedFrom());
+  }
+
+  void setMoves(List<Move> moves) {
+    draft.setMoves(HashTreePMap.from(moves.stream().collect(Collectors.toMap(Move::from, Move::to))));
+  }
+
+  void moved(Move move) {
+    Tree tree = tree(move.tree());
+    Spaces spaces = old.complete(move.tree()).map(space -> space.equals(move.from()) ? move.to() : space);
+    draft.putTree(move.tree(), new Tree(tree.definition(), spaces, tree.redefined()));
+    draft.setMoves(draft.moves().minus(move.from()));
   }
 
   void purged(TreeId id, @Nullable Bytes to) {

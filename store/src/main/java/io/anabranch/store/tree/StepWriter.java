@@ -1,5 +1,8 @@
 package io.anabranch.store.tree;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
@@ -15,6 +18,8 @@ final class StepWriter extends Writer implements ShapeEditor.Ground {
   private final UndoLog undo;
   private final LongConsumer onSpill;
   private final Map<Space, Tally> committedTallies = new HashMap<>();
+  private Set<Bytes> watchedKeys = new HashSet<>();
+  private @Nullable Space watched;
   private long nextSlot;
 
   /**
@@ -41,6 +46,24 @@ final class StepWriter extends Writer implements ShapeEditor.Ground {
       writes().forgetSearches();
       undo.rollBack();
     }
+  }
+
+  /** Starts afresh to note the keys that are written in a space, or for null in none. */
+  void watch(@Nullable Space space) {
+    watched = space;
+    watchedKeys = new HashSet<>();
+  }
+
+  Set<Bytes> watchedKeys() {
+    return watchedKeys;
+  }
+
+  @Override
+  boolean change(Space space, Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
+    if (space.equals(watched)) {
+      watchedKeys.add(key);
+    }
+    return super.change(space, key, before, after);
   }
 
   boolean hasSpilled() {

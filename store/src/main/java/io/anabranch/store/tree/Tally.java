@@ -24,6 +24,10 @@ public record Tally(long count, long digest) {
     return new Tally(count + other.count, digest + other.digest);
   }
 
+  Tally minus(Tally other) {
+    return new Tally(count - other.count, digest - other.digest);
+  }
+
   Tally change(Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
     return new Tally(
         count - (before == null ? 0 : 1) + (after == null ? 0 : 1),

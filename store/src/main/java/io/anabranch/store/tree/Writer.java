@@ -100,6 +100,10 @@ abstract class Writer {
       }
     }
     writes.set(space, key, after);
+    Space twin = shape.moves.isEmpty() ? null : shape.moves.get(space);
+    if (twin != null) {
+      writes.set(twin, key, after);
+    }
   }
 
   static int length(@Nullable Bytes value) {

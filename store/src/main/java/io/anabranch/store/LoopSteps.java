@@ -1,0 +1,44 @@
+package io.anabranch.store;
+
+import java.util.function.Supplier;
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.Loop;
+import java.util.concurrent.CompletableFuture;
+/** Lets one background task at a time run steps on a store's loop, and wait for them. */
+final class LoopSteps {
+  private final Loop loop;
+  private final Scheduler scheduler;
+  private volatile CompletableFuture<?> awaited = new CompletableFuture<>();
+  private volatile boolean stopped;
+
+  LoopSteps(Loop loop, Scheduler scheduler) {
+    this.loop = loop;
+    this.scheduler = scheduler;
+  }
+
+  <T> T call(Supplier<T> step) {
+    CompletableFuture<T> result = CompletableFuture.supplyAsync(step, loop);
+    awaited = result;
+    if (stopped) {
+      result.cancel(false);
+    }
+    return scheduler.await(result);
+  }
+
+  void run(Runnable step) {
+    call(() -> {
+      step.run();
+      return true;
+    });
+  }
+
+  /** Ends every wait, since a loop that has closed drops its tasks. Any thread. */
+  void stop() {
+    stopped = true;
+    awaited.cancel(false);
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+}
