@@ -21,9 +21,7 @@ abstract class Subcommand {
   /** Waits for an operation to end, and shows its progress. */
   void follow(ApiClient client, Operation operation) {
     try (var progress = tool.progress()) {
-      client.await(
-          operation,
-          progress::update);
+      client.await(operation, progress::update);
     }
   }
 }

@@ -1,9 +1,10 @@
 package io.anabranch.store;
 
-import java.util.function.Supplier;
-import io.anabranch.base.Scheduler;
 import io.anabranch.base.Loop;
+import io.anabranch.base.Scheduler;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
 /** Lets one background task at a time run steps on a store's loop, and wait for them. */
 final class LoopSteps {
   private final Loop loop;

@@ -1,29 +1,30 @@
 package io.anabranch.store;
 
-import io.anabranch.store.tree.Move;
-import io.anabranch.store.build.Workers;
-import io.anabranch.store.rocks.View;
-import io.anabranch.store.tree.Tally;
-import io.anabranch.store.rocks.SpaceScan;
-import io.anabranch.store.rocks.Space;
-import java.util.Set;
-import io.anabranch.base.Scheduler;
-import io.anabranch.store.rocks.Scan;
-import io.anabranch.store.rocks.Rocks;
-import org.jspecify.annotations.Nullable;
-import io.anabranch.base.Loop;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.List;
-import io.anabranch.store.tree.Ledger;
-import io.anabranch.store.rocks.Largeness;
-import io.anabranch.store.rocks.Keys;
-import io.anabranch.model.row.KeyRange;
-import java.util.Iterator;
-import io.anabranch.base.Futures;
-import io.anabranch.base.Failpoints;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.Futures;
+import io.anabranch.base.Loop;
+import io.anabranch.base.Scheduler;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.store.build.Workers;
+import io.anabranch.store.rocks.Keys;
+import io.anabranch.store.rocks.Largeness;
+import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Scan;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.SpaceScan;
+import io.anabranch.store.rocks.View;
+import io.anabranch.store.tree.Ledger;
+import io.anabranch.store.tree.Move;
+import io.anabranch.store.tree.Tally;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Moves a tree that has grown large to a column family of its own. During the move each write goes
  * to both places, and the keys from before it are copied in slices between commits. Only the last

@@ -1,7 +1,5 @@
 package io.anabranch.store;
 
-import io.anabranch.store.tree.PurgeDraft;
-import java.util.ArrayList;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Futures;
@@ -18,13 +16,13 @@ import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.SpaceScan;
 import io.anabranch.store.rocks.View;
 import io.anabranch.store.tree.Ledger;
+import io.anabranch.store.tree.PurgeDraft;
 import io.anabranch.store.tree.Spaces;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -183,7 +181,10 @@ final class Purger {
         drafts.getLast().add(scan.key(), scan.value().copy());
       }
     }
-    return new Run(end, bytes, drafts.stream().filter(draft -> !draft.isEmpty()).map(PurgeDraft::seal).toList());
+    return new Run(
+        end,
+        bytes,
+        drafts.stream().filter(draft -> !draft.isEmpty()).map(PurgeDraft::seal).toList());
   }
 
   private void pay(long nanos) {
@@ -229,7 +230,6 @@ final class Purger {
       return false;
     }
     Spaces now = ledger.shape().complete(piece.tree());
-    return now.entries().equals(piece.space())
-        && piece.slots().equals(now.slots());
+    return now.entries().equals(piece.space()) && piece.slots().equals(now.slots());
   }
 }

@@ -3,6 +3,7 @@ package io.anabranch.store;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Futures;
+import io.anabranch.base.GentleDeletion;
 import io.anabranch.base.Loop;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.store.build.Builder;
@@ -15,6 +16,7 @@ import io.anabranch.store.rocks.View;
 import io.anabranch.store.tree.Ledger;
 import io.anabranch.store.tree.Scratches;
 import io.anabranch.store.tree.Shape;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,7 @@ final class Sweeper {
   /** Lets requests gather, and keeps the work away from the swap that caused it. */
   private static final Duration DELAY = Duration.ofSeconds(1);
 
+  private static final String TRASH = "trash-";
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
 
@@ -156,11 +160,9 @@ final class Sweeper {
   private void delete(Unused unused, List<View> views) {
     // A restart must not come back to a shape that uses what is deleted.
     runInTurn(flush);
-    runInTurn(() ->
-        rocks.call(_ -> {
-          unused.folders().forEach(Folders::delete);
-          return true;
-        }));
+    for (Path folder : unused.folders()) {
+      GentleDeletion.delete(workers.scheduler(), workers.chore(() -> moveAside(folder)));
+    }
     while (!views.stream().allMatch(View::isClosed)) {
       workers.scheduler().sleep(POLL);
     }
@@ -173,6 +175,11 @@ final class Sweeper {
     if (!unused.families().isEmpty()) {
       deleteOrphans();
     }
+  }
+
+  /** The deletion may outlast this store, and the next one in its place may use the old name. */
+  private Path moveAside(Path folder) {
+    return rocks.call(_ -> Files.move(folder, folder.resolveSibling(TRASH + UUID.randomUUID())));
   }
 
   /** The sweep's own flush may have set off a compaction of a family that it then dropped. */
@@ -200,7 +207,8 @@ final class Sweeper {
         Folders.list(builds).stream()
             .filter(folder -> {
               String name = folder.getFileName().toString();
-              return !census.folders().contains(name) && Long.parseLong(name) < census.nextSlot();
+              return name.startsWith(TRASH)
+                  || (!census.folders().contains(name) && Long.parseLong(name) < census.nextSlot());
             })
             .toList();
     var unused = new Unused(folders, new ArrayList<>(), new Garbage(rocks));

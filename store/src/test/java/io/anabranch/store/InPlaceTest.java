@@ -1,10 +1,9 @@
 package io.anabranch.store;
 
-import io.anabranch.base.Failpoints;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.expr.Expr;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;

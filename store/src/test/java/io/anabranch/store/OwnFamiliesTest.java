@@ -1,28 +1,29 @@
 package io.anabranch.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
+import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.View;
+import io.anabranch.store.tree.Draft;
+import io.anabranch.store.tree.Shape;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import java.util.stream.Stream;
-import java.util.SplittableRandom;
-import io.anabranch.store.rocks.Space;
-import io.anabranch.store.tree.Shape;
-import java.util.Set;
-import io.anabranch.store.rocks.Rocks;
-import java.nio.file.Path;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
-import io.anabranch.base.Failpoints;
-import io.anabranch.store.tree.Draft;
-import java.util.function.Consumer;
-import java.util.concurrent.CompletableFuture;
-import io.anabranch.base.Bytes;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.ArrayList;
-import org.junit.jupiter.api.AfterEach;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Large trees get column families of their own, whether they grow or are built. */
 class OwnFamiliesTest {
@@ -161,13 +162,14 @@ class OwnFamiliesTest {
 
   private void write(int count) {
     Consumer<RootWriter> changes = changes(count);
-    replica.apply(batch -> changes.accept(batch::write));
+    replica.apply(changes::accept);
   }
 
   private Consumer<RootWriter> changes(int count) {
     List<Consumer<RootWriter>> changes = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      Bytes row = Tables.row(random.nextLong(3000), 0, random.nextLong(50), "row " + random.nextInt());
+      Bytes row =
+          Tables.row(random.nextLong(3000), 0, random.nextLong(50), "row " + random.nextInt());
       Bytes key = Tables.CODEC.key(row);
       Bytes after = random.nextInt(5) == 0 ? null : row;
       Bytes before = after == null ? rows.remove(key) : rows.put(key, after);
@@ -195,10 +197,12 @@ class OwnFamiliesTest {
 
   private List<String> filesOf(TreeId tree) {
     Bytes family = Bytes.utf8(Long.toString(familyOf(tree)));
-    return rocks().call(db -> db.getLiveFilesMetaData().stream()
-        .filter(file -> Bytes.wrap(file.columnFamilyName()).equals(family))
-        .map(file -> file.fileName())
-        .sorted()
-        .toList());
+    return rocks()
+        .call(db ->
+            db.getLiveFilesMetaData().stream()
+                .filter(file -> Bytes.wrap(file.columnFamilyName()).equals(family))
+                .map(file -> file.fileName())
+                .sorted()
+                .toList());
   }
 }

@@ -1,21 +1,14 @@
 package io.anabranch.branching.support;
 
 import io.anabranch.base.Folders;
+import io.anabranch.base.GentleDeletion;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.Done;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 
 /** Deletes the folders of checkpoints at a pace. Any thread. */
 public final class CheckpointTrash {
-  private static final long FREED_BYTES_PER_MILLI = 48 << 10;
-
   private final Scheduler scheduler;
   private final AtomicInteger underWay = new AtomicInteger();
 
@@ -40,33 +33,17 @@ public final class CheckpointTrash {
             .spawn(
                 "retire-checkpoint",
                 () -> {
-                  for (Path file :
-                      scheduler.await(scheduler.offload(() -> moveAside(checkpoint, trash)))) {
-                    long freed = scheduler.await(scheduler.offload(() -> unlink(file)));
-                    scheduler.sleep(Duration.ofMillis(freed / FREED_BYTES_PER_MILLI));
+                  if (scheduler.await(scheduler.offload(() -> moveAside(checkpoint, trash)))) {
+                    GentleDeletion.delete(scheduler, trash);
                   }
                   return Done.DONE;
                 })
             .whenComplete((_, _) -> underWay.decrementAndGet());
   }
 
-  /** Returns what there is to delete, in order. */
-  private static List<Path> moveAside(Path checkpoint, Path trash) {
+  private static boolean moveAside(Path checkpoint, Path trash) {
     // A crash at the end of staging leaves these.
     Folders.delete(Checkpoints.links(checkpoint));
-    return checkpoint.toFile().renameTo(trash.toFile())
-        ? Stream.concat(Folders.list(trash).stream(), Stream.of(trash)).toList()
-        : List.of();
-  }
-
-  /** Returns the bytes that this frees. */
-  private static long unlink(Path file) {
-    try {
-      long freed = Files.getAttribute(file, "unix:nlink").equals(1) ? Files.size(file) : 0;
-      Files.delete(file);
-      return freed;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return checkpoint.toFile().renameTo(trash.toFile());
   }
 }

@@ -1,7 +1,7 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.protocol.BranchRequests.MirrorReport;
 import io.anabranch.api.MergeStatus;
+import io.anabranch.protocol.BranchRequests.MirrorReport;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.SwitchRequests.Progress;
 import io.anabranch.protocol.SwitchRequests.Wait;

@@ -1,12 +1,12 @@
 package io.anabranch.catalog.service;
 
-import io.anabranch.catalog.drive.Forecast;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Operation;
 import io.anabranch.api.Problem;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
+import io.anabranch.catalog.drive.Forecast;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.ProgressBoard;
 import io.anabranch.catalog.drive.RankDriver;
@@ -287,7 +287,9 @@ final class BranchCommands {
         0,
         Operation.Unit.ROWS,
         result.failure() == null ? null : problem(result.databaseName(), result.failure()),
-        mergeId, null, null);
+        mergeId,
+        null,
+        null);
   }
 
   /** Only a drop cancels an operation. */

@@ -1,10 +1,10 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.protocol.BranchRequests.MirrorReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.api.MergeStatus.SlowestShard;
 import io.anabranch.catalog.drive.Forecast.Estimate;
+import io.anabranch.protocol.BranchRequests.MirrorReport;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.SwitchRequests.Progress;

@@ -1,12 +1,13 @@
 package io.anabranch.store.build;
 
 import io.anabranch.store.rocks.Families;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.List;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
+
 /** The new column families of one build: one for each large member, and one for all the rest. */
 final class BuiltFamilies implements AutoCloseable {
   private final Families families;
@@ -39,11 +40,15 @@ final class BuiltFamilies implements AutoCloseable {
             runner
                 .workers()
                 .largeness()
-                .deservesFamily(product.tally(output).count(), bytes(product.files(output)), families.count()));
+                .deservesFamily(
+                    product.tally(output).count(), bytes(product.files(output)), families.count()));
   }
 
   private static long bytes(List<SortedFile> files) {
-    return files.stream().flatMap(file -> file.marks().stream()).mapToLong(SortedFile.Mark::bytes).sum();
+    return files.stream()
+        .flatMap(file -> file.marks().stream())
+        .mapToLong(SortedFile.Mark::bytes)
+        .sum();
   }
 
   private long common() {

@@ -101,7 +101,12 @@ final class Verifier {
       rocks.families().flush();
       Folders.create(buildFolder.folder());
       List<TableFile> links =
-          spaces.stream().map(Space::family).distinct().flatMap(family -> rocks.link(family, _ -> true, buildFolder.folder(), "moment.").stream()).toList();
+          spaces.stream()
+              .map(Space::family)
+              .distinct()
+              .flatMap(
+                  family -> rocks.link(family, _ -> true, buildFolder.folder(), "moment.").stream())
+              .toList();
       List<Piece> pieces = new ArrayList<>();
       for (Space space : spaces) {
         if (links.stream().anyMatch(file -> file.overlaps(space, KeyRange.ALL))) {

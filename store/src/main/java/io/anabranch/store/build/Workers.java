@@ -1,9 +1,9 @@
 package io.anabranch.store.build;
 
-import io.anabranch.store.rocks.Largeness;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.base.worker.Worker;
+import io.anabranch.store.rocks.Largeness;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;

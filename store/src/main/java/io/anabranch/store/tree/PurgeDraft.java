@@ -1,19 +1,20 @@
 package io.anabranch.store.tree;
 
-import io.anabranch.store.rocks.Writes;
-import io.anabranch.store.rocks.Span;
-import io.anabranch.store.rocks.Space;
-import io.anabranch.model.row.SlotCodec;
 import com.google.common.collect.Sets;
-import java.util.Set;
-import io.anabranch.store.rocks.Rocks;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
 import io.anabranch.base.Bytes;
+import io.anabranch.model.row.SlotCodec;
+import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.Span;
+import io.anabranch.store.rocks.Writes;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A few rows without their dropped values, worked out off the loop. The loop only hands them to
  * RocksDB, and does again those that were written since.

@@ -1,6 +1,5 @@
 package io.anabranch.store.tree;
 
-import java.util.Map;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
@@ -18,6 +17,7 @@ import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.SpaceScan;
 import io.anabranch.store.rocks.Span;
 import io.anabranch.store.rocks.View;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads trees and meta keys, through one view or, on the loop, as they are now. */

@@ -82,7 +82,9 @@ public final class Shape {
    * purged row, and a build checks the stored rows against their tally, so both put that off.
    */
   public boolean canPurge(TreeId id) {
-    return unpurged.contains(id) && uses.hasOneUser(complete(id).entries()) && !moves.containsKey(complete(id).entries());
+    return unpurged.contains(id)
+        && uses.hasOneUser(complete(id).entries())
+        && !moves.containsKey(complete(id).entries());
   }
 
   /** Returns the trees whose entries are in these spaces, and that could leave others behind. */
@@ -98,8 +100,10 @@ public final class Shape {
         }
       }
     });
-    found.values().removeIf(space ->
-        space.family() != Space.SHARED_FAMILY && treesOfFamily.count(space.family()) == 1);
+    found
+        .values()
+        .removeIf(space ->
+            space.family() != Space.SHARED_FAMILY && treesOfFamily.count(space.family()) == 1);
     return found;
   }
 

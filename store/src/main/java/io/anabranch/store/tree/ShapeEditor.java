@@ -1,7 +1,5 @@
 package io.anabranch.store.tree;
 
-import org.pcollections.HashTreePMap;
-import java.util.stream.Collectors;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.model.row.Slots;
@@ -26,8 +24,10 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.HashTreePMap;
 
 /** Works out the next shape. It reads tallies and takes slot numbers, but moves no rows. */
 final class ShapeEditor {
@@ -209,12 +209,14 @@ final class ShapeEditor {
   }
 
   void setMoves(List<Move> moves) {
-    draft.setMoves(HashTreePMap.from(moves.stream().collect(Collectors.toMap(Move::from, Move::to))));
+    draft.setMoves(
+        HashTreePMap.from(moves.stream().collect(Collectors.toMap(Move::from, Move::to))));
   }
 
   void moved(Move move) {
     Tree tree = tree(move.tree());
-    Spaces spaces = old.complete(move.tree()).map(space -> space.equals(move.from()) ? move.to() : space);
+    Spaces spaces =
+        old.complete(move.tree()).map(space -> space.equals(move.from()) ? move.to() : space);
     draft.putTree(move.tree(), new Tree(tree.definition(), spaces, tree.redefined()));
     draft.setMoves(draft.moves().minus(move.from()));
   }

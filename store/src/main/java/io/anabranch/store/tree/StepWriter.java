@@ -1,7 +1,5 @@
 package io.anabranch.store.tree;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.store.rocks.Rocks;
@@ -9,9 +7,11 @@ import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.UndoLog;
 import io.anabranch.store.rocks.Writes;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The writer of the ledger's steps, each of which it commits whole or drops. For the loop. */
 final class StepWriter extends Writer implements ShapeEditor.Ground {

@@ -1,0 +1,35 @@
+# A column family for each large tree
+
+## The problem
+
+After a swap, compactions cost more than the build had, and they caused the worst stalls on twelve shards. A table and its indexes shared a family. Dropping the old rows forced the
+files at the top, which span every tree, down through all levels, and so rewrote the index that a revert keeps. Mirrors did the same.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Cut files at each tree's end, by RocksDB's partitioner | Not built. It takes only a fixed prefix, so thousands of small tables get thousands of files. Hashing trees into 31 prefixes bounds that, but a large table then has neighbors again, and flushed files still span everything |
+| A family for every tree from its birth | [Too slow to make](store-layout.md), and each one that was written costs every flush a file |
+| Link the shared files into a new family, and clip it | Not built. Clipping compacts, and an import holds writes for each file that it opens |
+| **A family for each large member of a build, and a move for a tree that grows** | Taken |
+
+A tree is moved when it has just become large, so the move is some tens of thousands of rows whatever the table becomes. The bar doubles with every eight families. A fixed cap would have gone to the first tables of middling size.
+
+The move keeps nothing on the disk. Writes go to both spaces, and the shape says so, which outdates any batch that was drafted before. The keys come from a view of the move's start, and the loop copies their present values.
+We first meant to scan the live tree, as a build's catch-up does. Under a load with random keys that takes e^(load/copy) times as long, and with rising keys it may never end. For the same reason a move does not rest: at housekeeping's pace a `COPY` would write twice for millions of rows.
+
+A reader of the latest state may be kept across tasks of the loop, and until now a tree never changed its space. Such readers now look up where a space has gone.
+
+A purge worked on the loop: it scanned, decoded, hashed and encoded each row there. It now drafts 256 rows elsewhere. The loop notes which keys are written meanwhile, and does only those again. Giving up a draft at any conflict would never pass a hot row.
+Rewriting the table into a new family would be cheaper still, but needs room for all of it, which a change in place exists to avoid.
+
+## What it gained
+
+One run each of the standard cycle: 8 million rows, two shards of one replica, 500 writes/s, four cores of a busy machine.
+
+| | Before | After |
+| --- | --- | --- |
+| Processor-seconds of compactions after the swap: production; the branch node | 10.7; 10.8 | 1.9; 1.5 |
+| From the swap until settled, s | 29 | 9 |
+| Loading, which now includes two moves on each shard: rows/s; seconds of the shards' loops | 248,000; 28.4 | 276,000; 27.4 |
