@@ -16,10 +16,20 @@ final class RandomQueries {
 
   private final SplittableRandom random;
   private final int seed;
+  private final boolean withinOneKey;
+  private int key;
   private final List<String> commons = new ArrayList<>();
   private int aliases;
 
   RandomQueries(int seed) {
+    this(seed, false);
+  }
+
+  /**
+   * Makes one whose tables may all be asked for one value of k, so that their reads can be linked.
+   */
+  RandomQueries(int seed, boolean withinOneKey) {
+    this.withinOneKey = withinOneKey;
     this.seed = seed;
     this.random = new SplittableRandom(seed);
   }
@@ -49,6 +59,7 @@ final class RandomQueries {
   String next() {
     aliases = 0;
     commons.clear();
+    key = (key + 1) % 4;
     String with = "";
     if (random.nextInt(5) == 0) {
       with = "WITH w AS %s (%s) ".formatted(pick("", "MATERIALIZED"), rows(List.of(), 1));
@@ -176,6 +187,9 @@ final class RandomQueries {
                       ? "LATERAL (%s) %s".formatted(rows(both(outer, left), 0), alias(own))
                       : item(outer, own, depth)));
       String equal = equality(left, own.getLast());
+      if (withinOneKey) {
+        text.append("%s.k = %s.k AND ".formatted(left.getFirst(), own.getLast()));
+      }
       text.append(
           switch (random.nextInt(kind.equals("FULL") ? 3 : 5)) {
             case 0, 1 -> equal;
@@ -185,6 +199,9 @@ final class RandomQueries {
           });
     }
     List<String> conditions = new ArrayList<>();
+    if (withinOneKey) {
+      conditions.add(own.getFirst() + ".k = " + (outer.isEmpty() ? key : outer.getFirst() + ".k"));
+    }
     if (!outer.isEmpty() && random.nextInt(3) > 0) {
       conditions.add(equality(outer, own.getFirst()));
     }
@@ -275,7 +292,8 @@ final class RandomQueries {
   }
 
   private String anyTable() {
-    return table(random.nextInt(TABLES));
+    int number = random.nextInt(TABLES);
+    return table(withinOneKey && number == 2 ? 0 : number);
   }
 
   private String table(int number) {

@@ -163,6 +163,14 @@ class SqlMatchesPostgresTest {
         Stream.concat(random.setUp().stream(), Stream.generate(random::next).limit(400)).toList());
   }
 
+  @ParameterizedTest
+  @MethodSource("querySeeds")
+  void randomJoinsWithinOneShardKey(int seed) throws SQLException {
+    var random = new RandomQueries(1000 + seed, true);
+    compare(
+        Stream.concat(random.setUp().stream(), Stream.generate(random::next).limit(300)).toList());
+  }
+
   private static void compare(List<String> statements) throws SQLException {
     List<String> differences = new ArrayList<>();
     try (Connection ours = cluster.connect(TestCluster.PRODUCTION);

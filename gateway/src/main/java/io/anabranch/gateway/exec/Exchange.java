@@ -12,6 +12,7 @@ import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.MemoryBudget;
+import io.anabranch.query.run.RowSource;
 import io.anabranch.query.run.Slots;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class Exchange implements Execution.Host {
   private @Nullable ReadSet reads;
   private @Nullable ReadSet onlyRead;
   private @Nullable ReadPoint readPoint;
+  private LinkedReads.@Nullable Answer linked;
   private boolean askedShards;
   private boolean schemaIsSure;
   private boolean cursor;
@@ -66,6 +68,19 @@ public final class Exchange implements Execution.Host {
   /** Names the statement's one read, which chooses its own instant unless a row comes first. */
   public void expectOnly(ReadSet read) {
     onlyRead = read;
+  }
+
+  void noteLinked(LinkedReads.Answer answer) {
+    linked = answer;
+  }
+
+  /** Returns whether one answer has brought the rows of all the statement's reads. */
+  public boolean isLinked() {
+    return linked != null;
+  }
+
+  public RowSource linkedRows(LinkedReads.Read read, Execution execution) {
+    return Objects.requireNonNull(linked).rows(read, execution);
   }
 
   /** Notes that other statements may run before this one's last row is sent. */

@@ -34,9 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class ShardStep {
   private final Table table;
   private final Plan plan;
-  private final int[] slots;
+  private final List<Expr.Parameter> slots;
 
-  private ShardStep(Table table, Plan plan, int[] slots) {
+  private ShardStep(Table table, Plan plan, List<Expr.Parameter> slots) {
     this.table = table;
     this.plan = plan;
     this.slots = slots;
@@ -77,7 +77,12 @@ public final class ShardStep {
                     part instanceof Expr.Parameter ? renumbered.getOrDefault(part, part) : part));
     Plan plan =
         new Plan(schema.version(), operation, used.stream().map(Expr.Parameter::type).toList());
-    return new ShardStep(table, plan, used.stream().mapToInt(Expr.Parameter::index).toArray());
+    return new ShardStep(table, plan, List.copyOf(used));
+  }
+
+  /** Returns the slots that are the plan's parameters. */
+  public List<Expr.Parameter> parameters() {
+    return slots;
   }
 
   public Plan plan() {
@@ -85,9 +90,9 @@ public final class ShardStep {
   }
 
   public Arguments arguments(Execution execution) {
-    Object[] values = new Object[slots.length];
-    for (int i = 0; i < slots.length; i++) {
-      values[i] = execution.get(slots[i]);
+    Object[] values = new Object[slots.size()];
+    for (int i = 0; i < slots.size(); i++) {
+      values[i] = execution.get(slots.get(i).index());
     }
     return plan.arguments(Arrays.asList(values), execution.environment());
   }

@@ -15,6 +15,7 @@ import io.anabranch.query.bind.QueryBinder;
 import io.anabranch.query.bind.ResultColumn;
 import io.anabranch.query.bind.WithClause;
 import io.anabranch.query.place.Step;
+import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.RowSource;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
@@ -82,6 +83,7 @@ public final class Planner {
   }
 
   private static Planned query(Query query, Planning planning) {
+    planning.noteQuery();
     BoundQuery bound = QueryBinder.bind(query, new Names(planning.binding()), List.of());
     Step rows = planning.placer().planOutermost(bound.node());
     planning.placer().planRemaining();
@@ -148,6 +150,9 @@ public final class Planner {
 
   private static Planned explain(SessionStatement.Explain explain, Planning planning) {
     var names = new Names(planning.binding());
+    if (explain.statement() instanceof Query) {
+      planning.noteQuery();
+    }
     Step main =
         switch (explain.statement()) {
           case Query query ->
@@ -158,12 +163,18 @@ public final class Planner {
                   "EXPLAIN of anything but SELECT, INSERT, UPDATE and DELETE");
         };
     Step tree = main.with(planning.firstSteps()).with(planning.placer().planRemaining());
+    boolean linked = planning.linked().isPresent();
     Planned.Command lines =
         execution ->
             new Outcome(
                 "EXPLAIN",
                 Outcome.NO_COUNT,
-                RowSource.of(tree.explain(execution).stream().map(List::<Object>of).toList()));
+                RowSource.of(
+                    Stream.concat(
+                            tree.explain(execution).stream(),
+                            linked ? Stream.of(noteOnLinkedReads(execution)) : Stream.empty())
+                        .map(List::<Object>of)
+                        .toList()));
     List<ResultColumn> columns = List.of(new ResultColumn("QUERY PLAN", Type.TEXT));
     if (!explain.analyze()) {
       return planning.finish(explain, columns, lines, Planned.Effect.READS, "EXPLAIN");
@@ -181,5 +192,14 @@ public final class Planner {
         }),
         effectOfQuery(planning),
         "SELECT FOR UPDATE");
+  }
+
+  private static String noteOnLinkedReads(Execution execution) {
+    if (!execution.isMeasured()) {
+      return "All reads go in one request, if they are small and on one shard";
+    }
+    return Exchange.of(execution).isLinked()
+        ? "All reads went in one request"
+        : "The reads went one by one";
   }
 }

@@ -2,6 +2,7 @@ package io.anabranch.gateway.plan;
 
 import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
+import io.anabranch.gateway.exec.LinkedReads;
 import io.anabranch.gateway.introspect.PositionFunctions;
 import io.anabranch.gateway.introspect.SystemFunctions;
 import io.anabranch.gateway.introspect.SystemTables;
@@ -58,6 +59,7 @@ final class Planning implements Database {
 
   private final Set<TableId> writtenInWith = new HashSet<>();
   private boolean usesTables;
+  private boolean isQuery;
 
   Planning(
       Schema schema,
@@ -215,6 +217,28 @@ final class Planning implements Database {
    * Returns the whole statement: its writes in WITH, and then the command, all as of one instant.
    */
   Planned.Command whole(Planned.Command command) {
+    Planned.Command stepByStep = stepByStep(command);
+    return linked()
+        .<Planned.Command>map(
+            reads -> execution -> (reads.fetch(execution) ? command : stepByStep).run(execution))
+        .orElse(stepByStep);
+  }
+
+  /** Notes that the statement is a query, and not a write that has one. */
+  void noteQuery() {
+    isQuery = true;
+  }
+
+  /**
+   * Returns one request for all that the statement reads, if it only reads and there can be one.
+   */
+  Optional<LinkedReads> linked() {
+    return isQuery && !writesInWith() && !binding.locks()
+        ? shards.linked(slots(), shardCount)
+        : Optional.empty();
+  }
+
+  private Planned.Command stepByStep(Planned.Command command) {
     List<Step> first = firstSteps();
     return shards.atOneInstant(
         first.isEmpty()

@@ -1,29 +1,42 @@
 package io.anabranch.gateway.plan;
 
+import com.google.common.base.Suppliers;
 import io.anabranch.gateway.exec.Access;
 import io.anabranch.gateway.exec.Exchange;
+import io.anabranch.gateway.exec.LinkedReads;
 import io.anabranch.gateway.exec.ReadSet;
 import io.anabranch.gateway.exec.RowLocker;
 import io.anabranch.gateway.exec.ShardStep;
 import io.anabranch.model.expr.Aggregate;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.query.access.AccessPath;
+import io.anabranch.query.algebra.Definition;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.place.Shards;
 import io.anabranch.query.place.Step;
 import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.Input;
+import io.anabranch.query.run.Paging;
 import io.anabranch.query.run.Relation;
 import io.anabranch.query.run.RowOrder;
+import io.anabranch.query.run.Slots;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Plans a statement's reads of the shards, and keeps track of them, so that they can share one
@@ -38,6 +51,11 @@ final class ShardWork implements Shards {
 
   private final Set<TableId> locked = new HashSet<>();
   private final List<Consumer<Execution>> readsAhead = new ArrayList<>();
+
+  /** The reads that could be made before they are needed. Most statements never ask for them. */
+  private final List<Supplier<Linker.Candidate>> linkable = new ArrayList<>();
+
+  private final Map<Expr, Expr> sources = new LinkedHashMap<>();
   private boolean readsAgainOrLate;
   private boolean isOneScan;
   private boolean skipsChangedRows;
@@ -57,7 +75,47 @@ final class ShardWork implements Shards {
       noteLocking(plan.access());
       skipsChangedRows |= select.outermost();
     }
-    return plan.step();
+    return select.locking().isPresent()
+        ? plan.step()
+        : linkable(
+            plan.step(),
+            select.path(),
+            select.values(),
+            select.columns(),
+            Suppliers.memoize(() -> new LinkedReads.Read(plan.sortedOnShard(), select.paging())));
+  }
+
+  private Step linkable(
+      Step step,
+      AccessPath path,
+      List<Expr> values,
+      List<Expr.Parameter> columns,
+      Supplier<LinkedReads.Read> read) {
+    if (Stream.concat(values.stream(), Stream.ofNullable(path.filter()))
+        .anyMatch(value -> Exprs.volatility(value) == Volatility.VOLATILE)) {
+      return step;
+    }
+    linkable.add(() ->
+        new Linker.Candidate(
+            read.get(), path, Definition.zip(columns, values.subList(0, columns.size()))));
+    return step.map(alone ->
+        execution ->
+            Exchange.of(execution).isLinked()
+                ? Exchange.of(execution).linkedRows(read.get(), execution)
+                : alone.open(execution));
+  }
+
+  @Override
+  public void noteSource(Definition definition) {
+    sources.put(definition.variable(), definition.value());
+  }
+
+  /** Returns one request for all the reads of a statement that only reads, if there can be one. */
+  Optional<LinkedReads> linked(Slots slots, int shardCount) {
+    return linkable.size() < 2 || linkable.size() < plainReads.size()
+        ? Optional.empty()
+        : new Linker(linkable.stream().map(Supplier::get).toList(), sources, slots, shardCount)
+            .link(schema.version());
   }
 
   @Override
@@ -78,12 +136,20 @@ final class ShardWork implements Shards {
                                 ? each
                                 : each.withArgument(renumber.apply(each.argument())))
                         .toList()));
-    return new Step(
-        access.describe(),
-        execution ->
-            step.query(
-                execution, access.route(execution, step.arguments(execution)), RowOrder.NONE),
-        List.of());
+    var alone =
+        new Step(
+            access.describe(),
+            execution ->
+                step.query(
+                    execution, access.route(execution, step.arguments(execution)), RowOrder.NONE),
+            List.of());
+    return linkable(
+        alone,
+        path,
+        Node.concat(
+            keys, aggregates.stream().map(Aggregate::argument).filter(Objects::nonNull).toList()),
+        List.of(),
+        () -> new LinkedReads.Read(step, Paging.NONE));
   }
 
   @Override

@@ -75,6 +75,14 @@ final class TableSelect {
         .isPresent();
   }
 
+  /** Returns the request with which one shard alone gives the rows in order. */
+  ShardStep sortedOnShard() {
+    return request(
+        select.values(),
+        access.isOrdered() ? List.of() : select.order().parts(select.values()),
+        Operation.Locking.NONE);
+  }
+
   Step step() {
     Paging paging = select.paging();
     Operation.Locking locking =

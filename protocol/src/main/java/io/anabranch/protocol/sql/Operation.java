@@ -115,6 +115,27 @@ public sealed interface Operation {
     }
   }
 
+  /**
+   * Makes several small reads at one instant, of which a later one may take its keys from the rows
+   * of an earlier one. A result row is a link's place, the parameters of one run of it, and that
+   * run's rows. There is no row at all if the shard declines: the reads are too large, or one
+   * fails.
+   */
+  @WireTag(0x58c2d7)
+  record Linked(TableId table, List<Link> links) implements Operation {
+    private static final List<Type> RESULT = List.of(Type.INTEGER, Type.BYTEA, Type.BYTEA.array());
+
+    @Override
+    public List<Type> resultTypes() {
+      return RESULT;
+    }
+
+    @Override
+    public boolean locks() {
+      return false;
+    }
+  }
+
   /** Inserts the rows of the {@link Arguments}, after computing their generated columns. */
   @WireTag(0xee81fa)
   record Insert(TableId table, @Nullable OnConflict onConflict, List<Expr> returning)

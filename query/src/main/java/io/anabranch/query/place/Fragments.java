@@ -163,6 +163,7 @@ final class Fragments {
                 new Shards.Select(
                     path(scan, order.parts(values), paging.limit() != null),
                     values,
+                    Definition.variables(fragment.outputs()),
                     order,
                     paging,
                     scan.reading() instanceof Node.Locking locking

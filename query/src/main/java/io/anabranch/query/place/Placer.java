@@ -33,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -84,6 +85,13 @@ public final class Placer {
 
   private Step place(Node node) {
     Binder.checkCancelled();
+    if (node instanceof Node.Project(Node input, var outputs)) {
+      Set<Expr> columns = Set.copyOf(input.columns());
+      outputs.stream()
+          .filter(
+              output -> columns.contains(output.value()) && !columns.contains(output.variable()))
+          .forEach(shards::noteSource);
+    }
     return fragments
         .select(node, false)
         .orElseGet(() -> onGateway(node).with(subqueries.within(node.expressions())));
@@ -271,6 +279,7 @@ public final class Placer {
               () -> conditions.add(condition));
     }
     var probe = new Probe(slots.register(Type.UNKNOWN), slots.registers(RowLists.types(leftKeys)));
+    Definition.zip(probe.key(), leftKeys).forEach(shards::noteSource);
     // A batch reads the left side ahead, and runs the right side again.
     Optional<Node> narrowed =
         leftKeys.isEmpty()

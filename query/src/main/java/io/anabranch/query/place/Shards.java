@@ -3,6 +3,7 @@ package io.anabranch.query.place;
 import io.anabranch.model.expr.Aggregate;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.query.access.AccessPath;
+import io.anabranch.query.algebra.Definition;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.Input;
@@ -18,11 +19,13 @@ public interface Shards {
   /**
    * A page of values of a table's rows.
    *
+   * @param columns the variables that get the values
    * @param outermost whether its rows are those of the statement, one for one
    */
   record Select(
       AccessPath path,
       List<Expr> values,
+      List<Expr.Parameter> columns,
       RowOrder order,
       Paging paging,
       Optional<Node.Locking> locking,
@@ -34,6 +37,9 @@ public interface Shards {
   Step summarize(AccessPath path, List<Expr> keys, List<Aggregate> aggregates);
 
   Relation lock(Node.Lock lock, Input input);
+
+  /** Notes a variable that copies a column, or that stands for a join's key. */
+  void noteSource(Definition definition);
 
   /** Notes that a read may begin after the first row has been sent, or more than once. */
   void readsAgainOrLate();

@@ -42,7 +42,7 @@ public final class Step implements Relation {
     return more.isEmpty() ? this : new Step(label, rows, Node.concat(inputs, more));
   }
 
-  Step map(UnaryOperator<Relation> change) {
+  public Step map(UnaryOperator<Relation> change) {
     return new Step(label, change.apply(rows), inputs);
   }
 

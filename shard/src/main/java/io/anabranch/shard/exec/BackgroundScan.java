@@ -1,15 +1,14 @@
 package io.anabranch.shard.exec;
 
-import io.anabranch.base.Bytes;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.exec.ScanQueue.Kind;
+import io.anabranch.shard.query.Pass;
 import io.anabranch.shard.query.Scan;
 import io.anabranch.shard.txn.Transactions;
 import io.anabranch.store.Snapshot;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 
 /** A scan of one snapshot, driven from the loop and run off it. */
 final class BackgroundScan {
@@ -17,7 +16,7 @@ final class BackgroundScan {
   private final DatabaseId database;
   private final boolean locks;
   private final Snapshot snapshot;
-  private final Scan scan;
+  private final Pass scan;
 
   private boolean begun;
   private boolean more = true;
@@ -25,7 +24,7 @@ final class BackgroundScan {
   private boolean closed;
 
   BackgroundScan(
-      ScanQueue queue, DatabaseId database, boolean locks, Snapshot snapshot, Scan scan) {
+      ScanQueue queue, DatabaseId database, boolean locks, Snapshot snapshot, Pass scan) {
     this.queue = queue;
     this.database = database;
     this.locks = locks;
@@ -35,11 +34,6 @@ final class BackgroundScan {
 
   DatabaseId database() {
     return database;
-  }
-
-  /** Narrows it before its first slice. The test runs on other threads. */
-  void keepOnly(Predicate<Bytes> test) {
-    scan.keepOnly(test);
   }
 
   boolean hasMore() {

@@ -123,16 +123,16 @@ final class ChildSearch implements AutoCloseable {
             plan.arguments(List.of(), Environment.DEFAULT).withRanges(ranges),
             null,
             List.of());
+    var offLoop = new Link(link.reference());
+    Set<Bytes> values = new HashSet<>(byValue.keySet());
     scan =
         step.reads.scan(
             view,
             statement,
             (Compiler.OnTable)
                 step.transactions.compiler().compile(database, schema, plan.encoded()),
-            step.transaction);
-    var offLoop = new Link(link.reference());
-    Set<Bytes> values = new HashSet<>(byValue.keySet());
-    scan.keepOnly(row -> values.contains(offLoop.wantedBy(row)));
+            step.transaction,
+            row -> values.contains(offLoop.wantedBy(row)));
   }
 
   Link link() {

@@ -14,6 +14,7 @@ import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import io.anabranch.store.StoreReader;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves reads that take no locks, up to their first page. */
 public final class Queries {
+  private static final Duration WAIT_FOR_PREPARED = Duration.ofMillis(10);
+
   private final Term term;
   private final Transactions transactions;
   private final Reads reads;
@@ -56,7 +59,12 @@ public final class Queries {
     if (database.schema().version() != statement.schemaVersion()) {
       return CompletableFuture.completedFuture(ofNewest(new Reply.Stale(database.schema())));
     }
-    Compiler.OnTable compiled = compile(statement, database.schema());
+    Compiler.Compiled plan =
+        transactions.compiler().compile(statement.database(), database.schema(), statement.plan());
+    if (plan instanceof Compiler.Linked linked) {
+      return linked(query, linked, transaction, waitedForPrepared);
+    }
+    var compiled = (Compiler.OnTable) plan;
     if (!waitedForPrepared) {
       CompletableFuture<Void> prepared =
           transactions.prepared().awaitWriters(statement, compiled.plan().source());
@@ -71,6 +79,52 @@ public final class Queries {
         reads.present(statement.database()),
         term.shard().store(),
         this::ofNewest);
+  }
+
+  /** Its arguments cover each whole table, since its keys are not known yet. */
+  private CompletableFuture<Queried> linked(
+      Query query,
+      Compiler.Linked plan,
+      @Nullable ShardTransaction transaction,
+      boolean waitedForPrepared) {
+    Statement statement = query.statement();
+    List<Operation.Source> sources =
+        plan.links().stream().map(link -> link.read().plan().source()).toList();
+    if (!waitedForPrepared) {
+      CompletableFuture<Void> prepared =
+          CompletableFuture.allOf(
+              sources.stream()
+                  .map(source -> transactions.prepared().awaitWriters(statement, source))
+                  .toArray(CompletableFuture<?>[]::new));
+      if (!prepared.isDone()) {
+        // They may have written other rows, so one that is in doubt must not hold the query up.
+        return CompletableFuture.anyOf(prepared, term.after(WAIT_FOR_PREPARED))
+            .thenCompose(_ -> prepared.isDone() ? run(query, true) : declined());
+      }
+    }
+    Database database = term.database(statement.database());
+    StoreReader store = term.shard().store();
+    boolean unusual =
+        (transaction != null && transaction.staging().writes() != null)
+            || sources.stream()
+                .anyMatch(source ->
+                    database.hasMisfits(source.table(), store)
+                        || isUnfinished(source, database, store));
+    return unusual
+        ? declined()
+        : cursors.open(
+            query.step(), () -> reads.linked(statement, plan, transaction), this::ofNewest, false);
+  }
+
+  private CompletableFuture<Queried> declined() {
+    return CompletableFuture.completedFuture(
+        ofNewest(new Reply.Page(List.of(), 0, List.of(), null, false)));
+  }
+
+  private static boolean isUnfinished(
+      Operation.Source source, Database database, StoreReader store) {
+    return source.index() != null
+        && database.unfinishedIndexes(source.table(), store).contains(source.index());
   }
 
   Compiler.OnTable compile(Statement statement, Schema schema) {
@@ -89,8 +143,7 @@ public final class Queries {
     Statement statement = query.statement();
     Operation.Source source = compiled.plan().source();
     // The scan would find this out too, but by then other shards' rows may be with the client.
-    if (source.index() != null
-        && view.database().unfinishedIndexes(source.table(), store).contains(source.index())) {
+    if (isUnfinished(source, view.database(), store)) {
       throw StatementRequests.indexUnfinished();
     }
     boolean misfits = view.database().hasMisfits(compiled.rules().table().id(), store);

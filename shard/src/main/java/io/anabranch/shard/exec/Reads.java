@@ -7,7 +7,9 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
+import io.anabranch.shard.query.CompiledLink;
 import io.anabranch.shard.query.Compiler;
+import io.anabranch.shard.query.LinkedScan;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.query.OwnRows;
 import io.anabranch.shard.query.Scan;
@@ -23,6 +25,7 @@ import io.anabranch.shard.txn.Transactions;
 import io.anabranch.shard.txn.WriteSet;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -30,6 +33,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +98,16 @@ public final class Reads {
       Statement statement,
       Compiler.OnTable compiled,
       @Nullable ShardTransaction transaction) {
+    return scan(view, statement, compiled, transaction, _ -> true);
+  }
+
+  /** Starts a scan of only the rows that also pass a test, which runs on other threads. */
+  BackgroundScan scan(
+      View view,
+      Statement statement,
+      Compiler.OnTable compiled,
+      @Nullable ShardTransaction transaction,
+      Predicate<Bytes> wanted) {
     StagedWrites staged = transaction == null ? null : transaction.staging().writes();
     return scans.open(
         statement.database(),
@@ -103,7 +117,38 @@ public final class Reads {
             : () ->
                 new SnapshotWithScratch(
                     view.snapshot().get(), term.shard().store().snapshot(), staged.scratch()),
-        snapshot -> scanOf(view, snapshot, statement, compiled, transaction));
+        snapshot -> {
+          Scan scan = scanOf(view, snapshot, statement, compiled, transaction);
+          scan.keepOnly(wanted);
+          return scan;
+        });
+  }
+
+  /** Starts several reads of the newest rows, for a transaction whose writes are all in memory. */
+  BackgroundScan linked(
+      Statement statement, Compiler.Linked plan, @Nullable ShardTransaction transaction) {
+    View view = present(statement.database());
+    return scans.open(
+        statement.database(),
+        /* locks= */ false,
+        view.snapshot(),
+        snapshot -> {
+          List<LinkedScan.Source> sources = new ArrayList<>();
+          for (CompiledLink link : plan.links()) {
+            TableId table = link.read().rules().table().id();
+            sources.add(
+                new LinkedScan.Source(
+                    view.database().table(table, snapshot),
+                    transaction == null
+                        ? OwnRows.NONE
+                        : ownRows(
+                            transaction.writes().of(table),
+                            List.of(),
+                            link.read(),
+                            statement.arguments())));
+          }
+          return new LinkedScan(plan, statement.arguments(), sources);
+        });
   }
 
   /** Returns all that a scan of the view's store finds, or null if that needs another thread. */

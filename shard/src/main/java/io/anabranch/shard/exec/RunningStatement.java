@@ -122,6 +122,7 @@ final class RunningStatement extends RunningStep {
       return;
     }
     switch (plan) {
+      case Compiler.Linked _ -> throw new IllegalArgumentException("linked reads take no locks");
       case Compiler.Advisory advisory ->
           lockAdvisory(
               new AdvisoryWork(transactions.locks(), transaction, statement, advisory.operation()));

@@ -6,6 +6,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.query.MemoryAccount;
+import io.anabranch.shard.query.Pass;
 import io.anabranch.shard.query.Scan;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.store.Snapshot;
@@ -59,7 +60,7 @@ public final class ScanQueue {
       DatabaseId database,
       boolean locks,
       Supplier<Snapshot> rows,
-      Function<StoreReader, Scan> scanOf) {
+      Function<StoreReader, Pass> scanOf) {
     if (open.count(database) >= MAX_OPEN_PER_DATABASE) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,

@@ -120,7 +120,7 @@ public final class CompiledPlan {
                 update.assignments());
         case Operation.Delete delete ->
             writing(delete.source(), delete.source().filter(), delete.returning(), List.of());
-        case Operation.Advisory _, Operation.CheckKeys _ ->
+        case Operation.Advisory _, Operation.CheckKeys _, Operation.Linked _ ->
             writing(null, null, List.of(), List.of());
       };
     }

@@ -11,10 +11,12 @@ import io.anabranch.base.Wire;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.type.Type;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Plan;
 import io.anabranch.shard.keys.Links;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -41,6 +43,10 @@ public final class Compiler {
   /** A plan on a table. */
   public record OnTable(CompiledPlan plan, TableRules rules) implements Compiled {}
 
+  /** Several reads, with the plan of each. */
+  public record Linked(List<Type> parameterTypes, List<Type> resultTypes, List<CompiledLink> links)
+      implements Compiled {}
+
   /** A plan that takes advisory locks. */
   public record Advisory(Operation.Advisory operation) implements Compiled {}
 
@@ -59,7 +65,13 @@ public final class Compiler {
     if (compiled == null) {
       compiled = compileAnew(database, schema, plan);
       // A plan keeps its table's rules alive, also once they have left their own cache.
-      long rules = compiled instanceof OnTable onTable ? heapOf(onTable.rules()) : 0;
+      long rules =
+          switch (compiled) {
+            case OnTable onTable -> heapOf(onTable.rules());
+            case Linked linked ->
+                linked.links().stream().mapToLong(link -> heapOf(link.read().rules())).sum();
+            default -> 0;
+          };
       plans.put(key, compiled, HEAP_PER_PART + HEAP_PER_ENCODED_BYTE * plan.length() + rules);
     }
     return compiled;
@@ -101,6 +113,14 @@ public final class Compiler {
                 hash, _ -> Wire.decode(Plan.Definition.class, plan));
     if (definition.operation() instanceof Operation.Advisory advisory) {
       return new Advisory(advisory);
+    }
+    if (definition.operation() instanceof Operation.Linked linked) {
+      return new Linked(
+          definition.parameterTypes(),
+          linked.resultTypes(),
+          linked.links().stream()
+              .map(link -> new CompiledLink(link, (OnTable) compile(database, schema, link.plan())))
+              .toList());
     }
     TableRules rules =
         rules(database, schema, Objects.requireNonNull(definition.operation().table()));

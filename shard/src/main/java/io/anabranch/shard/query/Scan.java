@@ -22,7 +22,7 @@ import java.util.function.Predicate;
  * A filtered pass over one table, a slice at a time. A slice does bounded work, so that scans take
  * turns and can be cancelled. It is for one thread at a time.
  */
-public final class Scan implements AutoCloseable {
+public final class Scan implements Pass {
 
   /** A statement with a limit may need few candidates, so it asks for few at a time. */
   private static final int FEW_CANDIDATES_BYTES = 4 << 10;
@@ -53,6 +53,7 @@ public final class Scan implements AutoCloseable {
   private boolean ended;
   private boolean planCounted;
   private long heldPageBytes;
+  private long scanned;
   private volatile boolean cancelled;
 
   /**
@@ -73,15 +74,19 @@ public final class Scan implements AutoCloseable {
     wanted = test;
   }
 
-  /** Runs a slice. The clock ends it early if the plan's expressions are costly. */
+  @Override
   public Slice next(LongSupplier nanos) {
+    return next(nanos, SLICE_BYTES, SLICE_NANOS);
+  }
+
+  Slice next(LongSupplier nanos, int mostBytes, long mostNanos) {
     return MemoryAccount.LARGE_ROWS.run(() -> {
-      read(nanos, SLICE_BYTES, SLICE_NANOS);
+      read(nanos, mostBytes, mostNanos);
       return take();
     });
   }
 
-  /** Runs a very short slice, which gives no results unless they are all, or a whole page. */
+  @Override
   public Slice glance(LongSupplier nanos) {
     return MemoryAccount.LARGE_ROWS.run(() -> {
       read(nanos, GLANCE_BYTES, GLANCE_NANOS);
@@ -89,7 +94,12 @@ public final class Scan implements AutoCloseable {
     });
   }
 
-  /** Makes the running slice, or the next, fail soon. Any thread may call it. */
+  /** Returns what the last slice read, with a fixed cost added for each row. */
+  long scannedBytes() {
+    return scanned;
+  }
+
+  @Override
   public void cancel() {
     cancelled = true;
   }
@@ -107,7 +117,7 @@ public final class Scan implements AutoCloseable {
       planCounted = true;
     }
     long start = nanos.getAsLong();
-    long scanned = 0;
+    scanned = 0;
     for (int count = 1; !ended && scanned < mostBytes && !sink.full(); count++) {
       if ((count % ROWS_PER_CLOCK_READ == 0 || (count > 1 && frame.wasCostly()))
           && nanos.getAsLong() - start > mostNanos) {

@@ -6,6 +6,7 @@ import static io.anabranch.system.clients.Sql.query;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.anabranch.testkit.cluster.TestCluster;
 import java.sql.Connection;
@@ -46,6 +47,46 @@ class JoinsTest {
         "CREATE TABLE lines (k int, id int, n int, PRIMARY KEY (k, id, n))",
         "INSERT INTO heads VALUES (1, 1), (2, 1)",
         "INSERT INTO lines SELECT k, id, n FROM heads, generate_series(1, 3) n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {PRODUCTION, "linked"})
+  void aJoinWithinOneKeyIsOneRequestUntilItIsLarge(String database) throws Exception {
+    if (!database.equals(PRODUCTION)) {
+      cluster.ok("branch", "create", database);
+    }
+    try (Connection connection = cluster.connect(database)) {
+      for (String join :
+          List.of(
+              "SELECT sum(n) FROM heads JOIN lines USING (k, id) WHERE k = 1",
+              "SELECT sum((SELECT sum(n) FROM lines l WHERE (l.k, l.id) = (h.k, h.id))) FROM heads h WHERE k = 1")) {
+        execute(
+            connection,
+            "BEGIN",
+            "INSERT INTO heads VALUES (1, 2)",
+            "UPDATE lines SET id = 2, n = 30 WHERE k = 1 AND n = 3",
+            "DELETE FROM lines WHERE k = 1 AND n = 1");
+        assertThat(query(connection, join)).containsExactly("32");
+        // A shard that is short of processors may decline.
+        await()
+            .untilAsserted(() ->
+                assertThat(query(connection, "EXPLAIN ANALYZE " + join))
+                    .endsWith("All reads went in one request"));
+
+        execute(
+            connection,
+            "INSERT INTO lines SELECT 1, 1, g FROM generate_series(-2500, 0) g UNION ALL SELECT 1, 2, -g FROM generate_series(1, 2500) g");
+        assertThat(query(connection, join)).containsExactly(String.valueOf(32 - 2500 * 2501));
+        assertThat(query(connection, "EXPLAIN ANALYZE " + join))
+            .endsWith("The reads went one by one");
+        execute(connection, "ROLLBACK");
+      }
+      assertThat(
+              query(
+                  connection,
+                  "SELECT CASE WHEN id > 1 THEN (SELECT sum(n / (h.id - 1)) FROM lines WHERE k = h.k) ELSE 7 END FROM heads h WHERE k = 1"))
+          .containsExactly("7");
+    }
   }
 
   @Test
