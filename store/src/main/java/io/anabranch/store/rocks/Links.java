@@ -1,6 +1,5 @@
 package io.anabranch.store.rocks;
 
-import io.anabranch.base.Bytes;
 import io.anabranch.base.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,12 +23,7 @@ record Links(RocksDB db, ColumnFamilyHandle family, Path folder, String prefix) 
       try {
         for (SstFileMetaData file : files()) {
           Path target = Path.of(file.path(), file.fileName());
-          TableFile link =
-              new TableFile(
-                  prefix + target.getFileName() + ".link",
-                  Bytes.wrap(file.smallestKey()),
-                  Bytes.wrap(file.largestKey()),
-                  file.smallestSeqno());
+          TableFile link = TableFile.of(prefix + target.getFileName() + ".link", file);
           if (wanted.test(link)) {
             Files.deleteIfExists(folder.resolve(link.name()));
             Files.createLink(folder.resolve(link.name()), target);

@@ -4,6 +4,7 @@ import io.anabranch.base.LargeWork;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.*;
 
 /**
@@ -32,6 +33,8 @@ public final class SpaceScan implements Scan {
   private final Span value = new Span();
   private byte[] keyArray = new byte[64];
   private byte[] valueArray = new byte[256];
+  private byte @Nullable [] target;
+  private Consumer<Runnable> stepping = Runnable::run;
   private boolean started;
   private boolean ended;
   private boolean closed;
@@ -83,7 +86,7 @@ public final class SpaceScan implements Scan {
     if (ended) {
       return -1;
     }
-    step();
+    stepping.accept(this::step);
     if (!iterator.isValid()) {
       ended = true;
       Failures.run(iterator::status);
@@ -97,8 +100,22 @@ public final class SpaceScan implements Scan {
     return iterator.value(valueArray);
   }
 
+  /** Makes the next entry the first from this stored key on, which may lie behind. */
+  synchronized void moveTo(byte[] storedKey) {
+    target = storedKey;
+    ended = false;
+  }
+
+  /** Has each call to RocksDB that moves the scan made through another, while the scan is open. */
+  synchronized void stepThrough(Consumer<Runnable> around) {
+    stepping = around;
+  }
+
   private void step() {
-    if (started) {
+    if (target != null) {
+      iterator.seek(target);
+      target = null;
+    } else if (started) {
       if (reverse) {
         iterator.prev();
       } else {

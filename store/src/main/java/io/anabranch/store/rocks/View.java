@@ -2,6 +2,8 @@ package io.anabranch.store.rocks;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -11,6 +13,13 @@ import org.rocksdb.Snapshot;
 
 /** An unchanging view of a database, for any thread. Spaces are not deleted from under it. */
 public final class View implements AutoCloseable {
+  /**
+   * A range's entries in memory, which the caller must close, and its older ones.
+   *
+   * @param files named by their whole paths. A compaction may shorten or delete one at any time
+   */
+  public record Layers(MemtableScan memory, List<TableFile> files) {}
+
   private final RocksDB db;
   private final Families families;
   private final Consumer<View> onClose;
@@ -46,6 +55,30 @@ public final class View implements AutoCloseable {
             scans::remove);
     scans.add(scan);
     return scan;
+  }
+
+  /** Returns the two parts that together hold the view's entries in a range. */
+  public synchronized Layers layers(Space space, KeyRange range) {
+    requireOpen();
+    ColumnFamilyHandle handle = families.handle(space.family());
+    // The scan keeps its memtables, so whatever is flushed before the listing is in both parts.
+    SpaceScan scan =
+        new SpaceScan(
+            space.lowerBound(range),
+            space.upperBound(range),
+            SpaceScan.Order.FORWARD,
+            bounded ->
+                db.newIterator(
+                    handle, bounded.setSnapshot(snapshot).setReadTier(ReadTier.MEMTABLE_TIER)),
+            scans::remove);
+    scans.add(scan);
+    List<TableFile> files =
+        db.getColumnFamilyMetaData(handle).levels().stream()
+            .flatMap(level -> level.files().stream())
+            .map(file -> TableFile.of(Path.of(file.path(), file.fileName()).toString(), file))
+            .filter(file -> file.overlaps(space, range))
+            .toList();
+    return new Layers(new MemtableScan(db, space, scan), files);
   }
 
   public Scan scan(Space space) {

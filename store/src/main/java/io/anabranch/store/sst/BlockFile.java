@@ -26,6 +26,7 @@ final class BlockFile implements AutoCloseable {
   private static final int DIRECT_READ_AHEAD_BYTES = 256 << 10;
 
   private final Path path;
+  private final int mostBlockBytes;
   private final @Nullable DirectFile direct;
   private final FileChannel channel;
   private final Encoder stored = new Encoder();
@@ -43,6 +44,12 @@ final class BlockFile implements AutoCloseable {
       Format.@Nullable Handle deletedRanges) {}
 
   BlockFile(Path path, Caching caching) {
+    this(path, caching, Integer.MAX_VALUE);
+  }
+
+  /** Opens a file, of which no block above a size will be read. */
+  BlockFile(Path path, Caching caching, int mostBlockBytes) {
+    this.mostBlockBytes = mostBlockBytes;
     this.path = path;
     channel = Failures.call(() -> FileChannel.open(path));
     direct =
@@ -104,7 +111,7 @@ final class BlockFile implements AutoCloseable {
   /** Replaces the content of a buffer with a block. */
   void read(Format.Handle handle, Encoder into) {
     int size = handle.size();
-    LargeWork.expect(size);
+    expect(size);
     int at = fetch(handle.offset(), size + Format.TRAILER_BYTES);
     byte[] bytes = stored.array();
     byte compression = bytes[at + size];
@@ -117,7 +124,7 @@ final class BlockFile implements AutoCloseable {
       case Format.UNCOMPRESSED -> into.bytes(bytes, at, size);
       case Format.LZ4_COMPRESSED -> {
         int length = Math.toIntExact(in.at(bytes, at).varint());
-        LargeWork.expect(length);
+        expect(length);
         into.reserve(length);
         into.length(
             Format.LZ4
@@ -127,6 +134,14 @@ final class BlockFile implements AutoCloseable {
       }
       default -> throw damaged("has an unknown compression at " + handle.offset());
     }
+  }
+
+  private void expect(int bytes) {
+    if (bytes > mostBlockBytes) {
+      throw new StoreException(
+          StoreException.Kind.INPUT_OUTPUT, path + " has a block of " + bytes + " bytes", null);
+    }
+    LargeWork.expect(bytes);
   }
 
   /** Makes {@link #stored} hold some bytes of the file, and returns where in it they start. */

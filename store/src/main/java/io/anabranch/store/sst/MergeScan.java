@@ -41,12 +41,22 @@ public final class MergeScan implements AutoCloseable {
       Space space,
       KeyRange range,
       long sequence) {
+    this(
+        file -> new BlockFile(folder.resolve(file.name()), caching), files, space, range, sequence);
+  }
+
+  MergeScan(
+      Function<TableFile, BlockFile> open,
+      List<TableFile> files,
+      Space space,
+      KeyRange range,
+      long sequence) {
     byte[] from = space.lowerBound(range);
     byte[] to = space.upperBound(range);
     List<TableFile> needed = files.stream().filter(file -> file.overlaps(space, range)).toList();
     for (List<TableFile> run : runs(needed, TableFile::first, TableFile::last)) {
       sources.add(
-          new Chain(run, file -> new TableCursor(folder, caching, file, from, to, sequence)));
+          new Chain(run, file -> new TableCursor(open.apply(file), file, from, to, sequence)));
     }
   }
 

@@ -1,12 +1,10 @@
 package io.anabranch.store.sst;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.base.Caching;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.Span;
 import io.anabranch.store.rocks.TableFile;
-import java.nio.file.Path;
 import java.util.Arrays;
 
 /**
@@ -32,13 +30,12 @@ final class TableCursor implements AutoCloseable {
   private boolean keyTaken;
   private boolean ended;
 
-  TableCursor(
-      Path folder, Caching caching, TableFile table, byte[] from, byte[] to, long mostSequence) {
+  TableCursor(BlockFile file, TableFile table, byte[] from, byte[] to, long mostSequence) {
     this.from = from;
     this.to = to;
     this.mostSequence = mostSequence;
     leastSequence = table.leastSequence();
-    file = new BlockFile(folder.resolve(table.name()), caching);
+    this.file = file;
   }
 
   /** Adds the entries of the next block, or returns false if there is none. */

@@ -8,6 +8,7 @@ import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.SpaceScan;
 import io.anabranch.store.rocks.Span;
 import io.anabranch.store.rocks.View;
+import io.anabranch.store.sst.LongScan;
 import io.anabranch.store.sst.MergeScan;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,7 @@ public record Frozen(Space live, Space images, Tally tally) {
 
   public Scan scan(View view, KeyRange range, SpaceScan.Order order) {
     return new Overlay(
-        view.scan(live, range, order),
+        LongScan.open(view, live, range, order),
         view.scan(images, range, order),
         order == SpaceScan.Order.REVERSE ? -1 : 1);
   }

@@ -17,6 +17,7 @@ import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.SpaceScan;
 import io.anabranch.store.rocks.Span;
 import io.anabranch.store.rocks.View;
+import io.anabranch.store.sst.LongScan;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -136,7 +137,7 @@ public final class Reading implements Snapshot {
 
     @Override
     public RowCursor scan(KeyRange range, SpaceScan.Order order) {
-      return cursor(from -> from.scan(space(), range, order), codec);
+      return cursor(from -> LongScan.open(from, space(), range, order), codec);
     }
 
     @Override

@@ -239,6 +239,63 @@ class TablesTest {
     }
   }
 
+  /** Some rounds only delete, so that many deletions lie between two entries in memory. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aLongScanSeesWhatRocksDbSeesWhileItsFilesChange(int seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    long direct = 0;
+    long all = 0;
+    for (int round = 0; round < 40; round++) {
+      changeNumbered(
+          random,
+          round == 0 ? 40_000 : 1 << random.nextInt(12),
+          round == 0 ? 0 : random.nextInt(3));
+      if (round % 3 == 0) {
+        rocks.families().flush();
+      }
+      var range =
+          round % 2 == 0
+              ? KeyRange.ALL
+              : new KeyRange(Keys.of(random.nextInt(3000)), Keys.of(20_000 - random.nextInt(3000)));
+      try (View view = rocks.view();
+          Scan expected = view.scan(space, range, SpaceScan.Order.FORWARD);
+          var actual = new LongScan(view, space, range)) {
+        for (long disturbed = all + random.nextInt(5000); expected.next(); all++) {
+          if (all == disturbed) {
+            changeNumbered(random, 50, 1);
+            if (round % 5 == 4) {
+              rocks.families().flush();
+              Compactions.compact(rocks, space.family());
+            }
+          }
+          assertThat(
+                  actual.next()
+                      && actual.key().compareTo(expected.key()) == 0
+                      && actual.value().compareTo(expected.value()) == 0)
+              .as("round %d, key %d", round, Keys.number(expected.key()))
+              .isTrue();
+          direct += actual.readsFiles() ? 1 : 0;
+        }
+        assertThat(actual.next()).isFalse();
+      }
+    }
+    assertThat(direct).isGreaterThan(all / 3);
+  }
+
+  private void changeNumbered(RandomGenerator random, int count, int halvesDeleted) {
+    Writes writes = new Writes(rocks);
+    for (int i = 0; i < count; i++) {
+      byte[] value = new byte[random.nextInt(20_000) == 0 ? 100_000 : 20];
+      random.nextBytes(value);
+      writes.set(
+          new Space(space.family(), SLOT + (random.nextInt(10) == 0 ? random.nextInt(-1, 2) : 0)),
+          Keys.of(random.nextInt(20_000)),
+          random.nextInt(2) < halvesDeleted ? null : Bytes.wrap(value));
+    }
+    writes.commit();
+  }
+
   /** Writes and deletes keys of the space and of its neighbours. */
   private void change(RandomGenerator random) {
     Writes writes = new Writes(rocks);
