@@ -10,6 +10,17 @@ public interface RowCursor extends AutoCloseable {
 
   Bytes value();
 
+  /** Takes a value where it lies. */
+  interface Reader {
+    void read(byte[] array, int from, int length);
+  }
+
+  /** Shows the value, without a copy if it can. The bytes hold until the next step. */
+  default void showValue(Reader reader) {
+    Bytes value = value();
+    reader.read(value.array(), 0, value.length());
+  }
+
   @Override
   void close();
 }

@@ -7,6 +7,7 @@ import io.anabranch.model.schema.Layout;
 import io.anabranch.model.type.Json;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Values;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the fields of one stored row after another where they lie, for one thread. */
@@ -97,6 +98,11 @@ public final class RowView {
   /** Returns the length of a row whose fields were all found. */
   public int length() {
     return lengthOfFirst(lengths.length);
+  }
+
+  /** Returns a copy of a row whose fields were all found. */
+  public Bytes copy() {
+    return Bytes.wrap(Arrays.copyOfRange(bytes, starts[0] - 1, starts[lengths.length]));
   }
 
   /** Returns the length that the row would have with only its first fields. */

@@ -47,7 +47,7 @@ public final class CompiledPlan {
   private final int[] outputFields;
 
   private final List<Type> resultTypes;
-  private final List<Evaluator> keys;
+  private final Evaluator[] keys;
   private final List<Evaluator> aggregated;
   private final ComputedFields setters;
   private final boolean assignsShardKey;
@@ -143,7 +143,7 @@ public final class CompiledPlan {
     this.assignsShardKey =
         parts.assignments().stream().anyMatch(set -> set.column().equals(rules.table().shardKey()));
     this.resultTypes = definition.operation().resultTypes();
-    this.keys = compile(parts.keys(), layout);
+    this.keys = compile(parts.keys(), layout).toArray(Evaluator[]::new);
     this.aggregated = compile(parts.aggregated(), layout);
     this.setters =
         new ComputedFields(
@@ -252,19 +252,19 @@ public final class CompiledPlan {
    * Returns the values by which the frame's row is sorted or grouped, and takes room to encode
    * them.
    */
-  List<@Nullable Object> keys(Frame frame) {
-    var values = new ArrayList<@Nullable Object>(keys.size());
+  @Nullable Object[] keys(Frame frame) {
+    @Nullable Object[] values = new Object[keys.length];
     long bytes = 0;
     long heap = 0;
-    for (Evaluator key : keys) {
-      Object value = key.evaluate(frame);
+    for (int i = 0; i < keys.length; i++) {
+      Object value = keys[i].evaluate(frame);
       long weight = Values.weight(value);
       bytes += weight;
       heap += Heap.ofArray(weight);
       LargeWork.expect(bytes);
       RowLimits.require(bytes, mostComputed(frame));
       frame.makeRoomForRow(heap + 2 * bytes);
-      values.add(value);
+      values[i] = value;
     }
     return values;
   }

@@ -7,6 +7,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.expr.Steps;
+import io.anabranch.model.row.RowCursor;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.Operation;
@@ -14,7 +15,7 @@ import io.anabranch.protocol.sql.Tuple;
 import io.anabranch.shard.role.TableReader;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -49,7 +50,7 @@ public final class Scan implements Pass {
   private final MemoryAccount memory = new MemoryAccount();
   private final Sink sink;
   private final boolean filters;
-  private Predicate<Bytes> wanted = _ -> true;
+  private Predicate<Frame> wanted = _ -> true;
   private boolean ended;
   private boolean planCounted;
   private long heldPageBytes;
@@ -71,7 +72,7 @@ public final class Scan implements Pass {
 
   /** Narrows the scan, before its first slice, to the rows that also pass a test. */
   public void keepOnly(Predicate<Bytes> test) {
-    wanted = test;
+    wanted = row -> test.test(row.view().copy());
   }
 
   @Override
@@ -118,19 +119,16 @@ public final class Scan implements Pass {
     }
     long start = nanos.getAsLong();
     scanned = 0;
+    RowCursor.Reader reader = this::moveTo;
     for (int count = 1; !ended && scanned < mostBytes && !sink.full(); count++) {
       if ((count % ROWS_PER_CLOCK_READ == 0 || (count > 1 && frame.wasCostly()))
           && nanos.getAsLong() - start > mostNanos) {
         break;
       }
-      Bytes row = rows.next();
-      if (row == null) {
+      if (!rows.next(reader)) {
         ended = true;
       } else {
-        scanned += ROW_COST_BYTES + row.length();
-        LargeWork.expect(row.length());
-        frame.row(row);
-        ended = (!filters || plan.matches(frame)) && wanted.test(row) && !sink.add(frame, row);
+        ended = (!filters || plan.matches(frame)) && wanted.test(frame) && !sink.add(frame);
         frame.makeRoomForRow(0);
       }
     }
@@ -146,6 +144,12 @@ public final class Scan implements Pass {
       holdInstead(bytes);
     }
     return new Slice(results, more);
+  }
+
+  private void moveTo(byte[] row, int from, int length) {
+    scanned += ROW_COST_BYTES + length;
+    LargeWork.expect(length);
+    frame.row(row, from, length);
   }
 
   /** An open scan's latest page stays in memory until the next is asked for. */
@@ -172,8 +176,8 @@ public final class Scan implements Pass {
     boolean locks = plan.operation().locks();
     boolean limited = arguments.limit() != Arguments.NO_LIMIT;
     long wanted = limited && !locks ? arguments.limit() : Long.MAX_VALUE;
-    BiFunction<Frame, Bytes, Tuple> result =
-        locks ? (frame, row) -> Candidate.encode(plan, row) : (frame, row) -> plan.output(frame);
+    Function<Frame, Tuple> result =
+        locks ? frame -> Candidate.encode(plan, frame.view().copy()) : frame -> plan.output(frame);
     if (plan.operation() instanceof Operation.Select select && !select.order().isEmpty()) {
       return new SortingSink(plan, select.order(), result, wanted, arguments.pageBytes(), memory);
     }

@@ -1,6 +1,5 @@
 package io.anabranch.shard.query;
 
-import io.anabranch.base.Bytes;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.protocol.sql.Tuple;
 import java.util.List;
@@ -8,7 +7,7 @@ import java.util.List;
 /** Turns the rows that a scan finds into pages of results. */
 interface Sink {
   /** Takes the frame's row. Returns false if no later row can be part of the result. */
-  boolean add(Frame frame, Bytes row);
+  boolean add(Frame frame);
 
   /** Returns whether there is a page to take although the scan has not ended. */
   boolean full();

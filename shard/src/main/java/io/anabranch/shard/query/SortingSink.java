@@ -10,11 +10,12 @@ import io.anabranch.model.schema.Index;
 import io.anabranch.protocol.sql.Tuple;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** Keeps the first results in a given order, and gives them out once the scan has ended. */
 final class SortingSink implements Sink {
@@ -32,7 +33,7 @@ final class SortingSink implements Sink {
 
   private final CompiledPlan plan;
   private final KeyCodec order;
-  private final BiFunction<Frame, Bytes, Tuple> result;
+  private final Function<Frame, Tuple> result;
   private final long wanted;
   private final int pageBytes;
   private final MemoryAccount memory;
@@ -44,7 +45,7 @@ final class SortingSink implements Sink {
   SortingSink(
       CompiledPlan plan,
       List<Index.Part> order,
-      BiFunction<Frame, Bytes, Tuple> result,
+      Function<Frame, Tuple> result,
       long wanted,
       int pageBytes,
       MemoryAccount memory) {
@@ -57,8 +58,8 @@ final class SortingSink implements Sink {
   }
 
   @Override
-  public boolean add(Frame frame, Bytes row) {
-    Bytes key = order.encode(plan.keys(frame));
+  public boolean add(Frame frame) {
+    Bytes key = order.encode(Arrays.asList(plan.keys(frame)));
     if (lastFirst.size() == wanted) {
       if (key.compareTo(lastFirst.element().key()) >= 0) {
         return true;
@@ -67,7 +68,7 @@ final class SortingSink implements Sink {
       memory.add(-last.heapBytes());
       bytes -= last.weight();
     }
-    var ranked = new Ranked(key, result.apply(frame, row));
+    var ranked = new Ranked(key, result.apply(frame));
     memory.add(ranked.heapBytes());
     bytes += ranked.weight();
     if (bytes > MAX_BYTES) {

@@ -20,9 +20,11 @@ final class VisibleRows implements AutoCloseable {
   private final Source source;
   private final RowCodec codec;
   private final OwnRows own;
+  private final boolean hasWritten;
   private final Iterator<Bytes> keys;
   private final Iterator<KeyRange> ranges;
   private @Nullable RowCursor committed;
+  private boolean mustAdvance;
   private boolean committedAhead;
   private Iterator<Map.Entry<Bytes, Bytes>> ownInRange = Collections.emptyIterator();
   private Map.@Nullable Entry<Bytes, Bytes> ownAhead;
@@ -32,27 +34,29 @@ final class VisibleRows implements AutoCloseable {
     this.source = plan.source();
     this.codec = plan.codec();
     this.own = own;
+    this.hasWritten = !own.written().isEmpty();
     this.keys = (source.reverse() ? arguments.keys().reversed() : arguments.keys()).iterator();
     this.ranges =
         (source.reverse() ? arguments.ranges().reversed() : arguments.ranges()).iterator();
   }
 
-  /** Returns the next row, or null after the last. */
-  @Nullable Bytes next() {
-    while (keys.hasNext()) {
+  /** Shows the next row, which holds until the next call, or returns false after the last. */
+  boolean next(RowCursor.Reader reader) {
+    while (committed == null && keys.hasNext()) {
       Bytes key = keys.next();
       Bytes row = own.written().contains(key) ? own.rows().get(key) : table.get(key);
       if (row != null) {
-        return row;
+        reader.read(row.array(), 0, row.length());
+        return true;
       }
     }
-    while (true) {
-      Bytes row = committed == null ? null : nextInRange(committed);
-      if (row != null || !ranges.hasNext()) {
-        return row;
+    while (committed == null || !nextInRange(committed, reader)) {
+      if (!ranges.hasNext()) {
+        return false;
       }
       open(ranges.next());
     }
+    return true;
   }
 
   @Override
@@ -71,30 +75,34 @@ final class VisibleRows implements AutoCloseable {
             ? table.scan(range, source.reverse())
             : table.scanIndex(index, range, source.reverse());
     committed = cursor;
-    committedAhead = advance(cursor);
+    mustAdvance = true;
     NavigableMap<Bytes, Bytes> rows = OwnRows.within(own.rows(), range);
     ownInRange = (source.reverse() ? rows.descendingMap() : rows).entrySet().iterator();
     ownAhead = ownInRange.hasNext() ? ownInRange.next() : null;
   }
 
-  private @Nullable Bytes nextInRange(RowCursor cursor) {
+  private boolean nextInRange(RowCursor cursor, RowCursor.Reader reader) {
+    if (mustAdvance) {
+      committedAhead = advance(cursor);
+      mustAdvance = false;
+    }
     Map.Entry<Bytes, Bytes> mine = ownAhead;
     if (mine != null
         && (!committedAhead || (mine.getKey().compareTo(cursor.key()) < 0) != source.reverse())) {
       ownAhead = ownInRange.hasNext() ? ownInRange.next() : null;
-      return mine.getValue();
+      reader.read(mine.getValue().array(), 0, mine.getValue().length());
+      return true;
     }
-    if (!committedAhead) {
-      return null;
+    if (committedAhead) {
+      cursor.showValue(reader);
+      mustAdvance = true;
     }
-    Bytes row = cursor.value();
-    committedAhead = advance(cursor);
-    return row;
+    return committedAhead;
   }
 
   private boolean advance(RowCursor cursor) {
     while (cursor.next()) {
-      if (own.written().isEmpty()
+      if (!hasWritten
           || !own.written()
               .contains(source.index() == null ? cursor.key() : codec.key(cursor.value()))) {
         return true;

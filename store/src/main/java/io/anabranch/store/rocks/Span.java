@@ -16,8 +16,11 @@ public final class Span implements Comparable<Span> {
     return new Span().set(bytes.array(), 0, bytes.length());
   }
 
+  @SuppressWarnings("ReferenceEquality") // Storing the same array would still cost the collector.
   public Span set(byte[] array, int from, int length) {
-    this.array = array;
+    if (this.array != array) {
+      this.array = array;
+    }
     this.from = from;
     this.length = length;
     return this;

@@ -190,6 +190,16 @@ public final class Reading implements Snapshot {
     }
 
     @Override
+    public void showValue(Reader reader) {
+      if (codec == null) {
+        Span stored = scan.value();
+        reader.read(stored.array(), stored.from(), stored.length());
+      } else {
+        RowCursor.super.showValue(reader);
+      }
+    }
+
+    @Override
     public Bytes value() {
       Span stored = scan.value();
       return codec == null
