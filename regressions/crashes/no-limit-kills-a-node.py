@@ -264,7 +264,7 @@ LIMITS = [
         "groups",
         256 * MB,
         {"53200"},
-        lambda n, _: f"SELECT count(*) FROM (SELECT 1 FROM generate_series(1, {n // 100_000}) g GROUP BY g || {text(100_000)}) s",
+        lambda n, _: f"SELECT length(mode() WITHIN GROUP (ORDER BY g || {text(100_000)})) FROM generate_series(1, {n // 100_000}) g GROUP BY g % 2",
     ),
     (
         "rows that a write returns",

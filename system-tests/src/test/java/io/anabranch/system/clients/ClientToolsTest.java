@@ -420,11 +420,11 @@ class ClientToolsTest {
                       + String.join(", ", Collections.nCopies(1000, "repeat('x', 9000000)"))));
       Sql.assertFails(
           "53200",
-          "GROUP BY",
+          "an aggregate",
           () ->
               Sql.execute(
                   connection,
-                  "SELECT count(*) FROM generate_series(1, 100000000) g GROUP BY repeat('x', 10000) || g"));
+                  "SELECT array_agg(repeat('x', 10000) || g) FROM generate_series(1, 100000000) g GROUP BY g % 2"));
       Sql.execute(connection, "SET statement_timeout = 100");
       Sql.assertFails(
           "57014",

@@ -89,6 +89,20 @@ class JoinsTest {
     }
   }
 
+  /** The keys take 400 MB, which is more than any statement may hold. */
+  @Test
+  void groupsThatOutgrowMemoryKeepTheirRowsInOrder() throws SQLException {
+    assertThat(
+            cluster.query(
+                PRODUCTION,
+"""
+SELECT count(*), bool_and(members = ARRAY[low, low + 20000, low + 40000] AND late = low + 40000)
+FROM (SELECT min(g) AS low, array_agg(g) AS members, sum(g) FILTER (WHERE g >= 40000) AS late
+      FROM generate_series(0, 59999) g GROUP BY g % 20000 || repeat('x', 10000)) s
+"""))
+        .containsExactly("20000|t");
+  }
+
   @Test
   void joinedUpdatesLoseNoChangeAndTestTheNewestRow() throws Exception {
     cluster.execute(
@@ -156,7 +170,7 @@ class JoinsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT count(*) FROM big a, big b GROUP BY a.filler || b.filler",
+        "SELECT array_agg(a.filler || b.filler) FROM big a, big b GROUP BY b.id % 2",
         "SELECT count(t) FROM (SELECT repeat('x', 12000000 + g) AS t FROM generate_series(1, 100) g ORDER BY 1) s",
         "SELECT jsonb_agg(a.filler || b.id) FROM big a, big b",
         "WITH RECURSIVE r (n, t) AS (SELECT 1, '' UNION SELECT n + 1, repeat('x', 9000) FROM r) SELECT count(*) FROM r"
