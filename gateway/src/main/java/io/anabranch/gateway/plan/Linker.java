@@ -178,8 +178,8 @@ final class Linker {
         part ->
             part instanceof Expr.Parameter
                     && !origins.containsKey(part)
-                    && sources.get(part) instanceof Expr source
-                ? traced(source)
+                    && sources.containsKey(part)
+                ? traced(sources.get(part))
                 : part);
   }
 
@@ -190,10 +190,9 @@ final class Linker {
           if (!(part instanceof Expr.Parameter variable)) {
             return part;
           }
+          Origin origin = origins.get(variable);
           int index =
-              origins.get(variable) instanceof Origin origin
-                  ? parameters.size() + origin.position()
-                  : parameters.indexOf(variable);
+              origin != null ? parameters.size() + origin.position() : parameters.indexOf(variable);
           return new Expr.Parameter(variable.type(), candidates.size() + index);
         });
   }

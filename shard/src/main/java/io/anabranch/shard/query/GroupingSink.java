@@ -83,7 +83,8 @@ final class GroupingSink implements Sink {
   }
 
   private Group groupOf(Frame frame) {
-    if (recent.length == 1 && recent[0] instanceof Group only) {
+    Group only = recent.length == 1 ? recent[0] : null;
+    if (only != null) {
       return only;
     }
     @Nullable Object[] values = plan.keys(frame);

@@ -233,7 +233,8 @@ FROM (SELECT min(g) AS low, array_agg(g) AS members, sum(g) FILTER (WHERE g >= 4
         .containsExactly(
             "Join, by batches of keys",
             " -> Range Scan using lines_pkey on lines (one shard)",
-            " -> Key Lookup using heads_pkey on heads (one shard)");
+            " -> Key Lookup using heads_pkey on heads (one shard)",
+            "All reads go in one request, if they are small and on one shard");
     assertThat(cluster.query(PRODUCTION, "EXPLAIN ANALYZE " + join).getFirst())
         .contains("rows=3 runs=1");
   }
@@ -292,7 +293,7 @@ FROM (SELECT min(g) AS low, array_agg(g) AS members, sum(g) FILTER (WHERE g >= 4
         "WITH i AS (INSERT INTO heads VALUES (9, 9)) DELETE FROM heads",
         "INSERT INTO heads VALUES (9, 9) RETURNING (SELECT max(n) FROM lines WHERE lines.k = heads.k)",
         "SELECT (jsonb_build_array(k, id))[1] FROM heads",
-        "SELECT (lower(filler))[1] FROM big",
+        "SELECT (ARRAY[id])[1][1] FROM big",
         "EXPLAIN ANALYZE DELETE FROM heads"
       })
   void whatIsNotSupportedIsRefused(String sql) {
