@@ -42,3 +42,10 @@ and may remember the parents that it has seen. Only in the moments of an attempt
   The search now waits for such a commit. The attempt's check had the same hole, since it listed nothing for a child whose parent the same commit wrote.
 - That a search for children could take a new snapshot for each slice. An update of an index's later column, or of the primary key, moves a child behind the cursor.
 - That only transactions on altered tables meet a new key. The parent is not altered.
+- That a large transaction could leave every search for children to a scan off the loop. Cascading updates cannot share one, and 15,000 of them took 34 s.
+  A few staged entries are now read on the loop too.
+
+## Orphans on a branch
+
+The feed takes no locks, so a branch cannot keep a key: production may delete the parent of any own row. If orphans stopped a rebase, a branch could be stuck through no fault of its own, so only DDL minds them.
+Keeping a count current would need the suspects of every fed commit, for each branch. `branch misfits` reads a bounded part of the table instead, and the merge is the judge.

@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.ClashWatch;
+import io.anabranch.branching.branch.FedOrphans;
 import io.anabranch.branching.branch.MergeMisfits;
 import io.anabranch.branching.feed.Feeder;
 import io.anabranch.branching.feed.Freshness;
@@ -326,11 +327,21 @@ final class BranchService {
     SchemaChange merge = list.merge();
     return offLoop(store ->
         merge != null
-            ? MergeMisfits.list(branch, merge, store, limit)
-            : TableMisfits.list(
-                branch.misfits(store, table -> clashes.search(branch, table, store, limit)),
+            ? FedOrphans.addTo(
+                MergeMisfits.list(branch, merge, store, limit),
+                branch,
+                store,
                 limit,
-                list.bytes()));
+                FedOrphans.ROWS_FOR_A_REVIEW)
+            : FedOrphans.addTo(
+                TableMisfits.list(
+                    branch.misfits(store, table -> clashes.search(branch, table, store, limit)),
+                    limit,
+                    list.bytes()),
+                branch,
+                store,
+                limit,
+                FedOrphans.ROWS_FOR_A_LISTING));
   }
 
   private long diskBytes(Set<TreeId> trees) {

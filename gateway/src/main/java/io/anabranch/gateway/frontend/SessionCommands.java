@@ -2,6 +2,7 @@ package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.plan.Planner;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.gateway.session.Work;
@@ -63,6 +64,7 @@ final class SessionCommands {
                 }
               });
       case SessionStatement.Discard discard -> discard(discard.what().toUpperCase(Locale.ROOT));
+      case SessionStatement.Tidy tidy -> tidy(tidy);
       case SessionStatement.Deallocate deallocate -> deallocate(deallocate.name());
       case SessionStatement.Close(String name) -> {
         var _ = objects.portal(name);
@@ -175,6 +177,17 @@ final class SessionCommands {
       work.commit();
     }
     return "DISCARD " + what;
+  }
+
+  /** Only checks the names, since shards compact by themselves and plans use no statistics. */
+  private String tidy(SessionStatement.Tidy tidy) {
+    if (tidy.tag().equals("VACUUM")) {
+      work.requireNoBlock(tidy.tag());
+    }
+    for (var named : tidy.tables()) {
+      named.getValue().forEach(Planner.table(work.visibleSchema(), named.getKey())::column);
+    }
+    return tidy.tag();
   }
 
   private String deallocate(@Nullable String name) {

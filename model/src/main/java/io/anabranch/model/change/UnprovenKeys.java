@@ -19,9 +19,9 @@ public final class UnprovenKeys {
    * Returns them as they are after the change: the new, the validated, and those whose values
    * change.
    */
-  public static List<Reference> of(Schema before, SchemaChange change) {
+  public static List<Reference> of(Schema after, SchemaChange change) {
     Map<TableId, TableChange> changes = Maps.uniqueIndex(change.tables(), TableChange::id);
-    return Reference.allOf(change.applyTo(before)).stream()
+    return Reference.allOf(after).stream()
         .filter(reference -> {
           ForeignKey key = reference.key();
           TableChange child = changes.get(reference.child().id());

@@ -1,7 +1,7 @@
 package io.anabranch.shard.exec;
 
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
+import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.row.KeyRange;
@@ -16,7 +16,6 @@ import io.anabranch.shard.keys.Duties;
 import io.anabranch.shard.keys.Duty;
 import io.anabranch.shard.keys.Link;
 import io.anabranch.shard.query.Compiler;
-import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.TableAccess;
@@ -65,15 +64,20 @@ final class ChildSearch implements AutoCloseable {
         tables.database().unfinishedIndexes(link.child(), step.term.shard().store()).isEmpty()
             ? link.path()
             : link.pathWithoutIndexes();
-    StagedWrites staged = transaction.staging().writes();
-    Optional<List<Bytes>> few =
-        path.exact() && (staged == null || !staged.touches(link.child()))
+    Optional<List<Bytes>> committed =
+        path.exact()
             ? link.children(children.committed(), path, duty.value(), ROWS_READ_ON_LOOP)
             : Optional.empty();
-    if (few.isPresent()) {
+    Optional<List<Bytes>> staged =
+        committed.flatMap(_ ->
+            children.fewStaged(path.index(), link.range(path, duty.value()), ROWS_READ_ON_LOOP));
+    if (staged.isPresent()) {
       search.candidates.addAll(
-          Sets.union(
-              ImmutableSet.copyOf(few.get()), own.of(link, duty.value(), transaction.writes())));
+          ImmutableSet.copyOf(
+              Iterables.concat(
+                  committed.orElseThrow(),
+                  staged.get(),
+                  own.of(link, duty.value(), transaction.writes()))));
     } else {
       search.takeAlong(duty, transaction.duties());
       search.startScan(step, path);

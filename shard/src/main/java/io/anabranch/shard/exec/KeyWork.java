@@ -2,6 +2,7 @@ package io.anabranch.shard.exec;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.row.LockMode;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Reference;
@@ -12,7 +13,6 @@ import io.anabranch.shard.keys.Duty;
 import io.anabranch.shard.keys.Link;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.state.LockKey;
-import io.anabranch.shard.txn.CrossedSwaps;
 import io.anabranch.shard.txn.LockTable;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.TableAccess;
@@ -273,7 +273,11 @@ final class KeyWork implements AutoCloseable {
   private void fail(Duty duty, boolean mayYetPass, Supplier<SqlException> violation) {
     if (!mayYetPass) {
       throw phase == Phase.UNLISTED && duties.isOvertaken(duty.key())
-          ? CrossedSwaps.doesNotFit(violation.get().getMessage())
+          ? new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "could not serialize access due to a concurrent change of schema or leader",
+              "Its writes were checked again: " + violation.get().getMessage() + ".",
+              "Run the transaction again.")
           : violation.get();
     }
     duties.putOff(duty);

@@ -188,7 +188,7 @@ public final class Duties {
     waitingOf(reference).unlisted = true;
   }
 
-  /** Unlists a key that a swap has brought or changed since the transaction's writes. */
+  /** Unlists a key that the writes may break by no fault of the client's, as after a swap. */
   public void overtake(Reference reference) {
     unlist(reference);
     takenUp.remove(reference.key().id());

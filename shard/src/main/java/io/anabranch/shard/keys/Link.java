@@ -23,6 +23,7 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Texts;
 import io.anabranch.model.type.Type;
+import io.anabranch.protocol.Misfit;
 import io.anabranch.shard.role.TableReader;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -155,6 +156,26 @@ public final class Link {
     }
   }
 
+  /** Opens the parents in the order of that index or primary key, from a place in it. */
+  RowCursor parentsFrom(TableReader parents, Bytes place) {
+    var range = new KeyRange(place, null);
+    return parentIndex() == null
+        ? parents.scan(range, false)
+        : parents.scanIndex(parentKey, range, false);
+  }
+
+  /** Names an orphan, given its primary key. */
+  public Misfit misfit(Bytes row) {
+    Table child = reference.child();
+    return new Misfit(
+        child.name(), Misfit.keyOf(child, row), SqlState.FOREIGN_KEY_VIOLATION, brokenByChild());
+  }
+
+  private String brokenByChild() {
+    return "insert or update on table \"%s\" violates foreign key constraint \"%s\""
+        .formatted(reference.child().name(), key().name());
+  }
+
   public ChildPath path() {
     return path;
   }
@@ -192,8 +213,7 @@ public final class Link {
   public SqlException noParent(Bytes value) {
     return new SqlException(
         SqlState.FOREIGN_KEY_VIOLATION,
-        "insert or update on table \"%s\" violates foreign key constraint \"%s\""
-            .formatted(reference.child().name(), key().name()),
+        brokenByChild(),
         codec.hasNull(value.array(), 0)
             ? "MATCH FULL does not allow mixing of null and nonnull key values."
             : "%s is not present in table \"%s\"."

@@ -11,6 +11,7 @@ import io.anabranch.store.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a transaction's scratch, for as long as the store's reader lasts. It is for one thread. */
@@ -75,6 +76,22 @@ public final class StagedRows {
       }
     }
     return keys;
+  }
+
+  /**
+   * Returns the keys of the rows that may be in a range of an index, or with none of the primary
+   * key. Gives nothing if there are more than so many.
+   */
+  public Optional<List<Bytes>> fewIn(
+      TableId table, @Nullable IndexId index, KeyRange range, int most) {
+    var keys = new ArrayList<Bytes>();
+    try (RowCursor entries =
+        scan(index == null ? Section.rows(table) : Section.entries(index), range, false)) {
+      while (entries != null && keys.size() <= most && entries.next()) {
+        keys.add(index == null ? entries.key() : entries.value());
+      }
+    }
+    return keys.size() > most ? Optional.empty() : Optional.of(keys);
   }
 
   /** Returns the newest version that is not undone. */

@@ -50,7 +50,8 @@ final class NewKeys {
     return new NewKeys(
         plan.change(),
         isProduction || Boolean.TRUE.equals(plan.defersBuild())
-            ? UnprovenKeys.of(term.database(database).schema(), plan.change())
+            ? UnprovenKeys.of(
+                plan.change().applyTo(term.database(database).schema()), plan.change())
             : List.of(),
         isProduction);
   }

@@ -1,5 +1,6 @@
 package io.anabranch.shard.switching;
 
+import com.google.common.collect.Lists;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
 import io.anabranch.base.budget.Priority;
@@ -7,18 +8,21 @@ import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.shard.keys.Link;
+import io.anabranch.shard.keys.OrphanScan;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.SwitchRecord;
 import io.anabranch.shard.state.Trees;
-import io.anabranch.shard.switching.OrphanReader.Suspect;
+import io.anabranch.shard.switching.SuspectJudge.Suspect;
 import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -35,12 +39,15 @@ final class OrphanSearch {
   private static final int SUSPECTS_PER_ROUND = 1024;
   private static final int MOST_SUSPECTS = 100_000;
 
+  /** Beyond these, orphans are only counted. */
+  private static final int MOST_LISTED = 10_000;
+
   private final Term term;
   private final SwitchKey key;
   private final NewKeys keys;
   private final Set<TreeId> trees;
-  private final OrphanReader scanner;
-  private final OrphanReader judge;
+  private final Deque<OrphanScan> scans = new ArrayDeque<>();
+  private final SuspectJudge judge;
   private final Set<Suspect> suspects = new LinkedHashSet<>();
   private final Set<Suspect> orphans = new LinkedHashSet<>();
   private final CompletableFuture<Void> scanned = new CompletableFuture<>();
@@ -53,13 +60,13 @@ final class OrphanSearch {
     this.key = key;
     this.keys = keys;
     this.trees = term.database(key.database()).switchTrees(record().activePlan());
-    this.scanner = new OrphanReader(keys);
-    this.judge = new OrphanReader(keys);
+    keys.links().forEach(link -> scans.add(new OrphanScan(link.reference())));
+    this.judge = new SuspectJudge(keys);
   }
 
   /** Starts to read, once the commits that it has not heard of are applied. */
   void start() {
-    scanAfter(term.settled(), 0, Bytes.EMPTY);
+    scanAfter(term.settled());
   }
 
   /** Completes once it has read all, or has given up. */
@@ -146,9 +153,9 @@ final class OrphanSearch {
     return round;
   }
 
-  private void scanAfter(CompletableFuture<Void> pause, int place, Bytes from) {
+  private void scanAfter(CompletableFuture<Void> pause) {
     pause
-        .thenCompose(_ -> scan(place, from))
+        .thenCompose(_ -> scan())
         .exceptionally(failure -> {
           spoiled = true;
           scanned.completeExceptionally(Futures.cause(failure));
@@ -156,38 +163,45 @@ final class OrphanSearch {
         });
   }
 
-  private CompletableFuture<Void> scan(int place, Bytes from) {
+  private CompletableFuture<Void> scan() {
     boolean readable = canRead();
-    if (spoiled || place == keys.links().size()) {
+    OrphanScan scan = scans.peek();
+    if (spoiled || scan == null) {
       scanned.complete(null);
     } else if (!readable) {
-      scanAfter(term.after(Term.TICK), place, from);
+      scanAfter(term.after(Term.TICK));
     } else {
-      long start = term.nanos();
-      return read((database, store) -> scanner.slice(database, store, place, from))
-          .thenAccept(slice -> {
-            note(slice.orphans());
-            Bytes next = slice.next();
-            if (next == null) {
-              scanAfter(CompletableFuture.completedFuture(null), place + 1, Bytes.EMPTY);
-            } else {
-              scanAfter(
-                  term.after(
-                      term.shard()
-                          .scheduler()
-                          .budget()
-                          .spendTime(Priority.AWAITED, term.nanos() - start)),
-                  place,
-                  next);
-            }
-          });
+      return readSlice(scan);
     }
     return CompletableFuture.completedFuture(null);
   }
 
+  private CompletableFuture<Void> readSlice(OrphanScan scan) {
+    int place = keys.links().size() - scans.size();
+    long start = term.nanos();
+    return read((database, store) ->
+            scan.slice(
+                keys.read(database, scan.link().child(), store),
+                keys.read(database, scan.link().parent(), store)))
+        .thenAccept(rows -> {
+          note(Lists.transform(rows, row -> new Suspect(place, row, false)));
+          if (scan.hasMore()) {
+            scanAfter(
+                term.after(
+                    term.shard()
+                        .scheduler()
+                        .budget()
+                        .spendTime(Priority.AWAITED, term.nanos() - start)));
+          } else {
+            scans.remove();
+            scanAfter(CompletableFuture.completedFuture(null));
+          }
+        });
+  }
+
   private void note(Collection<Suspect> found) {
     for (Suspect orphan : found) {
-      if (orphans.size() < OrphanReader.MOST_LISTED) {
+      if (orphans.size() < MOST_LISTED) {
         orphans.add(orphan);
       } else if (!orphans.contains(orphan)) {
         unlisted++;

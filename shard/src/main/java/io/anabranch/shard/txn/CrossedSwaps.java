@@ -125,7 +125,7 @@ public final class CrossedSwaps {
     return row;
   }
 
-  public static SqlException doesNotFit(@Nullable String reason) {
+  static SqlException doesNotFit(@Nullable String reason) {
     return Carryover.overtaken("Its writes do not fit the new schema: " + reason + ".");
   }
 }

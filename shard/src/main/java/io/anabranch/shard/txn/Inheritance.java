@@ -61,7 +61,7 @@ final class Inheritance {
         if (!key.joins(transaction.tables()::contains)) {
           continue;
         }
-        if (schema.version() == saved.schemaVersion()) {
+        if (schema.version() == saved.schemaVersion() && key.key().isDeferrable()) {
           transaction.duties().unlist(key);
         } else {
           transaction.duties().overtake(key);

@@ -3,9 +3,11 @@ package io.anabranch.shard.txn;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
+import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.LockMode;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.query.TableRules.UniqueValue;
@@ -20,6 +22,7 @@ import io.anabranch.shard.term.Term;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +80,13 @@ public final class TableAccess {
   /** Returns the committed rows, without the transaction's own writes. */
   public TableReader committed() {
     return committed.table();
+  }
+
+  /**
+   * Returns the keys of the staged rows that may be in a range, unless there are more than so many.
+   */
+  public Optional<List<Bytes>> fewStaged(@Nullable IndexId index, KeyRange range, int most) {
+    return staged == null ? Optional.of(List.of()) : staged.fewIn(table, index, range, most);
   }
 
   public TableRules rules() {

@@ -42,11 +42,13 @@ final class Author {
   private final double faults;
   private final double races;
   private final double waits;
+  private final boolean withForeignKeys;
 
-  Author(Dice dice, Player player) {
+  Author(Dice dice, Player player, boolean withForeignKeys) {
+    this.withForeignKeys = withForeignKeys;
     this.dice = dice;
     this.player = player;
-    edits = new Edits(dice);
+    edits = new Edits(dice, withForeignKeys);
     statements = new Statements(dice);
     branches = BRANCHES.subList(0, 2 + dice.below(2));
     faults = dice.pick(List.of(0.0, 0.0, 0.01, 0.04));
@@ -114,7 +116,14 @@ final class Author {
     for (int tables = 1 + dice.below(2); tables > 0; tables--) {
       take(new Ddl(production, edits.createTable()));
     }
-    tables(production).forEach(table -> take(new Query(production, statements.fill(table))));
+    for (Table table : tables(production)) {
+      if (withForeignKeys && dice.chance(0.5)) {
+        take(new Ddl(production, edits.reference(table)));
+      }
+      take(
+          new Query(
+              production, withForeignKeys ? statements.fillWhole(table) : statements.fill(table)));
+    }
     for (int played = 0; played < EVENTS; ) {
       played += playAnEvent() ? 1 : 0;
     }

@@ -20,7 +20,7 @@ final class Edits {
   private final List<Edit> past = new ArrayList<>();
   private int lastId;
 
-  Edits(Dice dice) {
+  Edits(Dice dice, boolean withForeignKeys) {
     this.dice = dice;
     menu =
         dice.new Menu<Table, Edit>()
@@ -48,10 +48,11 @@ final class Edits {
                         table.id(),
                         new Rule(
                             ++lastId,
-                            dice.pick(List.of(Rule.Kind.values())),
+                            dice.pick(List.of(Rule.Kind.INDEX, Rule.Kind.UNIQUE, Rule.Kind.CHECK)),
                             anyColumn(table).id())))
             .sometimes(2, table -> new Edit.DropRule(table.id(), dice.pick(table.rules().values())))
             .sometimes(4, this::rekey)
+            .always(withForeignKeys ? 8 : 0, this::reference)
             .sometimes(3, _ -> again())
             .sometimes(1, table -> new Edit.RenameTable(table.id(), "t" + ++lastId))
             .sometimes(
@@ -70,6 +71,11 @@ final class Edits {
             Stream.generate(this::column).limit(3L + dice.below(2)).toList(),
             dice.chance(0.75) ? 2 : 1),
         dice.chance(0.2));
+  }
+
+  Edit reference(Table table) {
+    return new Edit.AddRule(
+        table.id(), new Rule(++lastId, Rule.Kind.REFERENCE, anyColumn(table).id()));
   }
 
   /** Two branches often run the same migration. */

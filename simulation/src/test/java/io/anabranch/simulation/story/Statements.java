@@ -56,10 +56,19 @@ final class Statements {
 
   /** Inserts about half of the keys that a new table can have. */
   Dml fill(Table table) {
+    return fill(table, 2 * VALUES);
+  }
+
+  /** Inserts nearly all of them, so that most values have a parent. */
+  Dml fillWhole(Table table) {
+    return fill(table, 30 * VALUES);
+  }
+
+  private Dml fill(Table table, int draws) {
     var columns = List.copyOf(table.columns().keySet());
     var byKey = new LinkedHashMap<List<Long>, List<Long>>();
     Stream.generate(() -> row(table, columns))
-        .limit(2 * VALUES)
+        .limit(draws)
         .forEach(row -> byKey.put(row.subList(0, table.key().size()), row));
     return new Dml.Insert(table.id(), columns, List.copyOf(byKey.values()), false);
   }

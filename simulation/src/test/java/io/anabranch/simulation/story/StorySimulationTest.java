@@ -26,17 +26,34 @@ class StorySimulationTest {
         "fault");
   }
 
+  @Test
+  void soIsEveryAnswerUnderForeignKeys() {
+    Seeds.runInForks(Runtime.getRuntime().availableProcessors(), WithForeignKeys.class, "23503");
+  }
+
   private static final class Scenario implements Consumer<World> {
     @Override
     public void accept(World world) {
-      Player.Performance first =
-          Player.perform(world, player -> new Author(new Dice(world.seed()), player).tell());
-      if (first.failure().isPresent()) {
-        Player.Performance shortest = Shrinker.shrink(world, first);
-        Throwable failure = shortest.failure().orElseThrow();
-        throw new AssertionError(
-            ("\n" + String.join("\n", shortest.lines())).indent(2) + failure.getMessage(), failure);
-      }
+      tell(world, false);
+    }
+  }
+
+  private static final class WithForeignKeys implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      tell(world, true);
+    }
+  }
+
+  private static void tell(World world, boolean withForeignKeys) {
+    Player.Performance first =
+        Player.perform(
+            world, player -> new Author(new Dice(world.seed()), player, withForeignKeys).tell());
+    if (first.failure().isPresent()) {
+      Player.Performance shortest = Shrinker.shrink(world, first);
+      Throwable failure = shortest.failure().orElseThrow();
+      throw new AssertionError(
+          ("\n" + String.join("\n", shortest.lines())).indent(2) + failure.getMessage(), failure);
     }
   }
 }

@@ -31,9 +31,9 @@ public final class Parser {
   private static final Set<String> OTHER_STATEMENTS =
       Names.words(
           """
-          analyse analyze call checkpoint cluster execute grant import
+          call checkpoint cluster execute grant import
           listen load lock merge notify prepare reassign refresh reindex revoke security
-          unlisten vacuum
+          unlisten
           """);
 
   private static final Pattern NAME_PART =
@@ -132,6 +132,8 @@ public final class Parser {
               : new SessionStatement.Close(in.name());
       case String word when word.equals("unlisten") && in.accept("*") ->
           new SessionStatement.UnlistenAll();
+      case "vacuum" -> new SessionParser(in).tidy("VACUUM");
+      case "analyze", "analyse" -> new SessionParser(in).tidy("ANALYZE");
       case "explain" -> explain(in);
       case String word when OTHER_STATEMENTS.contains(word) ->
           throw SqlException.unsupported(word.toUpperCase(Locale.ROOT));

@@ -18,6 +18,7 @@ import io.anabranch.sql.syntax.SessionStatement.SetTransaction;
 import io.anabranch.sql.syntax.SessionStatement.Show;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** Reads transaction control and settings, each after its first word. */
 final class SessionParser {
@@ -63,6 +64,23 @@ final class SessionParser {
     in.require(in.atAny("all", "plans", "sequences", "temp", "temporary"));
     return new Discard(
         in.accept("temporary") ? "TEMP" : in.next().value().toUpperCase(Locale.ROOT));
+  }
+
+  SessionStatement tidy(String tag) {
+    if (in.at("(")) {
+      var _ = in.parenthesizedList(() -> in.label() + (in.atAny(",", ")") ? "" : value()));
+    }
+    for (String option :
+        tag.equals("VACUUM")
+            ? List.of("full", "freeze", "verbose", "analyze", "analyse")
+            : List.of("verbose")) {
+      in.accept(option);
+    }
+    return new SessionStatement.Tidy(
+        tag,
+        in.atStatementEnd()
+            ? List.of()
+            : in.list(() -> Map.entry(in.relation(), in.optionalNames())));
   }
 
   SessionStatement deallocate() {

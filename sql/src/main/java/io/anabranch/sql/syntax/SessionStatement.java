@@ -1,6 +1,7 @@
 package io.anabranch.sql.syntax;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A statement about the connection or its transaction. */
@@ -45,6 +46,10 @@ public sealed interface SessionStatement extends Statement {
 
   /** DISCARD, followed by ALL, PLANS, SEQUENCES or TEMP. */
   record Discard(String what) implements SessionStatement {}
+
+  /** VACUUM or ANALYZE, whichever the tag says, of some tables and their columns. */
+  record Tidy(String tag, List<Map.Entry<RelationName, List<String>>> tables)
+      implements SessionStatement {}
 
   /** DEALLOCATE of a prepared statement, or of all when there is no name. */
   record Deallocate(@Nullable String name) implements SessionStatement {}

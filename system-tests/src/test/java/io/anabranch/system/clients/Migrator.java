@@ -124,7 +124,7 @@ enum Migrator {
   static final Path PROJECTS = Program.RESOURCES.resolve("migrators");
 
   /** Debian's Python has Debian's packages, which another on the path may not. */
-  private static final String PYTHON = "/usr/bin/python3 -B";
+  static final String PYTHON = "/usr/bin/python3 -B";
 
   static final String NPM = "../node_modules/.bin/";
   private static final Map<String, String> DESCRIBERS =

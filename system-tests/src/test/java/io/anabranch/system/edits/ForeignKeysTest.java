@@ -89,6 +89,10 @@ class ForeignKeysTest {
     String add = t.branch("add", ADD);
     assertThat(t.diff(add)).containsExactly(ADD);
     t.run(PRODUCTION, "DELETE FROM @_p WHERE (k, id) = (3, 2)");
+    assertThat(control.catchUp(add)).isTrue();
+    assertThat(control.misfits(add))
+        .extracting(Misfits.Misfit::key)
+        .containsExactly(Map.of("k", 3, "id", 2));
     assertThat(control.merge(add)).isFalse();
     assertThat(control.story()).contains("{k=3, id=2}", "foreign key constraint \"link\"");
     t.run(PRODUCTION, "INSERT INTO @_p VALUES (3, 2)");
@@ -147,6 +151,19 @@ class ForeignKeysTest {
   }
 
   @Test
+  void parentsThatOnlyTheBranchHasCountForNothing() throws SQLException {
+    t.run(PRODUCTION, "INSERT INTO @_c VALUES (1, 1, 1)");
+    String branch =
+        t.branch(
+            "new",
+            "CREATE TABLE @_n (k int PRIMARY KEY)",
+            "INSERT INTO @_n VALUES (1)",
+            "ALTER TABLE @_c ADD FOREIGN KEY (k) REFERENCES @_n");
+    assertThat(control.misfits(branch)).hasSize(1);
+    assertThat(control.merge(branch)).isFalse();
+  }
+
+  @Test
   void theFeedRunsNoActionsAndOwnOrphansBlockNothing() throws SQLException {
     t.run(PRODUCTION, "INSERT INTO @_c VALUES (1, 1, 1)");
     String branch =
@@ -159,6 +176,7 @@ class ForeignKeysTest {
     t.run(PRODUCTION, "DELETE FROM @_p WHERE id = 2", "INSERT INTO @_c VALUES (1, 3, 3)");
     assertThat(t.read(branch, "SELECT p FROM @_c ORDER BY 1")).containsExactly("1", "2", "3");
     control.verify(branch);
+    assertThat(control.misfits(branch)).isEmpty();
     t.merge(branch);
     assertThat(control.rebase(other)).isTrue();
     t.fails(other, "INSERT INTO @_c VALUES (1, 8, 8)", "23503", "link");

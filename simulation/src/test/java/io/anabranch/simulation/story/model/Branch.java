@@ -118,7 +118,16 @@ record Branch(
         .anyMatch(table ->
             fed(table.id(), production).size() < source.rows(table.id()).size()
                 || !table.violations(fed(table.id(), production)).isEmpty()
-                || !table.violations(rows(table.id(), production)).isEmpty());
+                || !table.violations(rows(table.id(), production)).isEmpty()
+                || isFedOrphans(table, production));
+  }
+
+  private boolean isFedOrphans(Table table, Snapshot production) {
+    List<Rule> broken = new Parents(table).broken(fed(table.id(), production));
+    Unmodelled.when(
+        broken.stream().anyMatch(rule -> !edits.contains(new Edit.AddRule(table.id(), rule))),
+        "an orphan under a key that the branch did not add");
+    return !broken.isEmpty();
   }
 
   List<Row> fed(int table, Snapshot production) {

@@ -47,7 +47,11 @@ final class Conflicts {
       case Edit.CreateTable _, Edit.DropTable _, Edit.Rekey _ -> true;
       case Edit.RenameTable _ -> other instanceof Edit.RenameTable;
       case Edit.AddColumn add -> other.columns().contains(add.added().id());
-      case Edit.AddRule _ -> sharesColumn && other instanceof Edit.DropRule;
+      case Edit.AddRule add ->
+          (sharesColumn && other instanceof Edit.DropRule)
+              || (add.rule().kind() == Rule.Kind.REFERENCE
+                  && other instanceof Edit.Retype
+                  && other.destroys());
       case Edit.OfColumn _ ->
           sharesColumn && (one.destroys() || one.getClass() == other.getClass());
     };

@@ -52,7 +52,7 @@ public record Control(Connection connection, Kind kind) implements Statement {
             state.ended(connection).commit(connection.database(), transaction.work().net());
         boolean valid =
             after.production().schema().tables().values().stream()
-                .allMatch(table -> table.violations(after.production().rows(table.id())).isEmpty());
+                .allMatch(table -> table.admitsAll(after.production().rows(table.id())));
         yield List.of(valid ? Outcome.done(after) : failure(Answer.OVERTAKEN, state));
       }
     };

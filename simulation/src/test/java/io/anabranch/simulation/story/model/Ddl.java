@@ -78,6 +78,14 @@ public record Ddl(Connection connection, Edit edit) implements Step {
               && Sets.union(old.violations(rows), collisions(old, branch, state))
                   .containsAll(violations)
               && violations.stream().noneMatch(violation -> table.key().contains(violation.of()));
+      var parents = new Parents(table);
+      for (Rule broken : parents.broken(rows.stream().map(edit::convert).toList())) {
+        boolean added = edit.equals(new Edit.AddRule(id, broken));
+        if (added || (edit.destroys() && parents.joins(broken, edit.columns().getFirst()))) {
+          outcomes.add(new Outcome(new Answer.Failed(Parents.VIOLATION), state));
+          fits &= !added && !edit.changesMeaning();
+        }
+      }
     }
     if (fits && consent != Branch.Consent.NO) {
       edited

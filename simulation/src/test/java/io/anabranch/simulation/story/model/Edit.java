@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One statement of DDL: its text, and what it does to a schema and to a row. */
@@ -152,6 +153,7 @@ public sealed interface Edit {
     @Override
     public Table alter(Table old) {
       Unmodelled.when(key.equals(old.key()), "the same key");
+      Unmodelled.when(new Parents(old).any(), "a key that is referenced");
       return old.keyed(key);
     }
   }
@@ -252,6 +254,7 @@ public sealed interface Edit {
       Unmodelled.when(
           to == Type.TEXT && old.rules(Rule.Kind.CHECK).anyMatch(rule -> rule.column() == column),
           "text as a number");
+      Unmodelled.when(to == Type.TEXT && new Parents(old).join(column), "text as a number");
       return old.with(old.column(column).typed(to));
     }
 
@@ -318,6 +321,10 @@ public sealed interface Edit {
 
     @Override
     public String action(Table old) {
+      if (rule.kind() == Rule.Kind.REFERENCE) {
+        return "ADD CONSTRAINT %s FOREIGN KEY (%s) REFERENCES %s"
+            .formatted(rule.name(), old.names(List.of(old.key().getFirst(), column())), old.name());
+      }
       return "ADD CONSTRAINT %s CHECK (%s <> %d)"
           .formatted(rule.name(), old.names(columns()), Rule.FORBIDDEN);
     }
@@ -327,7 +334,7 @@ public sealed interface Edit {
       Table old = schema.table(table);
       String index = "INDEX " + rule.name() + " ON " + old.name();
       return switch (rule.kind()) {
-        case CHECK -> OfColumn.super.sql(schema);
+        case CHECK, REFERENCE -> OfColumn.super.sql(schema);
         case INDEX -> "CREATE %s (%s)".formatted(index, old.names(columns()));
         case UNIQUE ->
             "CREATE UNIQUE %s (%s)"
@@ -341,6 +348,12 @@ public sealed interface Edit {
       Unmodelled.when(
           rule.kind() == Rule.Kind.CHECK && old.column(column()).type() == Type.TEXT,
           "text as a number");
+      Unmodelled.when(
+          rule.kind() == Rule.Kind.REFERENCE
+              && (old.key().size() != 2
+                  || Stream.of(column(), old.key().getLast())
+                      .anyMatch(id -> old.column(id).type() == Type.TEXT)),
+          "a key that cannot be referenced");
       return old.ruled(old.rules().plus(rule.id(), rule));
     }
 
@@ -363,7 +376,7 @@ public sealed interface Edit {
 
     @Override
     public String sql(Schema schema) {
-      return rule.kind() == Rule.Kind.CHECK
+      return rule.kind() == Rule.Kind.CHECK || rule.kind() == Rule.Kind.REFERENCE
           ? OfColumn.super.sql(schema)
           : "DROP INDEX " + rule.name();
     }

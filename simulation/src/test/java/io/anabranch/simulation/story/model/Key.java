@@ -31,4 +31,11 @@ record Key(int table, int index, List<Long> values) {
   static Key anyValueOf(int table) {
     return new Key(table, -1, List.of());
   }
+
+  /**
+   * Among a transaction's locks, says that a foreign key may have locked other rows of the table.
+   */
+  static Key sharerOf(int table) {
+    return new Key(table, -5, List.of());
+  }
 }

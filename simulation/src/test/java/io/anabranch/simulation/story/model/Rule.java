@@ -1,6 +1,9 @@
 package io.anabranch.simulation.story.model;
 
-/** An index on a column, a unique index on it and the shard key, or a check of it. */
+/**
+ * An index on a column, a check of it, or on it and the shard key a unique index or a foreign key
+ * to its own table.
+ */
 public record Rule(int id, Kind kind, int column) {
   /** The one value that a check refuses. */
   static final Long FORBIDDEN = 3L;
@@ -8,7 +11,8 @@ public record Rule(int id, Kind kind, int column) {
   public enum Kind {
     INDEX,
     UNIQUE,
-    CHECK
+    CHECK,
+    REFERENCE
   }
 
   String name() {

@@ -41,7 +41,9 @@ record Snapshot(Schema schema, PMap<Integer, List<Row>> tables, PVector<Merge> m
     var swapped = tables;
     for (int id : swap.tables()) {
       if (schema.has(id)) {
-        Optional<List<Row>> rows = swap.fitting(id, rows(id));
+        Optional<List<Row>> rows =
+            swap.fitting(id, rows(id))
+                .filter(all -> !swap.to().has(id) || swap.to().table(id).admitsAll(all));
         if (rows.isEmpty()) {
           return Optional.empty();
         } else if (swap.to().has(id)) {

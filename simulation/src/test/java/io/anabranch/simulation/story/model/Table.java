@@ -135,6 +135,11 @@ public record Table(
     return found;
   }
 
+  /** Says whether production could hold just these rows. */
+  boolean admitsAll(List<Row> rows) {
+    return violations(rows).isEmpty() && new Parents(this).broken(rows).isEmpty();
+  }
+
   /** Says whether a later version has the same key, apart from widening. */
   boolean keepsKeyIn(Table later) {
     return key.equals(later.key)

@@ -128,7 +128,10 @@ record Transaction(
             || changed.stream()
                 .anyMatch(id ->
                     (work.locks().contains(Key.writerOf(id)) && !swap.keepsKeyOf(id))
-                        || swap.mayChangeMeaningOf(id));
+                        || swap.mayChangeMeaningOf(id)
+                        || (work.touches(id)
+                            && swap.to().has(id)
+                            && new Parents(swap.to().table(id)).any()));
     return having(carried.get())
         .saving(saved.orElse(null))
         .barredFrom(changed.stream().filter(swap::changesMeaningOf).toList())

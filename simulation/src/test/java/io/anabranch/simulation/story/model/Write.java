@@ -92,6 +92,13 @@ final class Write {
     for (Row row : effect.written()) {
       table.violations(List.of(row)).forEach(violation -> fail(violation.state(), true));
     }
+    var parents = new Parents(table);
+    if (parents.any()) {
+      marks.add(Key.sharerOf(table.id()));
+    }
+    if (parents.refuse(visible, effect)) {
+      fail(Parents.VIOLATION, true);
+    }
     Multiset<Key> old = table.claims(visible);
     Multiset<Key> written = table.claims(effect.written());
     Multiset<Key> now =
@@ -127,6 +134,8 @@ final class Write {
         fail(Answer.LOCKED, rival.fate() == Transaction.Fate.SOUND);
         state = state.with(other, rival.atLeast(Transaction.Fate.DOOMED));
       } else if (held.contains(named)
+          || held.contains(Key.sharerOf(table.id()))
+          || (new Parents(table).any() && rival.work().touches(table.id()))
           || (swapped && passed.stream().anyMatch(key -> key.index() != Key.PRIMARY))
           || !Collections.disjoint(passed, table.claims(rival.work().writes().rows(table.id())))) {
         fail(Answer.LOCKED, false);
