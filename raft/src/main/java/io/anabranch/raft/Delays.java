@@ -78,7 +78,7 @@ final class Delays {
   private final Map<NodeId, Samples> roundTrips = new HashMap<>();
   private final Queue<Stall> stalls = EvictingQueue.create(STALLS_THAT_COUNT);
   private long ticks;
-  private int measuredMicros;
+  private volatile int measuredMicros;
   private int peakMicros;
   private int rememberedMicros;
   private long rememberedUntilTick;

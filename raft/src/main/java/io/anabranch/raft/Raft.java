@@ -266,6 +266,11 @@ public final class Raft<R> implements RaftGroup<R> {
   }
 
   @Override
+  public Duration delay() {
+    return Duration.ofNanos(1000L * replica.delays.leaderMicros());
+  }
+
+  @Override
   public RaftStatus status() {
     return replica.status();
   }

@@ -5,6 +5,7 @@ import io.anabranch.base.Loop;
 import io.anabranch.net.History;
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -100,6 +101,11 @@ public interface RaftGroup<R> extends AutoCloseable {
   Membership membership();
 
   RaftStatus status();
+
+  /** Returns what this machine adds to a write that meets no queue. Any thread. */
+  default Duration delay() {
+    return Duration.ZERO;
+  }
 
   History history();
 

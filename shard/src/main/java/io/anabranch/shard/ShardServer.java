@@ -218,6 +218,12 @@ public final class ShardServer implements AutoCloseable {
             PeerRequests.WriteTimes.class,
             peers,
             (_, times) -> replica.scheduler().budget().wrote(times.nanos(), times.undisturbed())));
+    registrations.add(
+        transport.receive(
+            group,
+            PeerRequests.NearSaturation.class,
+            peers,
+            (_, _) -> replica.scheduler().budget().giveWay()));
   }
 
   /**

@@ -43,6 +43,7 @@ public final class SimulatedProcess implements Scheduler {
   private double stallChance;
   private long diskDelayNanos;
   private long backlogNanos;
+  private long shardTaskNanos;
   private long nextOffloadNanos;
   private boolean alive = true;
   private int pauses;
@@ -111,6 +112,11 @@ public final class SimulatedProcess implements Scheduler {
    */
   public void backlog(Duration wait) {
     backlogNanos = wait.toNanos();
+  }
+
+  /** Sets how long each task but a timer occupies a shard's loop, which bounds what it can do. */
+  public void costShardTasks(Duration cost) {
+    shardTaskNanos = cost.toNanos();
   }
 
   /** Runs a task as this process: now, when its pause ends, or never if it has crashed. */
@@ -245,12 +251,14 @@ public final class SimulatedProcess implements Scheduler {
   private final class SimulatedLoop implements Loop {
     private final boolean writesLog;
     private final boolean runsMachine;
+    private final boolean runsShard;
     private long busyUntil;
     private int unfinished;
     private boolean closed;
 
     SimulatedLoop(String name) {
       writesLog = name.startsWith("raft-disk");
+      runsShard = name.startsWith("shard-");
       runsMachine = name.equals("machine");
     }
 
@@ -258,6 +266,9 @@ public final class SimulatedProcess implements Scheduler {
     public void execute(Runnable task) {
       if (runsMachine && backlogNanos > 0) {
         runAt(world.nanos() + backlogNanos, () -> enqueue(0, task));
+      } else if (runsShard && shardTaskNanos > 0) {
+        busyUntil = Math.max(busyUntil, world.nanos()) + shardTaskNanos;
+        enqueue(0, task);
       } else {
         enqueue(writesLog ? diskDelayNanos : 0, task);
       }
@@ -276,6 +287,7 @@ public final class SimulatedProcess implements Scheduler {
       if (!closed
           && unfinished == 0
           && backlogNanos == 0
+          && shardTaskNanos == 0
           && fiber == null
           && world.random().nextBoolean()) {
         unfinished++;
@@ -287,7 +299,7 @@ public final class SimulatedProcess implements Scheduler {
 
     @Override
     public boolean blocked() {
-      return busyUntil - world.nanos() > SLOW.toNanos();
+      return !(runsShard && shardTaskNanos > 0) && busyUntil - world.nanos() > SLOW.toNanos();
     }
 
     private void finish(Runnable task) {

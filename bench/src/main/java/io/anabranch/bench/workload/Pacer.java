@@ -2,6 +2,7 @@ package io.anabranch.bench.workload;
 
 import static com.google.common.util.concurrent.Uninterruptibles.joinUninterruptibly;
 
+import io.anabranch.base.SqlState;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -99,7 +100,9 @@ public final class Pacer implements AutoCloseable {
       request.work().run(session);
     } catch (SQLException e) {
       error = e.getSQLState() + " " + e.getMessage();
-      session.close();
+      if (!SqlState.INSUFFICIENT_RESOURCES.code().equals(e.getSQLState())) {
+        session.close();
+      }
     }
     request.ended().accept(new Timing(Duration.ofNanos(elapsed() - due), queued, free, error));
   }

@@ -49,6 +49,7 @@ public final class ClusterClient {
   private final Router router;
   private final Scheduler scheduler;
   private final Slots slots;
+  private final List<Throttle> throttles;
   private final KeepAlives keepAlives;
   private final CompletableFuture<String> historyLost;
   private final ResultRoom resultRoom = new ResultRoom(Runtime.getRuntime().maxMemory() / 4);
@@ -66,6 +67,10 @@ public final class ClusterClient {
     this.router = router;
     this.scheduler = scheduler;
     this.slots = new Slots(TransactionId.drawClient(router.transport().self(), scheduler.random()));
+    this.throttles =
+        IntStream.range(0, router.shardCount())
+            .mapToObj(shard -> new Throttle(router, scheduler, shard, Throttle.SHARE_BYTES))
+            .toList();
     this.keepAlives = new KeepAlives(router, scheduler);
     this.logIndexes = new AtomicLongArray(router.shardCount());
     long[] now = new long[router.shardCount()];
@@ -225,6 +230,10 @@ public final class ClusterClient {
     } catch (CallException | SqlException e) {
       // The commit stands, and the shard drains it once it is back.
     }
+  }
+
+  Throttle throttle(int shard) {
+    return throttles.get(shard);
   }
 
   Router router() {

@@ -11,6 +11,7 @@ import io.anabranch.protocol.sql.StatementRequests.CloseCursor;
 import io.anabranch.protocol.sql.StatementRequests.Fetch;
 import io.anabranch.protocol.sql.StatementRequests.Queried;
 import io.anabranch.protocol.sql.StatementRequests.Query;
+import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -45,12 +46,15 @@ final class Cursor {
     this.shard = shard;
     this.step = query.step();
     this.room = cluster.resultRoom().forCursor(cursors);
+    Statement statement = query.statement().withPageBytes(room.pageBytes());
     CompletableFuture<Queried> first =
         cluster
-            .router()
-            .call(
-                shard,
-                new Query(step, query.statement().withPageBytes(room.pageBytes()), query.at()));
+            .throttle(shard)
+            .send(
+                statement,
+                query.stake(),
+                (stake, _) -> new Query(step, statement, query.at(), stake),
+                () -> false);
     this.stamp =
         first.thenApply(queried -> {
           cluster.sawStamp(queried.highestStamp());

@@ -104,6 +104,10 @@ public final class ReadPoint implements AutoCloseable {
     return this;
   }
 
+  boolean wasRead() {
+    return !read.isEmpty();
+  }
+
   boolean covers(int shard) {
     return shards.contains(shard);
   }

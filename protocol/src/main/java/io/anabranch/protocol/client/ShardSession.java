@@ -13,6 +13,7 @@ import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Plan;
 import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.Sheddable.Stake;
 import io.anabranch.protocol.sql.StampRequests.ReadAt;
 import io.anabranch.protocol.sql.StampRequests.ReadStamp;
 import io.anabranch.protocol.sql.StatementRequests;
@@ -276,16 +277,16 @@ public final class ShardSession {
               shard,
               started || repeated.get(),
               cluster
-                  .router()
-                  .callWith(
-                      shard,
-                      again -> {
+                  .throttle(shard)
+                  .send(
+                      statement,
+                      started || repeated.get() ? Stake.HERE : Stake.NONE,
+                      (stake, again) -> {
                         if (again) {
                           repeated.set(true);
                         }
-                        return new Autocommit(id, statement, seenAtFirst, repeated.get());
+                        return new Autocommit(id, statement, seenAtFirst, repeated.get(), stake);
                       },
-                      Router.PATIENCE,
                       cancellation::requested));
       cluster.saw(shard, answer.seen());
       if (answer.reply() instanceof Reply.Running) {
@@ -349,6 +350,8 @@ public final class ShardSession {
       @Nullable ReadPoint point,
       IntFunction<Step> steps) {
     var cursors = new ArrayList<ResumingCursor>(shards.size());
+    boolean begun = point != null && point.wasRead();
+    Stake unbegun = open.isEmpty() ? Stake.NONE : Stake.ELSEWHERE;
     try {
       new TreeMap<>(shards)
           .forEach((shard, arguments) -> {
@@ -357,7 +360,13 @@ public final class ShardSession {
                 point == null || (arguments.isEmpty() && !point.covers(shard))
                     ? null
                     : point.on(shard);
-            Query query = new Query(steps.apply(shard), statement(plan, arguments), at);
+            Step step = steps.apply(shard);
+            Query query =
+                new Query(
+                    step,
+                    statement(plan, arguments),
+                    at,
+                    begun || step.token() != 0 ? Stake.HERE : unbegun);
             ResumingCursor cursor =
                 new ResumingCursor(
                     this,

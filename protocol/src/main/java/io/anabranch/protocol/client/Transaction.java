@@ -19,6 +19,8 @@ import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Plan;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.Reply.Page;
+import io.anabranch.protocol.sql.Sheddable;
+import io.anabranch.protocol.sql.Sheddable.Stake;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.Answer;
 import io.anabranch.protocol.sql.StatementRequests.AwaitTranslation;
@@ -45,6 +47,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -252,7 +255,8 @@ public final class Transaction {
               sending == Sending.AT_ONCE_WITHOUT_WAITS ? statement.impatient() : statement,
               origin,
               deferral,
-              !inParts && loads == null));
+              !inParts && loads == null,
+              stake(plan, shard)));
     });
     var calls = new HashMap<Integer, CompletableFuture<Answer>>();
     if (sending != Sending.IN_TURN) {
@@ -307,6 +311,14 @@ public final class Transaction {
         checkKeys(List.of(shard));
       }
     }
+  }
+
+  /** A commit may take its session's advisory locks, and must not be refused. */
+  private Stake stake(Plan plan, int shard) {
+    if (parts.containsKey(shard) || plan.operation() instanceof Operation.Advisory) {
+      return Stake.HERE;
+    }
+    return parts.isEmpty() ? Stake.NONE : Stake.ELSEWHERE;
   }
 
   /** Has a shard that the last statement ran on remember it, if it is committed. */
@@ -555,8 +567,9 @@ public final class Transaction {
     try {
       long rows = 0;
       for (var entry : requests.entrySet()) {
-        Page page =
-            awaitPage(plan, entry.getKey(), entry.getValue(), calls.get(entry.getKey()), room);
+        session.cancellation().check();
+        var sent = calls.computeIfAbsent(entry.getKey(), shard -> send(shard, entry.getValue()));
+        Page page = awaitPage(plan, entry.getKey(), entry.getValue(), sent, room);
         pages.add(page);
         rows += page.count();
         if (plan.operation() instanceof Operation.Select select
@@ -567,21 +580,33 @@ public final class Transaction {
       }
     } catch (RuntimeException e) {
       room.close();
+      if (Sheddable.isSaturated(e)) {
+        leaveRefusers(calls);
+      }
       rollbackTo(number - 1);
       throw e;
     }
     return Result.of(plan, pages, room);
   }
 
+  /** A shard that refused has nothing of the transaction, and no time to hear that it is undone. */
+  private void leaveRefusers(Map<Integer, CompletableFuture<Answer>> calls) {
+    cluster.awaitAtMost(UNDO_WAIT, List.copyOf(calls.values()));
+    calls.forEach((shard, call) -> {
+      if (call.state() == Future.State.FAILED && Sheddable.isSaturated(call.exceptionNow())) {
+        leave(shard);
+      }
+    });
+  }
+
   private Page awaitPage(
       Plan plan,
       int shard,
       Execute request,
-      @Nullable CompletableFuture<Answer> sent,
+      CompletableFuture<Answer> sent,
       ResultRoom.Share room) {
-    session.cancellation().check();
-    Answer answer = awaitAnswer(sent == null ? send(shard, request) : sent);
-    Execute repeated = request;
+    Answer answer = awaitAnswer(sent);
+    Execute repeated = request.with(Stake.HERE);
     while (answer.reply() instanceof Reply.Running || answer.reply() instanceof Reply.Withheld) {
       session.cancellation().check();
       if (answer.reply() instanceof Reply.Withheld(int bytes)) {
@@ -641,7 +666,9 @@ public final class Transaction {
 
   private CompletableFuture<Answer> send(int shard, Execute request) {
     join(shard).lastSent = request.step().number();
-    return cluster.router().call(shard, request);
+    return cluster
+        .throttle(shard)
+        .send(request.statement(), request.stake(), (stake, _) -> request.with(stake), () -> false);
   }
 
   /** A part with nothing to keep needs no token, and so outlives a change of its shard's leader. */

@@ -58,6 +58,15 @@ public record Arguments(
     return new Arguments(parameters, environment, keys, ranges, rows, limit, begun, bytes);
   }
 
+  /** Returns the size of its parameters and rows. */
+  public long bytes() {
+    long bytes = parameters.row().length();
+    for (Bytes row : rows) {
+      bytes += row.length();
+    }
+    return bytes;
+  }
+
   /** Returns whether it names no key, range or row. */
   public boolean isEmpty() {
     return keys.isEmpty() && ranges.isEmpty() && rows.isEmpty();

@@ -212,8 +212,13 @@ public final class StatementRequests {
    *
    * @param at null for the newest rows, if this is all that the statement reads
    */
-  public record Query(Step step, Statement statement, StampRequests.@Nullable ReadAt at)
-      implements Request<Queried> {}
+  public record Query(
+      Step step, Statement statement, StampRequests.@Nullable ReadAt at, Stake stake)
+      implements Request<Queried>, Sheddable {
+    public Query(Step step, Statement statement, StampRequests.@Nullable ReadAt at) {
+      this(step, statement, at, Stake.HERE);
+    }
+  }
 
   /**
    * A query's first page.
@@ -256,8 +261,8 @@ public final class StatementRequests {
    * @param repeated whether another copy may be under way, which must then never take effect later
    */
   public record Autocommit(
-      TransactionId transaction, Statement statement, Seen seen, boolean repeated)
-      implements Request<Answer> {}
+      TransactionId transaction, Statement statement, Seen seen, boolean repeated, Stake stake)
+      implements Request<Answer>, Sheddable {}
 
   /**
    * Says in which schema a statement's values were made, in case a swap has overtaken them.
@@ -274,10 +279,14 @@ public final class StatementRequests {
    * @param whole false if the client's statement may go on, and so may yet mend a foreign key
    */
   public record Execute(
-      Step step, Statement statement, Origin origin, Deferral deferral, boolean whole)
-      implements Request<Answer> {
+      Step step, Statement statement, Origin origin, Deferral deferral, boolean whole, Stake stake)
+      implements Request<Answer>, Sheddable {
+    public Execute with(Stake newStake) {
+      return new Execute(step, statement, origin, deferral, whole, newStake);
+    }
+
     public Execute withPageBytes(int bytes) {
-      return new Execute(step, statement.withPageBytes(bytes), origin, deferral, whole);
+      return new Execute(step, statement.withPageBytes(bytes), origin, deferral, whole, stake);
     }
   }
 

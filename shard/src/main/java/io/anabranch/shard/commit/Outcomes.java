@@ -1,5 +1,9 @@
 package io.anabranch.shard.commit;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Futures;
 import io.anabranch.net.CallException;
@@ -39,6 +43,9 @@ public final class Outcomes {
   /** A transaction that has been prepared this long may have lost its gateway. */
   private static final int INQUIRY_TICKS = 2;
 
+  /** Votes are also late on a saturated shard, and a question about each would keep it so. */
+  private static final int INQUIRIES_AT_ONCE = 8;
+
   private static final Duration PATIENCE = Duration.ofSeconds(1);
   private static final Duration ASK_AGAIN = Duration.ofMillis(2);
 
@@ -50,6 +57,8 @@ public final class Outcomes {
   private final Participation participation;
   private final Cuts cuts;
   private final Set<TransactionId> inquiring = new HashSet<>();
+  private final ListMultimap<List<Integer>, ShardTransaction> due = LinkedListMultimap.create();
+  private final Multiset<List<Integer>> asked = HashMultiset.create();
 
   public Outcomes(Term term, Transactions transactions, Participation participation, Cuts cuts) {
     this.term = term;
@@ -104,8 +113,30 @@ public final class Outcomes {
           && record.rider() == null
           && transaction.countIdleTick() >= INQUIRY_TICKS
           && inquiring.add(transaction.id())) {
-        poll(transaction, record).thenRun(() -> inquiring.remove(transaction.id()));
+        due.put(record.others(), transaction);
+        inquireOfDue(record.others());
       }
+    }
+  }
+
+  private void inquireOfDue(List<Integer> others) {
+    List<ShardTransaction> line = due.get(others);
+    while (!line.isEmpty() && asked.count(others) < INQUIRIES_AT_ONCE) {
+      ShardTransaction transaction = line.removeFirst();
+      Prepared record = term.state().prepared().get(transaction.id());
+      if (record == null) {
+        inquiring.remove(transaction.id());
+        continue;
+      }
+      asked.add(others);
+      poll(transaction, record)
+          .thenRun(() -> {
+            inquiring.remove(transaction.id());
+            asked.remove(others);
+            if (due.containsKey(others)) {
+              term.later(() -> inquireOfDue(others));
+            }
+          });
     }
   }
 

@@ -18,6 +18,8 @@ import io.anabranch.protocol.ShardRequests.Position;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.sql.CommitRequests;
 import io.anabranch.protocol.sql.LockRequests;
+import io.anabranch.protocol.sql.Sheddable;
+import io.anabranch.protocol.sql.Sheddable.Stake;
 import io.anabranch.protocol.sql.StampRequests;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.exec.Cursors;
@@ -436,31 +438,39 @@ public final class LeaderEndpoints {
     registrations.add(
         shard
             .transport()
-            .serve(
-                shard.shard(),
-                type,
-                callers,
-                (_, request) -> {
-                  var answer = new CompletableFuture<R>();
-                  Executor loop = isBrief(request) ? shard.loop()::executeBrief : shard.loop();
-                  loop.execute(() -> {
-                    Leader present = leader.get();
-                    if (present == null) {
-                      answer.completeExceptionally(
-                          new CallException.NotLeader(shard.raft().status().leader()));
-                    } else {
-                      if (beginsWork(request)) {
-                        present.transactions.stager().noteSmallRequest();
-                      }
-                      present.serve(
-                          () -> {
-                            admit(present.term.agreement(), request);
-                            return handler.apply(present, request);
-                          },
-                          answer);
-                    }
-                  });
-                  return answer;
-                }));
+            .serve(shard.shard(), type, callers, (_, request) -> dispatch(request, handler)));
+  }
+
+  private <R, Q extends Request<R>> CompletableFuture<R> dispatch(
+      Q request, BiFunction<Leader, Q, CompletableFuture<R>> handler) {
+    var answer = new CompletableFuture<R>();
+    Executor loop = isBrief(request) ? shard.loop()::executeBrief : shard.loop();
+    Runnable task = () -> start(request, handler, answer);
+    Stake stake = request instanceof Sheddable work ? work.stake() : Stake.HERE;
+    Leader asked = leader.get();
+    if (asked == null) {
+      loop.execute(task);
+    } else if (!asked.term.intake().offer(stake, loop, task)) {
+      answer.completeExceptionally(Sheddable.saturated(shard.shard()));
+    }
+    return answer;
+  }
+
+  private <R, Q extends Request<R>> void start(
+      Q request, BiFunction<Leader, Q, CompletableFuture<R>> handler, CompletableFuture<R> answer) {
+    Leader present = leader.get();
+    if (present == null) {
+      answer.completeExceptionally(new CallException.NotLeader(shard.raft().status().leader()));
+    } else {
+      if (beginsWork(request)) {
+        present.transactions.stager().noteSmallRequest();
+      }
+      present.serve(
+          () -> {
+            admit(present.term.agreement(), request);
+            return handler.apply(present, request);
+          },
+          answer);
+    }
   }
 }

@@ -135,6 +135,7 @@ public final class Gates implements CommitGate {
   }
 
   void blocked(SwitchKey key, long nanos) {
+    term.intake().swapping();
     BLOCKS.record(nanos, TimeUnit.NANOSECONDS);
     longestBlockNanos.merge(key, nanos, Math::max);
   }

@@ -36,12 +36,14 @@ public final class Term {
 
   private final Stamps stamps = new Stamps(this);
   private final Agreement agreement = new Agreement(this);
+  private final Intake intake;
   private long bytesInFlight;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
   public Term(long number, LocalShard shard) {
     this.number = number;
     this.shard = shard;
+    this.intake = new Intake(this);
   }
 
   public long number() {
@@ -62,6 +64,10 @@ public final class Term {
 
   public Agreement agreement() {
     return agreement;
+  }
+
+  public Intake intake() {
+    return intake;
   }
 
   public long nanos() {
@@ -107,7 +113,11 @@ public final class Term {
     boolean brief = fewRows && encoded.length() <= BRIEF_COMMAND_BYTES;
     lastProposal =
         brief ? shard.raft().proposeBrief(number, encoded) : shard.raft().propose(number, encoded);
-    return lastProposal.whenComplete((_, _) -> bytesInFlight -= encoded.length());
+    intake.waits();
+    return lastProposal.whenComplete((_, _) -> {
+      bytesInFlight -= encoded.length();
+      intake.answered();
+    });
   }
 
   /** Logs one of the role's own commands. */
@@ -128,7 +138,8 @@ public final class Term {
 
   /** Completes once it is certain that no other replica led at the call. */
   public CompletableFuture<Void> confirm() {
-    return shard.raft().readBarrier(number);
+    intake.waits();
+    return shard.raft().readBarrier(number).whenComplete((_, _) -> intake.answered());
   }
 
   /** Runs a task after the present one, so that it never sees a step half done. */
@@ -169,6 +180,10 @@ public final class Term {
   public <R> CompletableFuture<R> call(int to, Request<R> request, Duration patience) {
 
     return onLoop(shard.router().call(to, request, patience));
+  }
+
+  boolean hasEnded() {
+    return ended.isDone();
   }
 
   public void end() {

@@ -23,6 +23,7 @@ import io.anabranch.protocol.sql.CommitRequests.Commit;
 import io.anabranch.protocol.sql.CommitRequests.Conclude;
 import io.anabranch.protocol.sql.CommitRequests.Turn;
 import io.anabranch.protocol.sql.CommitRequests.Vote;
+import io.anabranch.protocol.sql.Sheddable.Stake;
 import io.anabranch.protocol.sql.StatementRequests.Autocommit;
 import io.anabranch.protocol.sql.StatementRequests.Seen;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
@@ -136,10 +137,12 @@ class CommitPathTest {
       var statements = new Statements(term, transactions, null, null, cuts, null);
       var statement = new Statement(DatabaseId.PRODUCTION, 0, null, null, null, List.of());
       assertThatThrownBy(() ->
-              statements.autocommit(new Autocommit(id(99_999), statement, cuts.seen(), false)))
+              statements.autocommit(
+                  new Autocommit(id(99_999), statement, cuts.seen(), false, Stake.NONE)))
           .isInstanceOf(SqlException.class);
-      assertThatThrownBy(
-              () -> statements.autocommit(new Autocommit(id(99_999), statement, cuts.seen(), true)))
+      assertThatThrownBy(() ->
+              statements.autocommit(
+                  new Autocommit(id(99_999), statement, cuts.seen(), true, Stake.HERE)))
           .isInstanceOf(CallException.NotDelivered.class);
     });
   }

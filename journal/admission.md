@@ -1,0 +1,35 @@
+# A saturated shard refuses new work
+
+## The problem
+
+Nothing was refused. With 15,000 writes a second offered to a shard that could do 4,400, latency reached 5.7 s in 9 s and kept growing. On twelve shards, one slow leader held every client's connections.
+
+## Who decides
+
+| option | verdict |
+| --- | --- |
+| The gateway caps each shard's statements in flight, and refuses what has queued for 100 ms | Safe by construction. But it cannot tell a queue from a hot row, a failover or a slow disk, and with 24 gateways each sees a twenty-fourth |
+| The leader refuses once its loop's queue is old | Any pause would refuse a lone client, and a backlog in the log would go unseen |
+| **The leader counts what waits for its loop, log and majority, and gateways follow its refusals** | Chosen |
+
+The leader alone is not enough, since each refusal costs it a message each way. So a gateway that is refused keeps only as many in flight as were accepted, and one more for every 16 answers.
+[The limits](../docs/limits.md#a-saturated-shard) have the rule. Its price is the first two seconds of an overload, in which it cannot be told from a burst.
+
+**Only the sender can say that a refusal is safe**, so each request carries its stake. The `repeated` flag would not do: a statement that is asked again after "still running" does not have it.
+With resends left refusable, `OverloadSimulationTest` finds a refused row committed in both of its seeds.
+
+Branches are never refused: one busy branch would get all the others refused, where now it slows them.
+
+## What the simulation found
+
+Its shards do a few hundred writes a second, for 1,400 clients. Refusing was not enough.
+
+- **Answers came in waves.** The loop started all 700 waiting statements before it applied one, so for 2 s nothing got done, which looks like a stall. New work now has a line of its own, of which the loop takes 32 at a time.
+- **Undoing what was refused overloaded the shard.** An insert on two shards heard one refusal, and sent the other shard a rewind and a rollback, which cannot be refused. The queue reached 47,000 and had not drained after 200 s. The gateway now hears all shards out.
+- We first blamed that on the inquiries about prepared transactions, which go to the slow shard after 200 ms. They were not the cause, but they feed back in the same way, and are now limited to eight at a time.
+- A route that changes its way sends every call in flight again. That is left: with a bounded backlog it is bounded too.
+
+## A silent shard and the gateway's memory
+
+Large statements share a fifth of the heap, and those for a dead shard held it for 20 s. Refusing them beforehand would refuse for a failover, and one that was sent may commit.
+So those beyond a share only get less patience: after 5 s of silence they end with the errors that 20 s would have given.

@@ -1,0 +1,145 @@
+package io.anabranch.shard.term;
+
+import io.anabranch.protocol.sql.Sheddable.Stake;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Counts a leader's backlog, and refuses new work while it is {@linkplain Saturation saturated}.
+ * The backlog is what waits for the loop, the log or a majority. Waits for locks and scans are no
+ * part of it, since refusing others would not end them. Any thread.
+ *
+ * <p>On a busy loop new work waits in a line of its own, so that commits and the later statements
+ * of transactions, which hold locks, can pass it.
+ */
+public final class Intake {
+  /** A new leader meets all that waited for it, and may run cold code. */
+  private static final Duration AFTER_ELECTION = Duration.ofSeconds(10);
+
+  private static final Duration AFTER_SWAP = Duration.ofSeconds(3);
+  private static final int NEWCOMERS_A_TURN = 32;
+  private static final Logger LOG = LoggerFactory.getLogger(Intake.class);
+  private static final Counter REFUSED = Metrics.counter("anabranch.shard.refused");
+
+  private final Term term;
+  private final AtomicInteger backlog = new AtomicInteger();
+  private final AtomicInteger queued = new AtomicInteger();
+  private final Queue<Runnable> newcomers = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger inLine = new AtomicInteger();
+  private final AtomicInteger done = new AtomicInteger();
+  private final AtomicBoolean refused = new AtomicBoolean();
+  private final AtomicBoolean watched = new AtomicBoolean();
+  private volatile int limit = Saturation.NO_LIMIT;
+  private volatile long excusedUntil;
+
+  Intake(Term term) {
+    this.term = term;
+    excusedUntil = term.nanos() + AFTER_ELECTION.toNanos();
+  }
+
+  /** Has the loop run a request's task, or returns false if the request is refused. */
+  public boolean offer(Stake stake, Executor loop, Runnable task) {
+    long most = stake == Stake.NONE ? limit : 2L * limit;
+    if (stake != Stake.HERE && backlog.get() >= most) {
+      refused.set(true);
+      REFUSED.increment();
+      return false;
+    }
+    waits();
+    Runnable counted =
+        () -> {
+          queued.decrementAndGet();
+          backlog.decrementAndGet();
+          task.run();
+        };
+    if (queued.incrementAndGet() > NEWCOMERS_A_TURN && stake == Stake.NONE) {
+      newcomers.add(counted);
+      if (inLine.getAndIncrement() == 0) {
+        term.shard().loop().execute(this::letSomeIn);
+      }
+    } else {
+      loop.execute(counted);
+    }
+    return true;
+  }
+
+  private void letSomeIn() {
+    int count = Math.min(inLine.get(), NEWCOMERS_A_TURN);
+    for (int i = 0; i < count; i++) {
+      newcomers.remove().run();
+    }
+    if (inLine.addAndGet(-count) > 0) {
+      term.shard().loop().execute(this::letSomeIn);
+    }
+  }
+
+  /** Hears that a swap has just held a write. */
+  public void swapping() {
+    long until = term.nanos() + AFTER_SWAP.toNanos();
+    if (until - excusedUntil > 0) {
+      excusedUntil = until;
+    }
+  }
+
+  void waits() {
+    if (backlog.incrementAndGet() > Saturation.LEAST_BACKLOG
+        && watched.compareAndSet(false, true)) {
+      done.set(0);
+      lookSoon(new Saturation());
+    }
+  }
+
+  void answered() {
+    backlog.decrementAndGet();
+    done.incrementAndGet();
+  }
+
+  /** A timer of the loop would wait behind the backlog. */
+  private void lookSoon(Saturation saturation) {
+    long start = term.nanos();
+    term.shard().scheduler().after(Term.TICK).thenRun(() -> look(saturation, start));
+  }
+
+  private void look(Saturation saturation, long lastNanos) {
+    if (term.hasEnded()) {
+      return;
+    }
+    LocalShard shard = term.shard();
+    long now = term.nanos();
+    var look =
+        new Saturation.Look(
+            Duration.ofNanos(now - lastNanos),
+            backlog.get(),
+            done.getAndSet(0),
+            refused.getAndSet(false),
+            shard.raft().delay(),
+            now - excusedUntil < 0);
+    int before = limit;
+    limit = saturation.limitAfter(look);
+    if (before == Saturation.NO_LIMIT && limit != before) {
+      LOG.warn("Shard {} refuses new work: {} requests wait", shard.shard(), look.backlog());
+    } else if (limit == Saturation.NO_LIMIT && limit != before) {
+      LOG.info("Shard {} takes all work again", shard.shard());
+    }
+    if (saturation.isNear()) {
+      shard.scheduler().budget().giveWay();
+      shard
+          .peers()
+          .forEach(peer ->
+              shard.transport().send(peer, shard.shard(), new PeerRequests.NearSaturation()));
+    }
+    if (saturation.isCalm()) {
+      watched.set(false);
+    } else {
+      lookSoon(saturation);
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.anabranch.simulation.cluster;
+
+import io.anabranch.branching.production.LogRetention;
+import io.anabranch.gateway.frontend.SqlConnection;
+import io.anabranch.net.NodeKind;
+import io.anabranch.simulation.Seeds;
+import io.anabranch.simulation.SimulatedProcess;
+import io.anabranch.simulation.World;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Production's shards can do a few hundred writes a second, and are offered more. */
+class OverloadSimulationTest {
+  private static final int SEEDS = 2;
+  private static final int CROWD = 700;
+
+  @Test
+  void onlyLastingOverloadIsRefusedAndNoRefusedWriteCommits() {
+    Seeds.runInForks(SEEDS, Scenario.class);
+  }
+
+  private static final class Scenario implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      try (var cluster = new Cluster(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
+        world.run(Duration.ofMinutes(5), director -> new Play(world, cluster, director).run());
+      }
+    }
+  }
+
+  private static final class Play {
+    private final World world;
+    private final Cluster cluster;
+    private final SimulatedProcess director;
+    private final Client client;
+    private final List<Machine> production;
+    private final Set<Long> confirmed = new TreeSet<>();
+    private final Set<Long> refused = new TreeSet<>();
+    private long nextId;
+    private int writers;
+
+    Play(World world, Cluster cluster, SimulatedProcess director) {
+      this.world = world;
+      this.cluster = cluster;
+      this.director = director;
+      client = new Client(world, cluster, director);
+      production =
+          cluster.machines().stream()
+              .filter(machine -> machine.kind == NodeKind.PRODUCTION_SHARD)
+              .toList();
+    }
+
+    void run() {
+      client.insist(Ledger.PRODUCTION, on -> on.run("CREATE TABLE bills (id bigint PRIMARY KEY)"));
+      director.sleep(Duration.ofSeconds(15));
+      int crowd = CROWD * cluster.shardCount();
+
+      production.forEach(machine -> machine.process().slowDisk(Duration.ofMillis(300)));
+      launch(100, Duration.ofSeconds(5));
+      requireNoneRefused("a slow disk");
+      production.forEach(machine -> machine.process().slowDisk(Duration.ZERO));
+      director.sleep(Duration.ofSeconds(15));
+
+      production.forEach(machine -> machine.process().costShardTasks(Duration.ofMillis(3)));
+      launch(crowd, Duration.ZERO);
+      requireNoneRefused("a burst");
+      director.sleep(Duration.ofSeconds(2));
+
+      production.forEach(machine -> machine.process().pause(Duration.ofSeconds(3)));
+      launch(crowd / 2, Duration.ZERO);
+      requireNoneRefused("an outage");
+      director.sleep(Duration.ofSeconds(15));
+
+      launch(crowd, Duration.ofSeconds(25));
+      director.sleep(Duration.ofSeconds(15));
+      world.check(!refused.isEmpty(), "overload is refused");
+      cluster.network.loseWithChance(0.02);
+      awaitWriters();
+      cluster.network.loseWithChance(0);
+      checkRows();
+
+      refused.clear();
+      director.sleep(Duration.ofSeconds(1));
+      launch(100, Duration.ofSeconds(1));
+      requireNoneRefused("an overload that has ended");
+    }
+
+    private void checkRows() {
+      var present = new TreeSet<Long>();
+      client
+          .insist(Ledger.PRODUCTION, on -> on.run("SELECT id FROM bills"))
+          .forEach(row -> present.add(Long.parseLong(row.getFirst())));
+      world.check(present.containsAll(confirmed), "confirmed writes are kept");
+      world.check(Collections.disjoint(present, refused), "no refused write commits");
+    }
+
+    private void requireNoneRefused(String cause) {
+      awaitWriters();
+      world.check(refused.isEmpty(), "nothing is refused for " + cause, refused.size());
+    }
+
+    private void awaitWriters() {
+      while (writers > 0) {
+        director.sleep(Duration.ofMillis(100));
+      }
+    }
+
+    private void launch(int count, Duration length) {
+      long end = world.nanos() + length.toNanos();
+      writers += count;
+      for (int i = 0; i < count; i++) {
+        director.launch(
+            "writer",
+            () -> {
+              client.insist(
+                  Ledger.PRODUCTION,
+                  connection -> {
+                    do {
+                      write(connection);
+                    } while (world.nanos() < end);
+                    return true;
+                  });
+              writers--;
+            });
+      }
+    }
+
+    /** Two rows may lie on two shards, and then take a transaction. */
+    private void write(SqlConnection connection) {
+      long id = ++nextId;
+      List<Long> ids = world.chance(0.2) ? List.of(id, -id) : List.of(id);
+      try {
+        connection.run(
+            "INSERT INTO bills VALUES "
+                + String.join(", ", ids.stream().map("(%d)"::formatted).toList()));
+        confirmed.addAll(ids);
+      } catch (SqlConnection.Failure e) {
+        if (e.state.startsWith("53")) {
+          refused.addAll(ids);
+        } else if (!Client.TRANSIENT.contains(e.state)) {
+          throw e;
+        }
+        connection.scheduler().sleep(world.between(Duration.ofMillis(300), Duration.ofMillis(900)));
+      }
+    }
+  }
+}
