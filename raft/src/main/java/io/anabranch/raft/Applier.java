@@ -1,5 +1,6 @@
 package io.anabranch.raft;
 
+import java.util.Collection;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
@@ -33,8 +34,6 @@ final class Applier<R> {
   private record Proposal<R>(
       long index, Bytes command, boolean brief, CompletableFuture<R> result) {}
 
-  private record Reads(long index, List<CompletableFuture<Void>> barriers) {}
-
   private final StateMachine<R> machine;
   private final Loop loop;
   private final Executor strand;
@@ -42,7 +41,7 @@ final class Applier<R> {
   private Runnable onProgress = () -> {};
   private final List<Bytes> fragments = new ArrayList<>();
   private final Deque<Proposal<R>> proposals = new ArrayDeque<>();
-  private final Deque<Reads> reads = new ArrayDeque<>();
+  private final Deque<Barrier> reads = new ArrayDeque<>();
 
   /** Commands taken from the log, through {@link #cursor}, and not applied yet. */
   private List<Command> ready = new ArrayList<>();
@@ -149,10 +148,19 @@ final class Applier<R> {
       long term = leadTerm;
       loop.execute(() -> machine.startLeading(term));
     }
-    while (!reads.isEmpty() && reached(reads.element().index())) {
-      var barriers = reads.remove().barriers();
-      loop.execute(() -> barriers.forEach(barrier -> barrier.complete(null)));
+    if (!reads.isEmpty() && reached(reads.element().index())) {
+      passBarriers();
     }
+  }
+
+  private void passBarriers() {
+    var due = new ArrayList<Barrier>();
+    while (!reads.isEmpty() && reached(reads.element().index())) {
+      due.add(reads.remove());
+    }
+    boolean brief = due.size() <= MOST_BRIEF_COMMANDS && Iterables.all(due, Barrier::brief);
+    Executor reading = brief ? loop::executeBrief : loop;
+    reading.execute(() -> due.forEach(barrier -> barrier.passed().complete(null)));
   }
 
   private void readFromDisk() {
@@ -264,8 +272,8 @@ final class Applier<R> {
     proposals.add(new Proposal<>(index, command, brief, result));
   }
 
-  void completeWhenApplied(long index, List<CompletableFuture<Void>> barriers) {
-    reads.add(new Reads(index, barriers));
+  void passWhenApplied(List<Barrier> barriers) {
+    reads.addAll(barriers);
     pump();
   }
 
@@ -295,14 +303,14 @@ final class Applier<R> {
   /**
    * Fails all that waits. Proposals after {@code lastLogged} were held back, so no peer saw them.
    */
-  void stopLeading(long lastLogged, List<CompletableFuture<Void>> unconfirmed) {
+  void stopLeading(long lastLogged, Collection<Barrier> unconfirmed) {
     leadFrom = Long.MAX_VALUE;
     if (!serving) {
       return;
     }
     serving = false;
     var barriers = new ArrayList<>(unconfirmed);
-    reads.forEach(waiting -> barriers.addAll(waiting.barriers()));
+    barriers.addAll(reads);
     reads.clear();
     var unfinished = List.copyOf(proposals);
     proposals.clear();
@@ -318,7 +326,7 @@ final class Applier<R> {
           proposal
               .result()
               .completeExceptionally(proposal.index() <= lastLogged ? unknown : notLeader));
-      barriers.forEach(barrier -> barrier.completeExceptionally(notLeader));
+      barriers.forEach(barrier -> barrier.passed().completeExceptionally(notLeader));
     });
   }
 

@@ -16,7 +16,7 @@ final class Following {
    * No client waits for a follower to apply, so it lets this many entries gather, or a tick pass.
    * They then share one wake-up of the state machine and one write to its store.
    */
-  private static final int APPLY_BATCH = 16;
+  private static final int APPLY_BATCH = 256;
 
   final NodeId leader;
   private final Replica replica;

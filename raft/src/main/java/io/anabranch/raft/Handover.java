@@ -147,6 +147,7 @@ final class Handover {
       ticksLeft = Ticks.HANDOVER;
       backlogTicksLeft = reason == Reason.SLOWNESS ? Ticks.BACKLOG_OF_A_SLOW_LEADER : 0;
       // Brings its commit index up to date, so that it has little to apply once elected.
+      leadership.ship();
       successor.heartbeat();
       advance();
     }

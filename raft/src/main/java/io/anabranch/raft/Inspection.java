@@ -23,6 +23,7 @@ final class Inspection {
   private final Replica replica;
   private final StateMachine<?> machine;
   private CompletableFuture<?> checkpointing = CompletableFuture.completedFuture(null);
+  private boolean wanted;
   private boolean running;
   private int installs;
   private int restTicks = FIRST_REST_TICKS;
@@ -40,8 +41,17 @@ final class Inspection {
     }
   }
 
+  /** For a check that nothing has failed yet, and that can wait out any other trouble. */
+  void startWhenFit() {
+    wanted = true;
+  }
+
   /** A read error may pass, so damage that no peer repairs is looked at again, ever less often. */
-  void tick() {
+  void tick(boolean fit) {
+    if (wanted && fit) {
+      wanted = false;
+      start();
+    }
     if (damage == null) {
       ticksUntilNext = restTicks;
     } else if (!running && --ticksUntilNext <= 0) {
@@ -113,6 +123,7 @@ final class Inspection {
 
   void installed() {
     installs++;
+    wanted = false;
     restTicks = FIRST_REST_TICKS;
     damage = null;
   }

@@ -1,5 +1,9 @@
 package io.anabranch.raft;
 
+import com.google.common.collect.Iterables;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.time.Duration;
 import io.anabranch.base.Bytes;
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
@@ -21,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** A replica's time as leader in one term: replication, commitment and read barriers. */
 final class Leadership {
 
-  /** Barriers that share one round of heartbeats, which are those with a higher serial. */
-  private record ReadRound(long serial, long index, List<CompletableFuture<Void>> barriers) {}
+  /** How often work that waits is looked at, if nothing else happens. */
+  private static final Duration WATCH = Duration.ofMillis(10);
 
   private final Replica replica;
   private final RaftLog log;
@@ -34,14 +38,15 @@ final class Leadership {
 
   private final Reconfiguration reconfiguration;
   private final Handover handover;
-  private final FollowerPace pace;
+  private final Spares spares;
   private final long firstIndex;
   private final List<List<Entry>> heldBack = new ArrayList<>();
-  private List<CompletableFuture<Void>> unconfirmed = new ArrayList<>();
-  private @Nullable ReadRound round;
+  private final Deque<Barrier> unconfirmed = new ArrayDeque<>();
   private Membership members;
   private long nextIndex;
   private long serial;
+  private long commitAtLastTick;
+  private boolean watching;
   private boolean ended;
   private boolean peerAway = true;
 
@@ -51,7 +56,7 @@ final class Leadership {
     applier = replica.applier;
     firstIndex = log.last().index() + 1;
     nextIndex = firstIndex + 1;
-    pace = new FollowerPace(replica.config.tuning().timesInStep());
+    spares = new Spares(replica.scheduler.nanos());
     members = replica.roster.members();
     connect();
     handover = new Handover(replica, this, Collections.unmodifiableList(voters), policy);
@@ -79,6 +84,7 @@ final class Leadership {
     }
     voters.clear();
     members.votersBut(replica.config.self()).forEach(voter -> voters.add(pipeline(voter)));
+    spares.choose(voters, members.majority());
   }
 
   Reconfiguration reconfiguration() {
@@ -129,49 +135,85 @@ final class Leadership {
   }
 
   private void append(List<Entry> entries) {
-    if (pace.inStep(replica.scheduler.nanos())) {
-      log.appendUnhurried(entries);
-    } else {
-      log.append(entries);
-    }
-    pipelines.values().forEach(Pipeline::pump);
+    long bytes = log.gather(entries);
+    pipelines.values().forEach(pipeline -> pipeline.logged(bytes));
+    ship();
   }
 
-  void readBarrier(CompletableFuture<Void> barrier) {
+  void readBarrier(boolean brief, CompletableFuture<Void> passed) {
     replica.delayProbe.noteRead();
-    unconfirmed.add(barrier);
+    unconfirmed.add(new Barrier(serial, replica.commitIndex(), brief, passed));
+    voters.forEach(Pipeline::barrierCame);
     confirmReads();
+    ship();
+  }
+
+  /** Sends what each follower's pace allows. Entries ask for the barriers before them too. */
+  void ship() {
+    long now = replica.scheduler.nanos();
+    spares.watch(log.writingNanos(now), now);
+    for (Pipeline pipeline : pipelines.values()) {
+      pipeline.pump(now);
+    }
+    boolean held = false;
+    boolean sent = false;
+    for (Pipeline voter : voters) {
+      if (!unconfirmed.isEmpty()) {
+        voter.ask(now);
+      }
+      held |= voter.flowing();
+      sent |= voter.sentAll();
+    }
+    // Its own sync is no use before a follower's, so it takes the same batches.
+    if (sent || !held) {
+      log.write();
+    }
+    watchLater();
+  }
+
+  boolean isSpare(Pipeline pipeline, long nowNanos) {
+    return spares.includes(pipeline, nowNanos) && !handover.underWay();
+  }
+
+  private void watchLater() {
+    boolean waits =
+        !unconfirmed.isEmpty() || (replica.commitIndex() < log.last().index() && !Iterables.all(voters, Pipeline::sentAll));
+    if (waits && !watching) {
+      watching = true;
+      Barrier oldest = unconfirmed.peek();
+      replica.strand.schedule(WATCH, () -> watch(oldest));
+    }
+  }
+
+  private void watch(@Nullable Barrier waiting) {
+    watching = false;
+    if (!ended) {
+      if (waiting != null && waiting.equals(unconfirmed.peek())) {
+        // Entries are answered only once synced, and a read need not wait for slow disks.
+        voters.stream().filter(voter -> voter.flowing() && voter.pacing().unsynced() > 0).forEach(Pipeline::heartbeat);
+      }
+      ship();
+    }
   }
 
   private void confirmReads() {
-    while (round != null || !unconfirmed.isEmpty()) {
-      if (round == null) {
-        round = new ReadRound(serial, replica.commitIndex(), unconfirmed);
-        unconfirmed = new ArrayList<>();
-        voters.stream()
-            .filter(pipeline -> pipeline.heardWithin(Ticks.ALIVE))
-            .forEach(Pipeline::heartbeat);
-      }
-      if (reachedByMajority(Long.MAX_VALUE, Pipeline::answeredSerial) <= round.serial()) {
-        return;
-      }
-      ReadRound confirmed = round;
-      round = null;
-      applier.completeWhenApplied(confirmed.index(), confirmed.barriers());
+    if (unconfirmed.isEmpty()) {
+      return;
+    }
+    long answered = reachedByMajority(Long.MAX_VALUE, Pipeline::answeredSerial);
+    var confirmed = new ArrayList<Barrier>();
+    while (!unconfirmed.isEmpty() && unconfirmed.element().serial() < answered) {
+      confirmed.add(unconfirmed.remove());
+    }
+    if (!confirmed.isEmpty()) {
+      applier.passWhenApplied(confirmed);
     }
   }
 
   void answered(NodeId peer, Consumer<Pipeline> answer) {
     answer.accept(pipeline(peer));
-    long now = replica.scheduler.nanos();
-    pace.observe(
-        reachedByMajority(Long.MAX_VALUE, Pipeline::match),
-        reachedByMajority(0, Pipeline::match),
-        now);
-    if (!pace.inStep(now)) {
-      log.write();
-    }
     advance();
+    ship();
   }
 
   Pipeline pipeline(NodeId peer) {
@@ -189,7 +231,11 @@ final class Leadership {
       replica.commit(replicated);
     }
     // Commits then never wait for a read from this disk, which may be why the lead should move.
-    log.keepCachedAfter(applier.appliedIndex());
+    long cachedAfter = applier.appliedIndex();
+    for (Pipeline voter : voters) {
+      cachedAfter = Math.min(cachedAfter, voter.heldAfter());
+    }
+    log.keepCachedAfter(cachedAfter);
     confirmReads();
     handover.advance();
   }
@@ -219,9 +265,15 @@ final class Leadership {
   /** Returns whether a majority that can write has been heard from lately. */
   boolean tick() {
     boolean beat = Ticks.isBeat(replica.config.self(), replica.scheduler.nanos());
+    ship();
+    log.write();
     pipelines.values().forEach(pipeline -> pipeline.tick(beat));
-    peerAway = !voters.stream().allMatch(Pipeline::flowing);
+    // One that is back needs the log until it has caught up, whichever replica leads by then.
+    long needed = peerAway ? commitAtLastTick : 0;
+    peerAway = !voters.stream().allMatch(voter -> voter.flowing() && voter.match() >= needed);
+    commitAtLastTick = replica.commitIndex();
     handover.tick();
+    spares.choose(voters, members.majority());
     reconfiguration.tick();
     long able =
         voters.stream()
@@ -252,9 +304,6 @@ final class Leadership {
     ended = true;
     replica.history.stopLeading();
     log.keepCachedAfter(Long.MAX_VALUE);
-    if (round != null) {
-      unconfirmed.addAll(round.barriers());
-    }
     applier.stopLeading(log.last().index(), unconfirmed);
   }
 }

@@ -18,14 +18,23 @@ import java.util.Objects;
 final class Pipeline {
   private static final int WINDOW = 8;
 
+  /** A message of this size gains nothing by waiting for more. */
+  private static final int FULL_BYTES = 64 << 10;
+
+  /** So many entries or barriers make a packet cheap, and their clients could be at work again. */
+  private static final int ENOUGH_WAITING = 16;
+
   final NodeId peer;
   private final Replica replica;
   private final Leadership leadership;
   private final RaftLog log;
 
-  /** The last index of each message that is not yet synced there. */
-  private final Deque<Long> inFlight = new ArrayDeque<>();
+  private final Pacing pacing;
 
+  /** What has been logged since it was last sent everything. A rewind counts as much. */
+  private long backlogBytes;
+
+  private long unaskedBarriers;
   private long sent;
   private long match;
   private long answeredSerial;
@@ -50,6 +59,19 @@ final class Pipeline {
     this.peer = peer;
     log = replica.log;
     sent = log.last().index();
+    pacing = new Pacing(replica.scheduler.nanos());
+  }
+
+  Pacing pacing() {
+    return pacing;
+  }
+
+  boolean wouldLeadAsWellAs(Pipeline other) {
+    return recovered
+        && !outranked
+        && backlogBytes < FULL_BYTES
+        && fitness().compareTo(other.fitness()) <= 0
+        && (!condition.cold() || other.condition.cold());
   }
 
   long match() {
@@ -130,8 +152,13 @@ final class Pipeline {
 
   void heartbeat() {
     if (!leadership.deaf()) {
-      replica.send(peer, nextHeartbeat());
+      send(nextHeartbeat());
     }
+  }
+
+  private void send(Append message) {
+    unaskedBarriers = 0;
+    replica.send(peer, message);
   }
 
   /** It names the last entry sent, so it also uncovers a lost message or a rolled-back disk. */
@@ -142,18 +169,52 @@ final class Pipeline {
     return next(List.of());
   }
 
-  void pump() {
+  void logged(long bytes) {
+    backlogBytes += bytes;
+  }
+
+  /** Returns the index after which a few entries are held back from it. */
+  long heldAfter() {
+    return backlogBytes < FULL_BYTES ? sent : Long.MAX_VALUE;
+  }
+
+  /** Returns whether it has been sent the whole log. */
+  boolean sentAll() {
+    return sent >= log.last().index();
+  }
+
+  void barrierCame() {
+    unaskedBarriers++;
+  }
+
+  /** Has it answer for the barriers that came since its last message, if its pace allows. */
+  void ask(long nowNanos) {
+    if (unaskedBarriers > 0 && heardWithin(Ticks.ALIVE) && isDue(unaskedBarriers, nowNanos) && !leadership.deaf()) {
+      Append question = nextHeartbeat();
+      send(question);
+      pacing.sentQuestion(question.serial(), leadership.isSpare(this, nowNanos), nowNanos);
+    }
+  }
+
+  private boolean isDue(long waiting, long nowNanos) {
+    boolean spare = leadership.isSpare(this, nowNanos);
+    return (!spare && waiting >= ENOUGH_WAITING) || pacing.allows(spare, nowNanos);
+  }
+
+  void pump(long nowNanos) {
     while (!probing
         && !reading
-        && inFlight.size() < WINDOW
+        && pacing.unsynced() < WINDOW
         && sent < log.last().index()
         && sent >= log.oldestIndex()
+        && (backlogBytes >= FULL_BYTES
+            || isDue(log.last().index() - sent, nowNanos))
         && !leadership.deaf()) {
       List<Entry> entries = log.cached(sent + 1, log.last().index());
       if (entries.isEmpty()) {
         readAndSend();
       } else {
-        send(entries);
+        send(entries, nowNanos);
       }
     }
   }
@@ -167,15 +228,20 @@ final class Pipeline {
           reading = false;
           if (!leadership.ended()) {
             if (!probing && sent == previous && sent >= log.oldestIndex()) {
-              send(entries);
+              send(entries, replica.scheduler.nanos());
             }
-            pump();
+            leadership.ship();
           }
         });
   }
 
-  private void send(List<Entry> entries) {
-    replica.send(peer, next(entries));
+  private void send(List<Entry> entries, long nowNanos) {
+    send(next(entries));
+    if (!entries.isEmpty()) {
+      sent += entries.size();
+      pacing.sentEntries(sent, leadership.isSpare(this, nowNanos), nowNanos);
+      backlogBytes = sentAll() ? 0 : FULL_BYTES;
+    }
   }
 
   private Append next(List<Entry> entries) {
@@ -193,10 +259,6 @@ final class Pipeline {
             hasMembership() && flowing() ? null : leadership.members());
     idleTicks = 0;
     idle = false;
-    if (!entries.isEmpty()) {
-      sent += entries.size();
-      inFlight.add(sent);
-    }
     return message;
   }
 
@@ -212,14 +274,13 @@ final class Pipeline {
     match = Math.max(match, answer.synced());
     sent = Math.max(sent, answer.held());
     probing = false;
-    while (!inFlight.isEmpty() && inFlight.element() <= match) {
-      inFlight.remove();
-    }
-    pump();
+    backlogBytes = sentAll() ? 0 : backlogBytes;
+    pacing.answered(answeredSerial, match, replica.scheduler.nanos());
   }
 
   void rejected(Rejected answer) {
     heard(answer.serial());
+    pacing.answered(answeredSerial, 0, replica.scheduler.nanos());
     if (answer.serial() > rewoundAtSerial) {
       long before = sent;
       // The follower may have come back with an old disk, so even what it acknowledged is in doubt.
@@ -243,7 +304,8 @@ final class Pipeline {
   private void rewind(long index) {
     sent = Math.max(index, log.oldestIndex());
     probing = true;
-    inFlight.clear();
+    pacing.forgetEntries();
+    backlogBytes = FULL_BYTES;
     rewoundAtSerial = leadership.nextSerial();
   }
 }

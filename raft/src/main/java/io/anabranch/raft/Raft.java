@@ -161,8 +161,17 @@ public final class Raft<R> implements RaftGroup<R> {
 
   @Override
   public CompletableFuture<Void> readBarrier(long term) {
+    return readBarrier(term, false);
+  }
+
+  @Override
+  public CompletableFuture<Void> readBarrierBrief(long term) {
+    return readBarrier(term, true);
+  }
+
+  private CompletableFuture<Void> readBarrier(long term, boolean brief) {
     var barrier = new CompletableFuture<Void>();
-    return asLeader(term, barrier, leadership -> leadership.readBarrier(barrier));
+    return asLeader(term, barrier, leadership -> leadership.readBarrier(brief, barrier));
   }
 
   private <T> CompletableFuture<T> asLeader(

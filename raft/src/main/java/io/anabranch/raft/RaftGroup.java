@@ -39,6 +39,11 @@ public interface RaftGroup<R> extends AutoCloseable {
    */
   CompletableFuture<Void> readBarrier(long term);
 
+  /** Like {@link #readBarrier}, if what its future runs is {@linkplain Loop#executeBrief brief}. */
+  default CompletableFuture<Void> readBarrierBrief(long term) {
+    return readBarrier(term);
+  }
+
   /**
    * Completes with true only if this replica votes, and no entry that it has logged and not
    * applied, committed or not, is such a command. The test must be quick, and sees no command of

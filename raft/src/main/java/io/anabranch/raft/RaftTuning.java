@@ -8,11 +8,9 @@ package io.anabranch.raft;
  * @param cacheBytes how much of the log's applied tail stays in memory
  * @param retainBytes how much log is kept for lagging peers, and how much more may build up before
  *     the state machine is asked to flush
- * @param timesInStep how often in a row followers must have answered together before their leader
- *     syncs its own log less often. With 128, under 0.3% of commits can meet a late follower.
  */
 public record RaftTuning(
-    int fragmentBytes, int segmentBytes, long cacheBytes, long retainBytes, int timesInStep) {
+    int fragmentBytes, int segmentBytes, long cacheBytes, long retainBytes) {
   public static final RaftTuning DEFAULT =
-      new RaftTuning(256 << 10, 8 << 20, 4 << 20, 64 << 20, 128);
+      new RaftTuning(256 << 10, 8 << 20, 4 << 20, 64 << 20);
 }

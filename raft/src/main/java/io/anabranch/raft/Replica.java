@@ -202,11 +202,7 @@ final class Replica {
         snapshots.release(peer);
         inspection.start();
       }
-      case RaftMessage.Refilled _ -> {
-        if (!rewind.running() && !fetcher.running() && fitness() == Fitness.READY) {
-          inspection.start();
-        }
-      }
+      case RaftMessage.Refilled _ -> inspection.startWhenFit();
       case VoteRequest request when !identity.hear(peer, request.groupId()) -> {}
       case VoteRequest request when !lineage.hear(peer, request.landmarks()) -> {}
       case Append append when !identity.mayFollow(peer, append.groupId()) -> {}
@@ -248,6 +244,7 @@ final class Replica {
       case Goodbye _ when leadership != null -> leadership.answered(peer, Pipeline::left);
       case TakeOver invitation -> {
         inviterDelayMicros = invitation.delayMicros();
+        applyNow();
         stand(true);
       }
       default -> {}
@@ -307,6 +304,8 @@ final class Replica {
     }
     if (following != null && !request.last().reaches(log.last())) {
       following.rivalIsBehind();
+      // A spare cannot win, so the election should not also wait for this one's longer timeout.
+      patience = Math.min(patience, Ticks.ELECTION_MIN);
     }
     NodeId votedFor = log.ballot().votedFor();
     boolean worthy = request.last().reaches(log.last()) && admission.mayVoteFor(request.last());
@@ -442,7 +441,7 @@ final class Replica {
     lineage.tick();
     snapshots.tick();
     if (!rewind.running()) {
-      inspection.tick();
+      inspection.tick(!fetcher.running() && fitness() == Fitness.READY);
     }
     if (!fetcher.running()) {
       rewind.tick();

@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Groups on real threads and files. The simulation covers the interleavings. */
 @org.junit.jupiter.api.Timeout(30)
 class RaftGroupTest {
-  private static final RaftTuning SMALL = new RaftTuning(1 << 10, 16 << 10, 4 << 10, 32 << 10, 2);
+  private static final RaftTuning SMALL = new RaftTuning(1 << 10, 16 << 10, 4 << 10, 32 << 10);
   private static final Duration HEARTBEATS = Duration.ofMillis(600);
   private final Scheduler scheduler = new SystemScheduler();
   private final MemoryNetwork network = new MemoryNetwork(scheduler);

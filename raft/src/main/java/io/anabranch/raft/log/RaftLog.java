@@ -35,9 +35,6 @@ public final class RaftLog {
   /** The time of a larger batch tells more of its size than of the disk's other work. */
   private static final int SMALL_BATCH_BYTES = 64 << 10;
 
-  /** How long entries that are in no hurry wait for others to share their sync. */
-  private static final Duration GATHERING = Duration.ofMillis(10);
-
   private sealed interface Change {}
 
   private record Save(Ballot ballot) implements Change {}
@@ -74,7 +71,6 @@ public final class RaftLog {
   private long keptAfter = Long.MAX_VALUE;
   private Batch gathering = new Batch();
   private @Nullable Batch writing;
-  private boolean writeScheduled;
   private @Nullable String failure;
   private OptionalLong syncNanos = OptionalLong.empty();
 
@@ -149,15 +145,18 @@ public final class RaftLog {
   public OptionalLong takeSyncNanos() {
     OptionalLong taken = syncNanos;
     syncNanos = OptionalLong.empty();
-    long writingNanos = writing == null ? 0 : scheduler.nanos() - writing.startNanos;
+    long writingNanos = writingNanos(scheduler.nanos());
     return writingNanos > HUNG.toNanos() ? OptionalLong.of(writingNanos) : taken;
+  }
+
+  /** Returns for how long the present batch has been on its way to the disk. */
+  public long writingNanos(long nowNanos) {
+    return writing == null ? 0 : nowNanos - writing.startNanos;
   }
 
   /** Counts a tick, and returns for how many the same batch has been on its way to the disk. */
   public int tickWriting() {
-    // Entries that are in no hurry wait for a timer on the disk's loop, which may hang too.
-    Batch oldest = writing == null ? gathering : writing;
-    return writing == null && gathering.changes.isEmpty() ? 0 : ++oldest.ticks;
+    return writing == null ? 0 : ++writing.ticks;
   }
 
   public long diskBytes() {
@@ -196,23 +195,9 @@ public final class RaftLog {
     write();
   }
 
-  /** Like {@link #append}, but a few small entries wait a moment, or until the next change. */
-  public void appendUnhurried(List<Entry> entries) {
-    gather(entries);
-    if (gathering.bytes > SMALL_BATCH_BYTES / 2) {
-      write();
-    } else if (!writeScheduled) {
-      writeScheduled = true;
-      diskLoop.schedule(GATHERING, () -> owner.execute(this::gathered));
-    }
-  }
-
-  private void gathered() {
-    writeScheduled = false;
-    write();
-  }
-
-  private void gather(List<Entry> entries) {
+  /** Adds entries that wait for the next {@link #write}, and returns their size. */
+  public long gather(List<Entry> entries) {
+    long before = gathering.bytes;
     for (Entry entry : entries) {
       terms.append(entry.term());
       cache.put(terms.lastIndex(), entry);
@@ -224,6 +209,7 @@ public final class RaftLog {
     } else {
       gathering.changes.add(new Append(new ArrayList<>(entries)));
     }
+    return gathering.bytes - before;
   }
 
   /** Makes the position the last entry. If the log does not hold it, the log starts over there. */

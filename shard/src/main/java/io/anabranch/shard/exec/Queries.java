@@ -38,7 +38,7 @@ public final class Queries {
 
   /** Reads the newest rows. */
   public CompletableFuture<Queried> query(Query query) {
-    return term.confirm().thenCompose(_ -> run(query, false));
+    return term.confirmBrief().thenCompose(_ -> run(query, false));
   }
 
   private Queried ofNewest(Reply reply) {

@@ -105,7 +105,7 @@ public final class Statements {
     ShardTransaction transaction = transactions.enter(step);
     if (transaction.answers().statement() == null) {
       // A write's answer tells what it found. Asking while it waits holds a hot row no longer.
-      CompletableFuture<Void> ledAtStart = term.confirm();
+      CompletableFuture<Void> ledAtStart = term.confirmBrief();
       RunningStep running = stepFor(request, transaction);
       transaction
           .answers()

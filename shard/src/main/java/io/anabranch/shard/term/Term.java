@@ -142,6 +142,11 @@ public final class Term {
     return shard.raft().readBarrier(number).whenComplete((_, _) -> intake.answered());
   }
 
+  /** Like {@link #confirm}, if what waits for it is {@linkplain Loop#executeBrief brief}. */
+  public CompletableFuture<Void> confirmBrief() {
+    return shard.raft().readBarrierBrief(number);
+  }
+
   /** Runs a task after the present one, so that it never sees a step half done. */
   public void later(Runnable task) {
     shard.loop().execute(() -> run(task));

@@ -34,7 +34,7 @@ public final class Machine {
   }
 
   private static final RaftTuning SMALL_LOG =
-      new RaftTuning(2 << 10, 8 << 10, 4 << 10, 16 << 10, 2);
+      new RaftTuning(2 << 10, 8 << 10, 4 << 10, 16 << 10);
 
   public final NodeId id;
   public final NodeKind kind;

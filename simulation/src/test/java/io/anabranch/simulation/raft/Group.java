@@ -50,6 +50,17 @@ final class Group {
     return members.stream().filter(Member::leads).findFirst().orElseThrow();
   }
 
+  /** Returns the leader once it has no other reason to move. */
+  Member calmLeader() {
+    members.forEach(member -> member.process.stallWithChance(0));
+    director.sleep(Duration.ofSeconds(4));
+    members.stream()
+        .filter(Member::preferred)
+        .forEach(preferred -> until("the preferred replica leads", preferred::leads));
+    director.sleep(Duration.ofSeconds(1));
+    return leader();
+  }
+
   List<Member> others(Member member) {
     return members.stream().filter(other -> other != member).toList();
   }

@@ -81,20 +81,20 @@ final class HashMachine implements StateMachine<Long> {
     if (term != 0 && world.chance(0.3)) {
       read();
     } else if (term != 0 && member.writing) {
-      write();
+      write(world.random().nextInt(world.chance(0.05) ? 2000 : 40));
     }
     if (world.chance(0.01)) {
       flush();
     }
   }
 
-  private void write() {
+  CompletableFuture<Long> write(int bytes) {
     long id = history.nextId();
     long inTerm = term;
-    var command = new byte[Long.BYTES + world.random().nextInt(world.chance(0.05) ? 2000 : 40)];
+    var command = new byte[Long.BYTES + bytes];
     world.random().nextBytes(command);
     ByteBuffer.wrap(command).putLong(id);
-    group
+    return group
         .propose(inTerm, Bytes.wrap(command))
         .whenComplete((count, failure) -> {
           if (!process.alive()) {
@@ -116,9 +116,9 @@ final class HashMachine implements StateMachine<Long> {
         });
   }
 
-  private void read() {
+  CompletableFuture<Void> read() {
     long acknowledged = history.acknowledged();
-    group.readBarrier(term).thenRun(() -> history.read(acknowledged, state));
+    return group.readBarrier(term).thenRun(() -> history.read(acknowledged, state));
   }
 
   void stall(Duration length) {

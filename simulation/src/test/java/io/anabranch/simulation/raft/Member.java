@@ -93,8 +93,7 @@ final class Member {
             world.pick(List.of(64, 256)),
             world.pick(List.of(512, 2048)),
             world.pick(List.of(0L, 4096L)),
-            world.pick(List.of(512L, 8192L)),
-            world.pick(List.of(1, 4, 128)));
+            world.pick(List.of(512L, 8192L)));
     NodeId preferred = world.chance(0.5) ? world.pick(ids) : null;
     return ids.stream()
         .map(id ->

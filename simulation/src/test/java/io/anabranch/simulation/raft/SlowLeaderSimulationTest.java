@@ -28,7 +28,7 @@ class SlowLeaderSimulationTest {
     Group.run(
         3,
         group -> {
-          Member slow = calmLeader(group);
+          Member slow = group.calmLeader();
           group.world.pick(AILMENTS).accept(group, member -> member == slow);
           group.director.sleep(PROMISE);
           group.world.check(group.others(slow).stream().anyMatch(Member::leads), "it is replaced");
@@ -41,7 +41,7 @@ class SlowLeaderSimulationTest {
     Group.run(
         3,
         group -> {
-          Member slow = calmLeader(group);
+          Member slow = group.calmLeader();
           slowDisk(group, member -> member == slow);
           group.director.sleep(Duration.ofSeconds(2));
           slow.process.backlog(Duration.ofMillis(250));
@@ -56,7 +56,7 @@ class SlowLeaderSimulationTest {
     Group.run(
         3,
         group -> {
-          Member slow = calmLeader(group);
+          Member slow = group.calmLeader();
           for (int stall = 0; stall < 8; stall++) {
             slow.process.pause(Duration.ofMillis(200));
             group.director.sleep(Duration.ofSeconds(1));
@@ -70,7 +70,7 @@ class SlowLeaderSimulationTest {
     Group.run(
         3,
         group -> {
-          Member slow = calmLeader(group);
+          Member slow = group.calmLeader();
           group.members.forEach(member -> member.writing = false);
           group.director.sleep(PROMISE);
           throttle(group, member -> member == slow);
@@ -88,7 +88,7 @@ class SlowLeaderSimulationTest {
     Group.run(
         3,
         group -> {
-          Member leader = calmLeader(group);
+          Member leader = group.calmLeader();
           Member quick = group.world.pick(group.others(leader));
           group.world.pick(AILMENTS.subList(0, 2)).accept(group, member -> member != quick);
           group.director.sleep(PROMISE.multipliedBy(2));
@@ -101,7 +101,7 @@ class SlowLeaderSimulationTest {
     Group.run(
         3,
         group -> {
-          calmLeader(group);
+          group.calmLeader();
           group.world.pick(AILMENTS).accept(group, _ -> true);
           changesAtMost(group, 0, WATCH);
         });
@@ -113,21 +113,10 @@ class SlowLeaderSimulationTest {
     Group.run(
         3,
         group -> {
-          calmLeader(group);
+          group.calmLeader();
           throttle(group, Member::leads);
           changesAtMost(group, 2, Duration.ofSeconds(100));
         });
-  }
-
-  /** Returns the leader once it has no other reason to move. */
-  private static Member calmLeader(Group group) {
-    group.members.forEach(member -> member.process.stallWithChance(0));
-    group.director.sleep(Duration.ofSeconds(4));
-    group.members.stream()
-        .filter(Member::preferred)
-        .forEach(preferred -> group.until("the preferred replica leads", preferred::leads));
-    group.director.sleep(Duration.ofSeconds(1));
-    return group.leader();
   }
 
   private static void changesAtMost(Group group, int changes, Duration time) {

@@ -186,7 +186,7 @@ final class Shards implements AutoCloseable {
             NodeKind.PRODUCTION_SHARD,
             replicas,
             null,
-            new RaftTuning(256 << 10, 256 << 10, 1 << 20, 1 << 20, 2),
+            new RaftTuning(256 << 10, 256 << 10, 1 << 20, 1 << 20),
             StagingLimits.DEFAULT);
     servers.put(
         node,
