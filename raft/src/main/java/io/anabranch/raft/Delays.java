@@ -92,6 +92,10 @@ final class Delays {
     return micros > 2L * thanMicros + MARGIN_MICROS;
   }
 
+  static boolean somewhatWorse(int micros, int thanMicros) {
+    return micros > thanMicros + thanMicros / 4 + MARGIN_MICROS;
+  }
+
   void wokeLate(long nanos) {
     wakeUps.add(nanos);
     if (nanos >= STALL_NANOS) {

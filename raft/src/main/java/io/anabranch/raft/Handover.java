@@ -24,7 +24,9 @@ final class Handover {
   private final Leadership leadership;
   private final List<Pipeline> pipelines;
   private final PlacementPolicy policy;
+  private final Harm harm;
   private @Nullable Pipeline successor;
+  private boolean suspectsLoad;
   private int warnings;
   private boolean invited;
   private int ticksLeft;
@@ -37,6 +39,7 @@ final class Handover {
     this.leadership = leadership;
     this.pipelines = pipelines;
     this.policy = policy;
+    harm = new Harm(replica.scheduler.nanos());
   }
 
   boolean underWay() {
@@ -68,6 +71,7 @@ final class Handover {
   }
 
   void tick() {
+    harm.tick(replica.scheduler.nanos(), replica.log.last().index(), replica.applier::reached);
     policy.prefer(replica.config.preferredLeader());
     View view = view();
     followersAtWork = PlacementPolicy.followersAtWork(view);
@@ -107,7 +111,7 @@ final class Handover {
         && (replica.applier.reached(last) || policy.troubled())) {
       invited = true;
       Failpoints.reach("raft.handing-over");
-      replica.send(successor.peer, new TakeOver(replica.term(), replica.delays.peakMicros()));
+      replica.send(successor.peer, new TakeOver(replica.term(), suspectsLoad ? replica.delays.peakMicros() : 0));
     }
   }
 
@@ -142,6 +146,7 @@ final class Handover {
       if (reason == Reason.SLOWNESS) {
         replica.delays.ledSlowly();
       }
+      suspectsLoad = policy.suspectsLoad(reason);
       replica.applier.leaving(true);
       invited = false;
       ticksLeft = Ticks.HANDOVER;
@@ -163,7 +168,7 @@ final class Handover {
             applier.furthestIndex(),
             replica.commitIndex(),
             replica.log.last().index(),
-            replica.snapshots.lending()),
+            replica.snapshots.lending(), harm.ticks()),
         pipelines.stream().filter(Pipeline::flowing).map(Pipeline::describe).toList());
   }
 }

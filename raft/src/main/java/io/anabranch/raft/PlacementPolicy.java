@@ -50,9 +50,9 @@ final class PlacementPolicy {
     }
 
     /** Delays are sampled, so one tick at which a slow leader looks well does not clear it. */
-    private int count(int held, boolean holds) {
+    private int count(int held, boolean holds, Leader leader) {
       if (holds && this != REQUEST) {
-        return Math.min(held + 1, steadyTicks);
+        return Math.min(held + (this == SLOWNESS ? leader.harm() : 1), steadyTicks);
       }
       return this == SLOWNESS ? Math.max(0, held - 2) : 0;
     }
@@ -63,6 +63,7 @@ final class PlacementPolicy {
    *
    * @param applying the applied index, counting a batch that is on its way
    * @param lending a peer is copying its snapshot, which a handover would make start over
+   * @param harm for how many ticks of slowness this one counts; see {@link Harm}
    */
   record Leader(
       Condition condition,
@@ -71,7 +72,8 @@ final class PlacementPolicy {
       long applying,
       long commit,
       long last,
-      boolean lending) {}
+      boolean lending,
+      int harm) {}
 
   /** A follower that is alive and taking entries, as it last described itself. */
   record Follower(NodeId id, Condition condition, long match, long applied) {}
@@ -131,7 +133,7 @@ final class PlacementPolicy {
     Reason due = null;
     for (Reason reason : Reason.values()) {
       boolean holds = view.followers().stream().anyMatch(peer -> favours(reason, leader, peer));
-      int held = reason.count(heldTicks.getOrDefault(reason, 0), holds);
+      int held = reason.count(heldTicks.getOrDefault(reason, 0), holds, leader);
       heldTicks.put(reason, held);
       if (due == null && held >= reason.steadyTicks && isDue(reason, view)) {
         due = reason;
@@ -185,6 +187,11 @@ final class PlacementPolicy {
   /** Returns whether the leader has been unable to serve for too long to wait for its applying. */
   boolean troubled() {
     return troubledTicks >= Ticks.STALL;
+  }
+
+  /** Returns whether a successor that is as slow as this leader should blame the load, and stay. */
+  boolean suspectsLoad(Reason leavingFor) {
+    return leavingFor == Reason.SLOWNESS || inheritedDelayMicros > 0;
   }
 
   /** Says that the state machine is being asked. If it declines, it is soon asked again. */
@@ -245,12 +252,12 @@ final class PlacementPolicy {
   private boolean mayReturnTo(Leader leader, Follower peer) {
     return peer.id().equals(preferred)
         && isSound(leader, peer)
-        && !isSlower(peer.condition(), leader.condition());
+        && isAsQuick(peer.condition(), leader.condition());
   }
 
   private boolean hasLessWork(Condition one, Condition than) {
     return one.unfinishedWork() < than.unfinishedWork()
-        && (needsWorkToServe || !isSlower(one, than));
+        && (needsWorkToServe || isAsQuick(one, than));
   }
 
   /** Work that is needed to serve makes its replica look slow, and a move would waste it. */
@@ -269,6 +276,11 @@ final class PlacementPolicy {
   private static boolean isSlower(Condition first, Condition second) {
     return second.delayMicros() > 0
         && Delays.clearlyWorse(first.delayMicros(), second.delayMicros());
+  }
+
+  /** A follower that is slower already would be slower still under a leader's load. */
+  private static boolean isAsQuick(Condition one, Condition as) {
+    return as.delayMicros() == 0 || !Delays.somewhatWorse(one.delayMicros(), as.delayMicros());
   }
 
   /** A cold replica would hold writes for longer than is promised, and it is soon warm. */

@@ -244,6 +244,14 @@ class PlacementPolicyTest {
   }
 
   @Test
+  void itDoesNotReturnToAReplicaThatIsSlowerEvenAsAFollower() {
+    leader.delayMillis = 20;
+    other.delayMillis = 20;
+    preferred.delayMillis = 40;
+    assertThat(nextMove()).isEmpty();
+  }
+
+  @Test
   void itDoesNotReturnThatWorkToASlowReplica() {
     policy = new PlacementPolicy(PREFERRED, true, 0);
     leader.work = 4;
@@ -267,7 +275,7 @@ class PlacementPolicyTest {
 
   private View view() {
     return new View(
-        new Leader(leader.condition(), true, leader.applied, leader.applied, INDEX, INDEX, false),
+        new Leader(leader.condition(), true, leader.applied, leader.applied, INDEX, INDEX, false, 1),
         List.of(preferred.as(PREFERRED), other.as(OTHER)));
   }
 }

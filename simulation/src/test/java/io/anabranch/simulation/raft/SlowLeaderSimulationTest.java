@@ -1,5 +1,6 @@
 package io.anabranch.simulation.raft;
 
+import java.util.HashSet;
 import io.anabranch.raft.RaftGroup;
 import java.time.Duration;
 import java.util.List;
@@ -62,6 +63,42 @@ class SlowLeaderSimulationTest {
             group.director.sleep(Duration.ofSeconds(1));
           }
           group.world.check(group.others(slow).stream().anyMatch(Member::leads), "it is replaced");
+        });
+  }
+
+  /** It gets one tick in five, and is never silent for long enough to lose an election. */
+  @Test
+  void aLeaderThatHardlyRunsIsReplacedSoon() {
+    Group.run(
+        3,
+        group -> {
+          Member starved = group.calmLeader();
+          for (int stall = 0; stall < 10; stall++) {
+            starved.process.pause(Duration.ofMillis(200));
+            group.director.sleep(Duration.ofMillis(230));
+          }
+          group.world.check(group.others(starved).stream().anyMatch(Member::leads), "it is replaced");
+        });
+  }
+
+  /** Only a move for slowness can show that slowness follows the lead. */
+  @Test
+  void aSlowSuccessorIsReplacedThoughItsPredecessorWasSlowToo() {
+    Group.run(
+        3,
+        group -> {
+          Member first = group.calmLeader();
+          var sick = new HashSet<>(group.members);
+          throttle(group, sick::contains);
+          group.director.sleep(PROMISE);
+          group.until("it hands over", () -> {
+            group.director.await(first.machine.group().handOver());
+            return !first.leads();
+          });
+          Member second = group.leader();
+          sick.retainAll(List.of(first, second));
+          group.director.sleep(PROMISE.multipliedBy(2));
+          group.world.check(!sick.contains(group.leader()), "the only quick replica leads");
         });
   }
 
