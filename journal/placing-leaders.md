@@ -54,6 +54,19 @@ since a cut needs every shard within 100 ms. There were two faults.
 - **Its delay was at the threshold.** Timers were 2 to 6 ms late and round trips took 8 to 12 ms, where its followers had 0.2 to 1 and 3 to 4.5. Later code, with fewer messages, did not try at all.
   A late wake-up now counts four times. The leader's own queue is still left out, since it would move the lead under any heavy load.
 
+## A leader that was left for six seconds
+
+At twelve shards a leader's host took up to 1.2 of its two cores, and writes took 2.8 s before the lead moved. That replica had got the lead by finishing a build first. Three causes were found by reading, and each then shown in a test.
+Which of them was at work in that run is not known.
+
+| cause | change |
+| --- | --- |
+| The 2 s were 40 ticks, and a process that hardly runs has few ticks | A tick counts for the time since the last. It counts four times while writes or ticks wait 90 ms, and never for more than half of the 2 s |
+| Every invitation carried the old leader's delay. So a replica that got the lead for any reason during a busy time stayed for 10 minutes, unless it was twice as slow as that | Only a move for slowness passes it on, and the moves that follow while the load is suspected |
+| A move that can wait went to a follower with up to twice the leader's delay, though the leader's includes its load | A quarter more |
+
+A share of stolen time from `/proc/stat` was considered and not built: late timers show that too, and also a quota or a neighbour in the same machine.
+
 ## A first copy stays on its machine
 
 On 48 shards two branch leaders fell silent as their copy began, and lost an election. The winners made the copy, which tied the lead to them, so two machines copied and built for two shards each.

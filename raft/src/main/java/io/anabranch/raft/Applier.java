@@ -1,6 +1,5 @@
 package io.anabranch.raft;
 
-import java.util.Collection;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
@@ -13,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;

@@ -3,7 +3,8 @@ package io.anabranch.raft;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A read that waits for a majority to answer any later message, and then for an index to be applied.
+ * A read that waits for a majority to answer any later message, and then for an index to be
+ * applied.
  *
  * @param serial that of the leader's last message before it came
  * @param index the commit index when it came

@@ -111,7 +111,9 @@ final class Handover {
         && (replica.applier.reached(last) || policy.troubled())) {
       invited = true;
       Failpoints.reach("raft.handing-over");
-      replica.send(successor.peer, new TakeOver(replica.term(), suspectsLoad ? replica.delays.peakMicros() : 0));
+      replica.send(
+          successor.peer,
+          new TakeOver(replica.term(), suspectsLoad ? replica.delays.peakMicros() : 0));
     }
   }
 
@@ -168,7 +170,8 @@ final class Handover {
             applier.furthestIndex(),
             replica.commitIndex(),
             replica.log.last().index(),
-            replica.snapshots.lending(), harm.ticks()),
+            replica.snapshots.lending(),
+            harm.ticks()),
         pipelines.stream().filter(Pipeline::flowing).map(Pipeline::describe).toList());
   }
 }

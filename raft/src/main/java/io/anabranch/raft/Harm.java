@@ -36,7 +36,10 @@ final class Harm {
     }
     long gap = nowNanos - tickNanos;
     long passed = Math.max(1, gap / Ticks.LENGTH.toNanos());
-    ticks = (int) Math.min(MOST_TICKS, queued || gap > LONG_WAIT_NANOS ? WEIGHT_OF_A_QUEUE * passed : passed);
+    ticks =
+        (int)
+            Math.min(
+                MOST_TICKS, queued || gap > LONG_WAIT_NANOS ? WEIGHT_OF_A_QUEUE * passed : passed);
     tickNanos = nowNanos;
   }
 

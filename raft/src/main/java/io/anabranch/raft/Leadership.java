@@ -1,18 +1,18 @@
 package io.anabranch.raft;
 
 import com.google.common.collect.Iterables;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.time.Duration;
 import io.anabranch.base.Bytes;
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import io.anabranch.raft.RaftMessage.Fitness;
 import io.anabranch.raft.log.Entry;
 import io.anabranch.raft.log.RaftLog;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -177,7 +177,9 @@ final class Leadership {
 
   private void watchLater() {
     boolean waits =
-        !unconfirmed.isEmpty() || (replica.commitIndex() < log.last().index() && !Iterables.all(voters, Pipeline::sentAll));
+        !unconfirmed.isEmpty()
+            || (replica.commitIndex() < log.last().index()
+                && !Iterables.all(voters, Pipeline::sentAll));
     if (waits && !watching) {
       watching = true;
       Barrier oldest = unconfirmed.peek();
@@ -190,7 +192,9 @@ final class Leadership {
     if (!ended) {
       if (waiting != null && waiting.equals(unconfirmed.peek())) {
         // Entries are answered only once synced, and a read need not wait for slow disks.
-        voters.stream().filter(voter -> voter.flowing() && voter.pacing().unsynced() > 0).forEach(Pipeline::heartbeat);
+        voters.stream()
+            .filter(voter -> voter.flowing() && voter.pacing().unsynced() > 0)
+            .forEach(Pipeline::heartbeat);
       }
       ship();
     }
@@ -231,11 +235,7 @@ final class Leadership {
       replica.commit(replicated);
     }
     // Commits then never wait for a read from this disk, which may be why the lead should move.
-    long cachedAfter = applier.appliedIndex();
-    for (Pipeline voter : voters) {
-      cachedAfter = Math.min(cachedAfter, voter.heldAfter());
-    }
-    log.keepCachedAfter(cachedAfter);
+    log.keepCachedAfter(applier.appliedIndex());
     confirmReads();
     handover.advance();
   }

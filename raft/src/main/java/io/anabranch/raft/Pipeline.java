@@ -9,8 +9,6 @@ import io.anabranch.raft.RaftMessage.Fitness;
 import io.anabranch.raft.RaftMessage.Rejected;
 import io.anabranch.raft.log.Entry;
 import io.anabranch.raft.log.RaftLog;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 
@@ -173,11 +171,6 @@ final class Pipeline {
     backlogBytes += bytes;
   }
 
-  /** Returns the index after which a few entries are held back from it. */
-  long heldAfter() {
-    return backlogBytes < FULL_BYTES ? sent : Long.MAX_VALUE;
-  }
-
   /** Returns whether it has been sent the whole log. */
   boolean sentAll() {
     return sent >= log.last().index();
@@ -189,7 +182,10 @@ final class Pipeline {
 
   /** Has it answer for the barriers that came since its last message, if its pace allows. */
   void ask(long nowNanos) {
-    if (unaskedBarriers > 0 && heardWithin(Ticks.ALIVE) && isDue(unaskedBarriers, nowNanos) && !leadership.deaf()) {
+    if (unaskedBarriers > 0
+        && heardWithin(Ticks.ALIVE)
+        && isDue(unaskedBarriers, nowNanos)
+        && !leadership.deaf()) {
       Append question = nextHeartbeat();
       send(question);
       pacing.sentQuestion(question.serial(), leadership.isSpare(this, nowNanos), nowNanos);
@@ -207,8 +203,7 @@ final class Pipeline {
         && pacing.unsynced() < WINDOW
         && sent < log.last().index()
         && sent >= log.oldestIndex()
-        && (backlogBytes >= FULL_BYTES
-            || isDue(log.last().index() - sent, nowNanos))
+        && (backlogBytes >= FULL_BYTES || isDue(log.last().index() - sent, nowNanos))
         && !leadership.deaf()) {
       List<Entry> entries = log.cached(sent + 1, log.last().index());
       if (entries.isEmpty()) {

@@ -9,8 +9,6 @@ package io.anabranch.raft;
  * @param retainBytes how much log is kept for lagging peers, and how much more may build up before
  *     the state machine is asked to flush
  */
-public record RaftTuning(
-    int fragmentBytes, int segmentBytes, long cacheBytes, long retainBytes) {
-  public static final RaftTuning DEFAULT =
-      new RaftTuning(256 << 10, 8 << 20, 4 << 20, 64 << 20);
+public record RaftTuning(int fragmentBytes, int segmentBytes, long cacheBytes, long retainBytes) {
+  public static final RaftTuning DEFAULT = new RaftTuning(256 << 10, 8 << 20, 4 << 20, 64 << 20);
 }

@@ -275,7 +275,8 @@ class PlacementPolicyTest {
 
   private View view() {
     return new View(
-        new Leader(leader.condition(), true, leader.applied, leader.applied, INDEX, INDEX, false, 1),
+        new Leader(
+            leader.condition(), true, leader.applied, leader.applied, INDEX, INDEX, false, 1),
         List.of(preferred.as(PREFERRED), other.as(OTHER)));
   }
 }

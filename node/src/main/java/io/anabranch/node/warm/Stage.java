@@ -46,8 +46,7 @@ final class Stage implements java.io.Closeable {
       List.of(
           List.of(new NodeId("rehearsal-1"), new NodeId("rehearsal-2")),
           List.of(new NodeId("rehearsal-3")));
-  private static final RaftTuning SMALL_LOG =
-      new RaftTuning(16 << 10, 1 << 20, 64 << 10, 4 << 20);
+  private static final RaftTuning SMALL_LOG = new RaftTuning(16 << 10, 1 << 20, 64 << 10, 4 << 20);
 
   private static final Duration LOOK_AGAIN = Duration.ofNanos(100_000);
 

@@ -33,8 +33,7 @@ public final class Machine {
     void start(Machine machine, SimulatedProcess process, Transport transport);
   }
 
-  private static final RaftTuning SMALL_LOG =
-      new RaftTuning(2 << 10, 8 << 10, 4 << 10, 16 << 10);
+  private static final RaftTuning SMALL_LOG = new RaftTuning(2 << 10, 8 << 10, 4 << 10, 16 << 10);
 
   public final NodeId id;
   public final NodeKind kind;

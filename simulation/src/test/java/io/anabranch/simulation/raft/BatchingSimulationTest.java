@@ -43,7 +43,7 @@ class BatchingSimulationTest {
 
     Member busierFollower() {
       return Collections.max(
-          group.others(leader), Comparator.comparing(member -> received.count(member.id)));
+          group.others(leader), Comparator.comparingInt(member -> received.count(member.id)));
     }
 
     void isPrompt(int operations, Supplier<CompletableFuture<?>> operation) {
@@ -93,7 +93,7 @@ class BatchingSimulationTest {
   }
 
   private static void underLoad(Consumer<Scene> scenario) {
-    Group.run(
+    Group.runWithRoom(
         3,
         group -> {
           var scene = new Scene(group, group.calmLeader(), HashMultiset.create());

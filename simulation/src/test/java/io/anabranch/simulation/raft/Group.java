@@ -1,6 +1,7 @@
 package io.anabranch.simulation.raft;
 
 import io.anabranch.base.Scheduler;
+import io.anabranch.raft.RaftTuning;
 import io.anabranch.simulation.Seeds;
 import io.anabranch.simulation.SimulatedNetwork;
 import io.anabranch.simulation.World;
@@ -20,13 +21,13 @@ final class Group {
   final History history;
   final List<Member> members;
 
-  private Group(World world, Scheduler director, int size, int spares) {
+  private Group(World world, Scheduler director, int size, int spares, Consumer<Member> setUp) {
     this.world = world;
     this.director = director;
     network = new SimulatedNetwork(world);
     history = new History(world);
     members = Member.group(world, network, history, size, spares);
-    members.forEach(Member::start);
+    members.forEach(setUp.andThen(Member::start));
     takesWrites();
   }
 
@@ -36,12 +37,25 @@ final class Group {
 
   /** The last of its members are then no founders. */
   static void runWithSpares(int size, int spares, Consumer<Group> scenario, String... mustReach) {
+    run(size, spares, _ -> {}, scenario, mustReach);
+  }
+
+  /** Its messages and its cache hold as much as a real group's. */
+  static void runWithRoom(int size, Consumer<Group> scenario) {
+    RaftTuning real = RaftTuning.DEFAULT;
+    var tuning =
+        new RaftTuning(real.fragmentBytes(), 64 << 10, real.cacheBytes(), real.retainBytes());
+    run(size, 0, member -> member.tuning = tuning, scenario);
+  }
+
+  private static void run(
+      int size, int spares, Consumer<Member> setUp, Consumer<Group> scenario, String... mustReach) {
     Seeds.run(
         SEEDS,
         world ->
             world.run(
                 Duration.ofMinutes(5),
-                director -> scenario.accept(new Group(world, director, size, spares))),
+                director -> scenario.accept(new Group(world, director, size, spares, setUp))),
         mustReach);
   }
 

@@ -78,13 +78,20 @@ final class HashMachine implements StateMachine<Long> {
         "a replica past the gate knows every term that it could have voted a leader into",
         member.id,
         status);
+    request();
+    for (int i = 0; term != 0 && member.writing && i < member.burst; i++) {
+      loop.schedule(world.between(Duration.ofNanos(1), Duration.ofMillis(20)), this::request);
+    }
+    if (world.chance(0.01)) {
+      flush();
+    }
+  }
+
+  private void request() {
     if (term != 0 && world.chance(0.3)) {
       read();
     } else if (term != 0 && member.writing) {
       write(world.random().nextInt(world.chance(0.05) ? 2000 : 40));
-    }
-    if (world.chance(0.01)) {
-      flush();
     }
   }
 

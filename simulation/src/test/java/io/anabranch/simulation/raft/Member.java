@@ -39,6 +39,11 @@ final class Member {
   private final SimulatedNetwork network;
   private final History history;
   private final RaftConfig config;
+  RaftTuning tuning;
+
+  /** How many more operations its clients may begin within a few milliseconds of each. */
+  int burst;
+
   private final List<Image> images = new ArrayList<>();
   private long wholeAtLength;
   private int lives;
@@ -75,6 +80,7 @@ final class Member {
     this.config = config;
     id = config.self();
     told = config.membership();
+    tuning = config.tuning();
     disk = new SimulatedDisk(world);
     images.add(new Image(disk.image(), durable, told));
   }
@@ -135,8 +141,7 @@ final class Member {
     transport.relay(config.group(), config.membership().voters()::contains, NodeKind.ANY);
     try {
       machine.open(
-          new RaftConfig(
-              config.folder(), config.group(), id, told, config.preference(), config.tuning()),
+          new RaftConfig(config.folder(), config.group(), id, told, config.preference(), tuning),
           transport,
           disk.mount(process));
     } catch (IOException e) {

@@ -51,6 +51,20 @@ class RaftSimulationTest {
         "old disk of a removed replica");
   }
 
+  /** Only under such load does a leader hold entries and barriers back. */
+  @Test
+  void doesSoUnderBursts() {
+    Seeds.run(
+        400,
+        world -> {
+          var scenario = new Scenario(world, world.pick(List.of(0, 0, 1)));
+          scenario.members.forEach(member -> member.burst = 12);
+          world.run(Duration.ofMinutes(5), scenario::play);
+        },
+        "old disk",
+        "read");
+  }
+
   private static final class Scenario {
     private final World world;
     private final SimulatedNetwork network;

@@ -1,8 +1,8 @@
 package io.anabranch.simulation.raft;
 
-import java.util.HashSet;
 import io.anabranch.raft.RaftGroup;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -77,7 +77,8 @@ class SlowLeaderSimulationTest {
             starved.process.pause(Duration.ofMillis(200));
             group.director.sleep(Duration.ofMillis(230));
           }
-          group.world.check(group.others(starved).stream().anyMatch(Member::leads), "it is replaced");
+          group.world.check(
+              group.others(starved).stream().anyMatch(Member::leads), "it is replaced");
         });
   }
 
@@ -91,10 +92,12 @@ class SlowLeaderSimulationTest {
           var sick = new HashSet<>(group.members);
           throttle(group, sick::contains);
           group.director.sleep(PROMISE);
-          group.until("it hands over", () -> {
-            group.director.await(first.machine.group().handOver());
-            return !first.leads();
-          });
+          group.until(
+              "it hands over",
+              () -> {
+                group.director.await(first.machine.group().handOver());
+                return !first.leads();
+              });
           Member second = group.leader();
           sick.retainAll(List.of(first, second));
           group.director.sleep(PROMISE.multipliedBy(2));

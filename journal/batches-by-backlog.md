@@ -1,0 +1,48 @@
+# A write gets cheaper as the load rises
+
+## The problem
+
+On twelve shards at 729 writes/s each, a leader's machine used 0.75 to 1.3 of its two cores with nothing building, and whichever leader ran out held everybody's connections. Under two thirds of that was the node's own time.
+A leader sent or got about seven packets for each operation, since every entry and every round of read barriers went to both followers at once. Replicas there are 3 ms apart, so a backlog was there for the taking.
+
+The least is the gateway's request and answer, and one follower's round trip shared by all that came during the last: 2 + 2/4 packets at 912 a second.
+
+## Each option by itself
+
+`scripts/write-cost` with `--distance 3` and `mix@912`, the options switched in turn inside one cluster on four busy cores. Two windows of 3.5 s each. Packets are steady; times under 15% apart are noise.
+
+| | leader's packets | leader, µs | followers, µs | all processes, µs | mean, ms |
+| --- | --- | --- | --- | --- | --- |
+| None, and a leader that syncs at once | 6.5, 6.8 | 435, 384 | 261 and 244; 204 and 206 | 1,350, 1,141 | 6.8, 6.1 |
+| One message in flight, with the barriers | 3.0, 3.1 | 331, 327 | 160 and 162; 171 and 190 | 996, 1,012 | 9.4, 10.2 |
+| A spare follower | 5.1, 5.0 | 423, 486 | 245 and 174; 296 and 227 | 1,205, 1,382 | 6.6, 8.1 |
+| Both | 2.9, 2.7 | 242, 366 | 144 and 88; 186 and 116 | 792, 1,048 | 8.5, 10.5 |
+| And reads on the thread that ends their barrier | 2.4, 2.4 | 320, 368 | 161 and 97; 193 and 126 | 919, 1,034 | 9.6, 10.1 |
+| And followers that apply 256 entries at a time, not 16 | 2.5, 2.5 | 284, 319 | 156 and 104; 157 and 113 | 874, 922 | 8.9, 9.3 |
+
+Reads in place save packets too, which we had not expected: their answers now leave with those of the same batch's writes.
+
+## What it costs, and how that is bounded
+
+| cost | remedy |
+| --- | --- |
+| One message in flight makes a third of the writes wait even at 100 a second, for batches of one | A follower has credit for 200 messages a second, and a spare for 40. Below that nothing waits. It also keeps followers 30 ms apart from doubling the latency, with no timer |
+| With a spare, a commit needs the leader's disk and one particular follower | The spare is called up once either has taken longer than the spare's mean trip plus four deviations, and at least 2 ms |
+| Only the follower with the longest log can be elected | There is no spare that would lead better. A follower that refuses a shorter log stands at the shortest timeout |
+| A barrier that rides with entries is answered after their sync | One that has waited 10 to 20 ms is asked again by a heartbeat |
+| With 64 clients that wait for their answers, batches form a convoy. On loopback, updates fell from 13,500-16,400 a second to 13,100-15,900 with half the leader idle | 16 waiting entries leave at once |
+
+The leader's lazy sync, from [an earlier round](fewer-steps-in-a-write.md), is gone: it needed both followers at once.
+
+## Not built
+
+| option | why not |
+| --- | --- |
+| A batch every 2 or 4 ms | In a prototype, 4.0 and 3.1 packets for 1.3 and 2.5 ms more, at any load and distance |
+| A follower syncs on its network thread | 35 µs on a follower in that prototype, but a slow disk would stop the heartbeats of every shard on the node |
+| Leases in place of barriers | An answer would depend on a clock |
+
+## What the simulation found
+
+Its workload had been 13 operations a second, at which nothing is ever held back, so it got a scenario with bursts. Other timing also uncovered two older faults.
+Followers trimmed the log that they kept for an absent peer as soon as it answered, so a change of leader during its catching up cost a snapshot. And a replica that was blocked for a moment ignored the request to inspect its files.
