@@ -43,6 +43,7 @@ A `USING` survives a rename or a widening by production. An update conflicts wit
 
 A rewritten value that was written after the merge is worked out backwards, or blocks the revert. For `SET currency = 'EUR' WHERE ...` that would block on every new row. Such an update does not change what the column means, so a later value stays.
 One that reads its own column, such as `n * 100`, keeps the old rule, and `lower(email)` keeps a value that it would not change.
+My first rule looked only for the column itself in the `SET`. That kept new values in the wrong unit after a detour through a spare column, or a swap of two. The rule now asks whether the value comes from any column that the merge rewrote.
 
 ## What counts as listing keys
 

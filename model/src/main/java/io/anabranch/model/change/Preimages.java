@@ -8,8 +8,10 @@ import io.anabranch.model.expr.Typing;
 import io.anabranch.model.expr.Updates;
 import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.Type;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,10 +28,14 @@ import java.util.stream.Stream;
 public final class Preimages {
   private Preimages() {}
 
-  /** Returns an old column's value over the present one. It fails where there is none. */
-  static Expr of(Expr forward, Column old, Column present) {
+  /**
+   * Returns an old column's value over the present one. It fails where there is none.
+   *
+   * @param rewritten this column, and the others that the merge rewrote
+   */
+  static Expr of(Expr forward, Column old, Column present, Set<ColumnId> rewritten) {
     if (Updates.anyIn(forward)) {
-      Optional<Expr> back = beforeUpdates(forward, old, present);
+      Optional<Expr> back = beforeUpdates(withoutOverwrites(forward, rewritten), old, present);
       if (back.isPresent()) {
         return back.get();
       }
@@ -50,12 +56,8 @@ public final class Preimages {
         : Optional.empty();
   }
 
-  /**
-   * An update that only overwrites a column leaves its meaning alone, so a later value stays. After
-   * one that computes the column from itself, a value stays if the update would not change it.
-   */
-  private static Optional<Expr> beforeUpdates(Expr forward, Column old, Column present) {
-    Expr converted = withoutOverwrites(forward);
+  /** A value that cannot be worked out backwards stays, if the updates would not change it. */
+  private static Optional<Expr> beforeUpdates(Expr converted, Column old, Column present) {
     if (Exprs.volatility(converted) != Volatility.IMMUTABLE) {
       return Optional.empty();
     }
@@ -67,7 +69,10 @@ public final class Preimages {
     return Optional.of(solved.<Expr>map(back -> new Expr.OnError(back, same)).orElse(same));
   }
 
-  private static Expr withoutOverwrites(Expr forward) {
+  /**
+   * A column that is set from none of the rewritten ones keeps its meaning, so a later value stays.
+   */
+  private static Expr withoutOverwrites(Expr forward, Set<ColumnId> rewritten) {
     return Exprs.rewrite(
         Exprs.unseeded(forward),
         node -> {
@@ -79,9 +84,10 @@ public final class Preimages {
           if (!(node instanceof Expr.Updated update)) {
             return node;
           }
-          return Exprs.walk(update.value()).anyMatch(new Expr.Input(update.type(), 0)::equals)
-              ? unguarded(update)
-              : update.inputs().getFirst();
+          return Collections.disjoint(
+                  Exprs.columns(Updates.opened(update.value(), update.inputs())), rewritten)
+              ? update.inputs().getFirst()
+              : unguarded(update);
         });
   }
 

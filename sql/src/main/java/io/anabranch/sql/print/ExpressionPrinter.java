@@ -92,6 +92,7 @@ final class ExpressionPrinter {
       case Expr.Constant _,
           Expr.ColumnRef _,
           Expr.Parameter _,
+          Expr.Input _,
           Expr.Cast _,
           Expr.Case _,
           Expr.Coalesce _ ->

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * In a migration session an UPDATE is an edit, and no other write of the application's rows runs.
@@ -96,6 +97,19 @@ class MigrationSessionsTest {
     revert();
     assertThat(rows(PRODUCTION, "n, s, code"))
         .containsExactly("1|s0|c1", "2|s0|c2", "3|later|c3", "9|new|C4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE @ ADD x int; UPDATE @ SET x = n * 100; UPDATE @ SET n = x; ALTER TABLE @ DROP x",
+        "UPDATE @ SET n = seq, seq = n"
+      })
+  void aRevertKeepsNoValueOfAColumnWhoseMeaningChanged(String migration) throws SQLException {
+    migrate(name, migration);
+    merge(name);
+    onProduction("INSERT INTO @ VALUES (4, 950)");
+    assertThatThrownBy(this::revert).hasMessageContaining("blocked");
   }
 
   @Test
