@@ -1,5 +1,8 @@
 package io.anabranch.branching.backup;
 
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BaseFiles;
@@ -34,8 +37,11 @@ import java.util.concurrent.CompletableFuture;
  * reads them yet. The files that it has fetched outlast a crash.
  */
 record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests.Rebuild> {
+  private static final Logger LOG = LoggerFactory.getLogger(Rebuilder.class);
+
   @Override
   public BackupRequests.Report run(BackupRequests.Rebuild order, Store store, Runnable heed) {
+    long began = millis();
     Archive archive = Archive.of(order.backup());
     BaseFiles files = archive.files(host.shard(), order.base());
     Exported exported = Wire.decode(Exported.class, files.tables());
@@ -47,17 +53,21 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
     files.files().forEach(file -> fetch(archive, file, base, heed));
     Failpoints.reach("restore.fetched");
 
+    long fetched = millis();
+    long replaying;
     Path result = folder.resolve("result");
     Tables tables;
     long entries;
     try (Loop loop = host.scheduler().loop("restore-" + host.shard());
         var replay = new Replay(store, folder.resolve("replay"), loop, host.scheduler(), heed)) {
       replay.begin(base, exported.tables());
+      long opened = millis();
       LogTail tail = exported.tail();
       for (LogFile file : log) {
         heed.run();
         tail = apply(replay, archive, file, tail, order);
       }
+      replaying = millis() - opened;
       tables = replay.export(result);
       entries = replay.entries();
     }
@@ -69,7 +79,17 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
         Set.of(),
         tables.treesIn(RestoredTables.of(order.restoreId(), tables.schema()).tables()));
     Folders.delete(folder);
+    LOG.info(
+        "Shard {} fetched its base in {} ms and replayed its log in {} ms, of {} ms in all",
+        host.shard(),
+        fetched - began,
+        replaying,
+        millis() - began);
     return new BackupRequests.Rebuilt(tables.schema(), entries);
+  }
+
+  private long millis() {
+    return Duration.ofNanos(host.scheduler().nanos()).toMillis();
   }
 
   private void fetch(Archive archive, BaseFiles.File file, Path base, Runnable heed) {
