@@ -50,7 +50,7 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
 
     Path base = Folders.create(folder.resolve(order.base().manifest().sha256().toString()));
     Folders.list(folder).stream().filter(left -> !left.equals(base)).forEach(Folders::delete);
-    files.files().forEach(file -> fetch(archive, file, base, heed));
+    new BaseFetch(archive, host.shard(), base, heed).fetch(files, host.scheduler());
     Failpoints.reach("restore.fetched");
 
     long fetched = millis();
@@ -73,10 +73,9 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
     }
     heed.run();
     host.scheduler().await(CompletableFuture.runAsync(store::discardStaged, host.loop()));
-    Checkpoints.stage(
+    Checkpoints.stageSound(
         store,
         result,
-        Set.of(),
         tables.treesIn(RestoredTables.of(order.restoreId(), tables.schema()).tables()));
     Folders.delete(folder);
     LOG.info(
@@ -90,26 +89,6 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
 
   private long millis() {
     return Duration.ofNanos(host.scheduler().nanos()).toMillis();
-  }
-
-  private void fetch(Archive archive, BaseFiles.File file, Path base, Runnable heed) {
-    Path whole = base.resolve(file.entry().name());
-    if (Files.exists(whole)) {
-      return;
-    }
-    Path part = folder.resolve("part");
-    try {
-      try (OutputStream out = Files.newOutputStream(part)) {
-        for (Blob piece : file.pieces()) {
-          heed.run();
-          out.write(archive.blob(Names.bases(host.shard()), piece).array());
-        }
-      }
-      DurableFiles.sync(part);
-      DurableFiles.move(part, whole);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /**

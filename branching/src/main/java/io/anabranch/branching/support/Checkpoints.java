@@ -1,5 +1,6 @@
 package io.anabranch.branching.support;
 
+import java.util.stream.Collectors;
 import io.anabranch.base.Folders;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
@@ -35,6 +36,13 @@ public final class Checkpoints {
     } finally {
       Folders.delete(links);
     }
+  }
+
+  /** Does the same without reading any file again, for files that are known to be sound. */
+  public static void stageSound(Store store, Path checkpoint, Map<TreeId, TreeId> trees) {
+    Set<String> all =
+        Folders.list(checkpoint).stream().map(file -> file.getFileName().toString()).collect(Collectors.toSet());
+    stage(store, checkpoint, all, trees);
   }
 
   static Path links(Path checkpoint) {

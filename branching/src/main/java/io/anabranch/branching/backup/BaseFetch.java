@@ -1,0 +1,57 @@
+package io.anabranch.branching.backup;
+
+import java.nio.file.Files;
+import io.anabranch.net.Done;
+import java.io.OutputStream;
+import java.util.concurrent.CompletableFuture;
+import io.anabranch.base.DurableFiles;
+import java.nio.file.Path;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import io.anabranch.backup.archive.Archive;
+import java.io.IOException;
+import io.anabranch.backup.archive.Blob;
+import java.util.List;
+import io.anabranch.base.Scheduler;
+import io.anabranch.backup.archive.Names;
+import java.util.concurrent.Semaphore;
+import io.anabranch.backup.archive.BaseFiles;
+
+/** Fetches the files of a shard's base that a folder lacks, several at once. */
+record BaseFetch(Archive archive, int shard, Path folder, Runnable heed) {
+  /** For all of a node's shards, since each file holds a piece on the heap. */
+  private static final Semaphore FILES_AT_ONCE = new Semaphore(8, true);
+
+  /** Returns or throws only once nothing writes to the folder any more. */
+  void fetch(BaseFiles base, Scheduler scheduler) {
+    List<CompletableFuture<Done>> started = new ArrayList<>();
+    for (BaseFiles.File file : base.files()) {
+      if (started.stream().noneMatch(CompletableFuture::isCompletedExceptionally)) {
+        FILES_AT_ONCE.acquireUninterruptibly();
+        started.add(scheduler.spawn("restore-fetch", () -> fetch(file)).whenComplete((_, _) -> FILES_AT_ONCE.release()));
+      }
+    }
+    scheduler.await(CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private Done fetch(BaseFiles.File file) {
+    Path whole = folder.resolve(file.entry().name());
+    if (Files.exists(whole)) {
+      return Done.DONE;
+    }
+    Path part = folder.resolveSibling(file.entry().name() + ".part");
+    try {
+      try (OutputStream out = Files.newOutputStream(part)) {
+        for (Blob piece : file.pieces()) {
+          heed.run();
+          out.write(archive.blob(Names.bases(shard), piece).array());
+        }
+      }
+      DurableFiles.sync(part);
+      DurableFiles.move(part, whole);
+      return Done.DONE;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
