@@ -13,8 +13,8 @@ Other databases have reported success after failed writes to the store, skipped 
 | One archiver node pulls everything, as a mirror does | All bytes pass through one machine. Rejected on paper. |
 | **The catalog's leader gives orders that hold all they need, and progress lives only in the store** | Chosen. A replica keeps no state, so members can change, and a worker process can take the orders over. While the catalog is down no moments are fixed. |
 
-An index file is written after everything that it needs, so a crash anywhere leaves only unused files. Nothing is overwritten with other content, but for the pointer to the newest index, which only serves to notice
-that this index is lost. So a deposed leader that writes on does no harm, and the store needs no locks or conditional writes.
+An index file is written after everything that it needs, so a crash anywhere leaves only unused files. Nothing is overwritten with other content, but for the pointer to the oldest and newest index, which only serves to notice
+that either is lost. So a deposed leader that writes on does no harm, and the store needs no locks or conditional writes.
 
 The log is sent from before the base is taken, and while it is being sent. Otherwise a base that takes hours would outlast the log's retention, and never become usable.
 
@@ -49,6 +49,8 @@ So `stopping` is a logged state, which the leader ends once it has saved a momen
 ## What went wrong
 
 - An index's name first held only its earliest time. A clock that jumps back inside one index then hides that index's other moments from the search. Names now hold both ends.
+- The pointer first named only the newest index, so the loss of the oldest looked like expiry, and `verify` passed.
+- A new leader read the indexes strictly, so one damaged file stopped the backup for good. It now takes ages from the next sound index, and sends a new base if it cannot tell how far the log was saved.
 - The first test against SeaweedFS passed, but the server's log showed two refused uploads, which the retries had hidden. A test of 1,010 uploads with no retries then failed.
   By default the client sends its checksum after a chunked body. With the checksum in a header, none of the 1,010 failed. We did not look for the cause inside the server.
 

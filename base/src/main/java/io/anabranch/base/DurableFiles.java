@@ -1,5 +1,6 @@
 package io.anabranch.base;
 
+import java.time.Instant;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.File;
@@ -32,11 +33,21 @@ public final class DurableFiles {
 
   /** Deletes what crashes left of {@link #write} under a folder, in which nothing writes now. */
   public static void deleteDrafts(Path folder) throws IOException {
+    deleteDrafts(folder, Instant.MAX);
+  }
+
+  /** Deletes only those that were last written before a time. */
+  public static void deleteDrafts(Path folder, Instant before) throws IOException {
     for (File file : com.google.common.io.Files.fileTraverser().breadthFirst(folder.toFile())) {
-      if (file.getName().startsWith(".") && file.getName().endsWith(DRAFT)) {
+      if (isDraft(file.toPath()) && Instant.ofEpochMilli(file.lastModified()).isBefore(before)) {
         Files.deleteIfExists(file.toPath());
       }
     }
+  }
+
+  public static boolean isDraft(Path file) {
+    String name = String.valueOf(file.getFileName());
+    return name.startsWith(".") && name.endsWith(DRAFT);
   }
 
   public static void move(Path from, Path to) throws IOException {

@@ -1,5 +1,6 @@
 package io.anabranch.backup.archive;
 
+import java.util.function.Supplier;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -109,9 +110,10 @@ public final class Archive {
     write(file.name(), entries);
   }
 
-  public void put(IndexFile file, Index index) {
+  /** Adds the newest index, and notes which is the oldest that must stay. */
+  public void put(IndexFile file, Index index, IndexFile oldest) {
     write(file.name(), Wire.encode(Index.class, index));
-    write(Names.LATEST, Wire.encode(IndexFile.class, file));
+    write(Names.LATEST, Wire.encode(Timeline.Ends.class, new Timeline.Ends(oldest, file)));
   }
 
   public Bytes blob(String folder, Blob blob) {
@@ -183,6 +185,16 @@ public final class Archive {
         });
   }
 
+  void deleteDrafts() {
+    access(
+        "clean",
+        "",
+        () -> {
+          store.deleteDrafts();
+          return Done.DONE;
+        });
+  }
+
   Optional<Bytes> find(String name) {
     return access("read", name, () -> store.get(name))
         .map(stored -> {
@@ -225,6 +237,18 @@ public final class Archive {
           SqlState.IO_ERROR,
           "could not %s %s%s: %s"
               .formatted(verb, name.isEmpty() ? "" : name + " in ", location, e));
+    }
+  }
+
+  /** Returns what a read gives, or nothing if a file is missing or damaged. */
+  public static <T> Optional<T> ifSound(Supplier<T> read) {
+    try {
+      return Optional.of(read.get());
+    } catch (SqlException e) {
+      if (e.state() != SqlState.DATA_CORRUPTED) {
+        throw e;
+      }
+      return Optional.empty();
     }
   }
 

@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
  *
  * <pre>
  * backup                                 {@link Label}
- * latest                                 the newest {@link IndexFile}
+ * latest                                 the oldest and the newest {@link IndexFile}
  * moments/GENERATION/NUMBER-RUN-TIMES    {@link Index}
  * generations/GENERATION                 {@link Generation}
  * records/GENERATION/HASH                counters, and the catalog's records

@@ -26,6 +26,7 @@ public record Sweep(Archive archive) {
       sweepBases(shard, kept);
       sweepLog(shard, beginnings.getFirst().run(), oldest.bases().get(shard).position());
     }
+    archive.deleteDrafts();
   }
 
   private void sweepBases(int shard, List<Generation> kept) {

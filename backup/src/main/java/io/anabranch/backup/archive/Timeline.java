@@ -16,10 +16,19 @@ public record Timeline(Archive archive, List<IndexFile> files) {
   /** A moment, and the index that holds it. */
   public record Choice(IndexFile file, Index.Point point) {}
 
+  /** Without them, the loss of either would pass for a backup that was shorter. */
+  record Ends(IndexFile oldest, IndexFile newest) {}
+
   public static Timeline read(Archive archive) {
-    Set<IndexFile> files = new HashSet<>();
-    // Or the loss of the newest index would pass for a backup that had ended sooner.
-    archive.find(Names.LATEST).ifPresent(bytes -> files.add(Wire.decode(IndexFile.class, bytes)));
+    return list(
+        archive,
+        archive.find(Names.LATEST).map(bytes -> Wire.decode(Ends.class, bytes))
+            .map(ends -> List.of(ends.oldest(), ends.newest())).orElse(List.of()));
+  }
+
+  /** Returns the indexes that are there, with some that should be. */
+  public static Timeline list(Archive archive, List<IndexFile> expected) {
+    Set<IndexFile> files = new HashSet<>(expected);
     archive.list(
         Names.MOMENTS,
         name -> {

@@ -142,7 +142,7 @@ public final class Archiver {
   }
 
   private boolean holds(long stamp) {
-    return coverage().filter(held -> held.newest().points().getLast().stamp() >= stamp).isPresent();
+    return coverage().filter(held -> held.holds(stamp)).isPresent();
   }
 
   private Optional<Long> highestStamp() {
@@ -200,9 +200,7 @@ public final class Archiver {
     run = present;
     Optional<String> broken = present.saveLog(moments);
     if (broken.isPresent()) {
-      run = null;
-      gap = broken.get() + ". No later time can be restored until a new base is whole";
-      host.reportGap(broken.get());
+      breakOff(broken.get());
       return;
     }
     present
@@ -211,12 +209,18 @@ public final class Archiver {
     queue.removeThrough(moments.getLast());
     present.renewBase(
         coverage()
-            .map(held -> held.newest().age().minus(held.generations().getLast().age()))
+            .map(held -> held.age().minus(held.generations().getLast().age()))
             .orElse(Duration.ZERO));
   }
 
+  private void breakOff(String reason) {
+    run = null;
+    gap = reason + ". No later time can be restored until a new base is whole";
+    host.reportGap(reason);
+  }
+
   private void resume(Archive archive) {
-    Coverage held = Coverage.read(archive).orElse(null);
+    Coverage held = Coverage.salvage(archive).orElse(null);
     coverage = held;
     if (held != null) {
       // A catalog that was put back from an older copy would name new files as these are named.
@@ -224,14 +228,13 @@ public final class Archiver {
     }
     if (held != null && hasBegun()) {
       IndexFile last = held.newestFile();
-      run =
-          new Run(
-              last.run(),
-              backup,
-              replicas,
-              host,
-              held.newest().saved(),
-              archive.generation(last.generation()));
+      Index index = held.newest();
+      Optional<Generation> generation = Archive.ifSound(() -> archive.generation(last.generation()));
+      if (index == null || generation.isEmpty()) {
+        breakOff("the backup's last index or list of bases is missing or damaged");
+      } else {
+        run = new Run(last.run(), backup, replicas, host, index.saved(), generation.get());
+      }
     }
   }
 
@@ -245,7 +248,7 @@ public final class Archiver {
     long now = scheduler.nanos();
     var index =
         new Index(
-            before == null ? Duration.ZERO : before.newest().age().plusNanos(now - savedAtNanos),
+            before == null ? Duration.ZERO : before.age().plusNanos(now - savedAtNanos),
             present.saved(),
             moments.stream().map(entry -> point(archive, generation.id(), entry)).toList());
     var file =
@@ -254,8 +257,9 @@ public final class Archiver {
             before == null ? 1 : before.newestFile().number() + 1,
             present.id(),
             index);
-    archive.put(file, index);
-    coverage = Coverage.after(before, file, index).keeping(host.keep());
+    Coverage after = Coverage.after(before, file, index).keeping(host.keep());
+    archive.put(file, index, after.beginnings().getFirst());
+    coverage = after;
     savedAtNanos = now;
     gap = null;
   }

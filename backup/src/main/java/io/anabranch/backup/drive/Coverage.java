@@ -1,5 +1,6 @@
 package io.anabranch.backup.drive;
 
+import java.util.function.Function;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.Index;
 import io.anabranch.backup.archive.IndexFile;
@@ -15,26 +16,39 @@ import org.jspecify.annotations.Nullable;
  * What a backup holds that can be restored.
  *
  * @param generations oldest first
- * @param newest the last index
+ * @param age how long the backup has run
+ * @param newest the last index, or null if that is damaged
  */
-public record Coverage(List<Beginning> generations, IndexFile newestFile, Index newest) {
+public record Coverage(List<Beginning> generations, IndexFile newestFile, Duration age, @Nullable Index newest) {
   /** A generation's first index, and the backup's age in it. */
   public record Beginning(IndexFile file, Duration age) {}
 
   /** Reads it from the store. It is empty until the first base is whole. */
   public static Optional<Coverage> read(Archive archive) {
-    Timeline timeline = Timeline.read(archive);
-    if (timeline.files().isEmpty()) {
+    return of(Timeline.read(archive), file -> Optional.of(archive.index(file)));
+  }
+
+  /** Reads as much as a backup needs to go on, whatever is damaged. */
+  static Optional<Coverage> salvage(Archive archive) {
+    return of(
+        Archive.ifSound(() -> Timeline.read(archive)).orElseGet(() -> Timeline.list(archive, List.of())),
+        file -> Archive.ifSound(() -> archive.index(file)));
+  }
+
+  private static Optional<Coverage> of(Timeline timeline, Function<IndexFile, Optional<Index>> read) {
+    List<IndexFile> files = timeline.files();
+    if (files.isEmpty()) {
       return Optional.empty();
     }
-    IndexFile last = timeline.files().getLast();
-    return Optional.of(
-        new Coverage(
-            timeline.beginnings().stream()
-                .map(file -> new Beginning(file, archive.index(file).age()))
-                .toList(),
-            last,
-            archive.index(last)));
+    Function<List<IndexFile>, Optional<Duration>> firstAge =
+        some -> some.stream().map(read).flatMap(Optional::stream).map(Index::age).findFirst();
+    Duration age = firstAge.apply(files.reversed()).orElse(Duration.ZERO);
+    // A later index's age only keeps the generation before it for longer.
+    List<Beginning> generations =
+        timeline.beginnings().stream()
+            .map(file -> new Beginning(file, firstAge.apply(files.subList(files.indexOf(file), files.size())).orElse(age)))
+            .toList();
+    return Optional.of(new Coverage(generations, files.getLast(), age, read.apply(files.getLast()).orElse(null)));
   }
 
   /** Returns the first time after the last gap. */
@@ -52,7 +66,11 @@ public record Coverage(List<Beginning> generations, IndexFile newestFile, Index 
   }
 
   public Instant latest() {
-    return newest.points().getLast().time();
+    return newest == null ? newestFile.earliest() : newest.points().getLast().time();
+  }
+
+  boolean holds(long stamp) {
+    return newest != null && newest.points().getLast().stamp() >= stamp;
   }
 
   List<IndexFile> beginnings() {
@@ -64,18 +82,18 @@ public record Coverage(List<Beginning> generations, IndexFile newestFile, Index 
     if (generations.isEmpty() || generations.getLast().file().generation() < file.generation()) {
       generations.add(new Beginning(file, index.age()));
     }
-    return new Coverage(List.copyOf(generations), file, index);
+    return new Coverage(List.copyOf(generations), file, index.age(), index);
   }
 
   /** Leaves out the generations whose successor already reaches back far enough. */
   Coverage keeping(Duration keep) {
-    Duration oldestNeeded = newest.age().minus(keep);
+    Duration oldestNeeded = age.minus(keep);
     int first = 0;
     while (first + 1 < generations.size()
         && generations.get(first + 1).age().compareTo(oldestNeeded) <= 0) {
       first++;
     }
     return new Coverage(
-        List.copyOf(generations.subList(first, generations.size())), newestFile, newest);
+        List.copyOf(generations.subList(first, generations.size())), newestFile, age, newest);
   }
 }

@@ -1,5 +1,6 @@
 package io.anabranch.backup.store;
 
+import java.time.Duration;
 import io.anabranch.base.DurableFiles;
 import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
 
 /** Objects as files, which only their owner can read. */
 record FolderStore(Path root) implements ObjectStore {
+  private static final Duration LONGEST_WRITE = Duration.ofHours(1);
+
   @Override
   public void put(String name, byte[] content) throws IOException {
     Path file = root.resolve(name);
@@ -57,10 +60,16 @@ record FolderStore(Path root) implements ObjectStore {
     }
   }
 
+  /** The folder's own time is from the same clock as its files'. */
+  @Override
+  public void deleteDrafts() throws IOException {
+    DurableFiles.deleteDrafts(root, Files.getLastModifiedTime(root).toInstant().minus(LONGEST_WRITE));
+  }
+
   @Override
   public boolean isEmpty() throws IOException {
     try (Stream<Path> children = Files.list(root)) {
-      return children.findAny().isEmpty();
+      return children.allMatch(DurableFiles::isDraft);
     } catch (NoSuchFileException _) {
       return true;
     }

@@ -20,5 +20,8 @@ public interface ObjectStore {
   /** Removes an object, if it exists. */
   void delete(String name) throws IOException;
 
+  /** Removes what writes that ended long ago in a crash have left, if they leave anything. */
+  default void deleteDrafts() throws IOException {}
+
   boolean isEmpty() throws IOException;
 }

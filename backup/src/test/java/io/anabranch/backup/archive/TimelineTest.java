@@ -73,7 +73,7 @@ class TimelineTest {
                     new Index.Point(time, Instant.ofEpochSecond(time), List.of(), 0, none, none))
                 .toList());
     IndexFile file = IndexFile.of(run, ++indexes, run, index);
-    archive().put(file, index);
+    archive().put(file, index, file);
     return file;
   }
 

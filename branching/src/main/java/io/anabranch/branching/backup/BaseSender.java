@@ -87,15 +87,9 @@ record BaseSender(ShardHost host, Path folder, BiFunction<Store, Path, Exported>
     String bases = Names.bases(host.shard());
     Set<String> present = new HashSet<>();
     archive.list(bases, present::add);
-    try {
-      archive.files(host.shard(), previous).pieces().stream()
+    Archive.ifSound(() -> archive.files(host.shard(), previous).pieces()).orElse(List.of()).stream()
           .filter(piece -> present.contains(Names.of(bases, piece)))
           .forEach(piece -> held.put(piece.sha256(), piece));
-    } catch (SqlException e) {
-      if (e.state() != SqlState.DATA_CORRUPTED) {
-        throw e;
-      }
-    }
     return held;
   }
 

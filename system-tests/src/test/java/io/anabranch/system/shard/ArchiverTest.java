@@ -1,5 +1,9 @@
 package io.anabranch.system.shard;
 
+import io.anabranch.backup.archive.IndexFile;
+import org.junit.jupiter.api.BeforeEach;
+import io.anabranch.backup.archive.ReadBack;
+import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,7 +31,7 @@ import org.junit.jupiter.api.Test;
 
 /** Drives a backup of shards that can be put back while it runs. */
 class ArchiverTest extends ShardsFixture {
-  private static final class Host implements BackupHost {
+  private final class Host implements BackupHost {
     final List<String> gaps = new CopyOnWriteArrayList<>();
     final AtomicLong moments = new AtomicLong();
     final AtomicLong numbers = new AtomicLong();
@@ -35,7 +39,7 @@ class ArchiverTest extends ShardsFixture {
 
     @Override
     public boolean isWanted() {
-      return wanted;
+      return wanted && archiver.coverage().map(held -> held.newestFile().number()).orElse(0L) < lastIndex;
     }
 
     @Override
@@ -63,7 +67,31 @@ class ArchiverTest extends ShardsFixture {
     }
   }
 
-  private final Host host = new Host();
+  private Host host = new Host();
+  private Path store;
+  private BackupId backup;
+  private volatile Archiver archiver;
+  private volatile long lastIndex = Long.MAX_VALUE;
+
+  @BeforeEach
+  void claimStore() throws IOException {
+    store = Files.createDirectory(folder.resolve("backup"));
+    Files.createFile(store.resolve(".backup1.draft"));
+    backup = new BackupId(Location.parse(store.toString()), UUID.randomUUID());
+    Archive.at(backup.location()).claim(backup.owner(), Shards.COUNT);
+  }
+
+  /** Goes on as a new leader of the catalog would, and waits until a later time is saved. */
+  private void drive() {
+    Instant began = Instant.now();
+    long numbers = host.numbers.get();
+    host = new Host();
+    host.numbers.set(numbers);
+    var replicas = new Replicas(shards.catalog, shards.scheduler, shards::replicas);
+    archiver = new Archiver(backup, 0, replicas, host, new ReentrantLock());
+    archiver.start();
+    shards.until(() -> archiver.coverage().filter(held -> held.latest().isAfter(began)).isPresent());
+  }
 
   @AfterEach
   void stopBackup() {
@@ -71,14 +99,42 @@ class ArchiverTest extends ShardsFixture {
   }
 
   @Test
+  void aBackupGoesOnPastDamagedIndexesAndNamesThem() throws IOException {
+    lastIndex = 2;
+    drive();
+    shards.until(() -> !host.isWanted());
+    stopBackup();
+    lastIndex = Long.MAX_VALUE;
+    Archive archive = Archive.of(backup);
+    List<IndexFile> indexes = Timeline.read(archive).files();
+    String oldest = indexes.getFirst().name();
+    Files.delete(store.resolve(oldest));
+    assertThat(new ReadBack(archive).run()).singleElement().asString().contains(oldest, "is missing");
+
+    Files.writeString(store.resolve(indexes.getLast().name()), "damage");
+    Files.writeString(store.resolve("latest"), "damage");
+    drive();
+
+    assertThat(host.gaps).singleElement().asString().contains("missing or damaged");
+    assertThat(Timeline.read(archive).latest().file().run()).isGreaterThan(indexes.getLast().run());
+    assertThat(new ReadBack(archive).run()).singleElement().asString().contains(indexes.getLast().name());
+  }
+
+  @Test
+  void theDraftsOfCrashesAreDeletedOnceTheyAreOld() throws IOException {
+    Path bases = Files.createDirectories(store.resolve("shard-0/bases/0000000000"));
+    Path recent = Files.createFile(bases.resolve(".piece1.draft"));
+    Path old = Files.createFile(bases.resolve(".piece2.draft"));
+    Files.setLastModifiedTime(old, FileTime.from(Instant.now().minus(Duration.ofHours(2))));
+    drive();
+
+    shards.until(() -> !Files.exists(old));
+    assertThat(recent).exists();
+  }
+
+  @Test
   void writesThatAShardLosesWhileTheStoreIsDownAreAGap() throws IOException {
-    Path store = folder.resolve("backup");
-    var backup = new BackupId(Location.parse(store.toString()), UUID.randomUUID());
-    Archive.at(backup.location()).claim(backup.owner(), Shards.COUNT);
-    var replicas = new Replicas(shards.catalog, shards.scheduler, shards::replicas);
-    var archiver = new Archiver(backup, 0, replicas, host, new ReentrantLock());
-    archiver.start();
-    shards.until(() -> archiver.coverage().isPresent());
+    drive();
 
     Path away = Files.move(store.resolve("backup"), folder.resolve("unmounted"));
     save(0, "before");
