@@ -53,4 +53,4 @@ The cost is one mark in a conclusion's entry for each other shard, one small key
 - A shard that loses only its own commits is noticed by a mirror or a running gateway, or not at all. So is one whose rows a transaction only read.
 - A shard that learns an outcome from a third has only that one's mark. The third has the others', so the loss shows once it is up.
 - Ids of tables and columns are plain counts. They are safe in production, since no switch begins on a schema of another history.
-- The repairs by hand (`LossRecovery`, and the listing of forgotten branches) stay, and so do the comparisons of versions that start them.
+- The repair of a shard that has lost a change of schema went once there was a [restore](backups.md): it gave a state that production had never had. The listing of forgotten branches stays, since it is how they are dropped.

@@ -16,4 +16,4 @@ No statement reached a shard that was behind, so the row could not be mended aga
 | Swap with the misfits in place, as a branch does | Production would hold rows that break its constraints, and has no place for those that cannot be converted |
 | A router with one shard | Serial values and advisory locks would be taken on the wrong shard |
 
-**Test.** The script of this name. It used to ask only that the rows come back unaided, which no sound fix could give. It now mends them in the database that `status` names, and checks every row, the refusals, and that DDL works again.
+**Since 0.4.0** the way on is a [restore](../backups.md). That database and its script are deleted.

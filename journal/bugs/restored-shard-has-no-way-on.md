@@ -15,4 +15,4 @@ It waits for the operator's word, since a shard that starts empty would otherwis
 
 Old rows may not fit a change that is repeated, if production had mended them after the copy. [The operator then mends them again](restored-rows-do-not-fit-a-lost-change.md).
 
-**Test.** The script of this name, with a conversion, an index, a hidden column and a revert.
+**Since 0.4.0** the way on is a [restore](../backups.md). This repair and its script are deleted.

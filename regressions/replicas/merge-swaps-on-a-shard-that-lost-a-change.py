@@ -1,14 +1,12 @@
 """A merge that is under way swaps on a shard that has lost a change of schema, which then never answers again.
 
-Promise (operating.md, When a shard waits, and `status`): the schema cannot change while a shard is behind, and with
-`--accept-data-loss` that shard repeats a change that another still has.
+Promise (operating.md, When a shard waits, and `status`): the schema cannot change while a shard is behind.
 Trigger: a merge is built, another table is created, and one shard is put back from a copy made between the two. The
 merge then swaps: here by `merge swap`, but one that was still building does so by itself, before anybody can cancel it.
-The shard gets a schema under a version that means another schema on its peers. It answers every statement with 40001,
-and with the loss accepted `status` says "shard 1 has a schema that the others never had", for good.
+The shard gets a schema under a version that means another schema on its peers. It answers every statement with 40001.
 Cause: only DDL asks `StalenessCheck.lookAgain`. `SwitchDriver.attempt` arms without comparing the shards' versions
 with the catalog's, and `SwitchApplier.swap` takes the plan from whatever version the shard has.
-Right: the swap is refused or waits, and the shard answers again once the loss is accepted.
+Right: the swap is refused or waits, and the shard answers again with its latest folder.
 The control cancels the merge instead.
 
 Status: fixed
@@ -21,7 +19,7 @@ import time
 
 import psycopg2
 
-from lib import Bug, CONTROL, Cluster, run, until
+from lib import Bug, CONTROL, Cluster, expect, run, until
 
 NODE = "production-1"
 
@@ -45,7 +43,7 @@ def main():
     cluster.sql("production", "CREATE TABLE later (id int PRIMARY KEY)")
 
     cluster.kill(NODE, signal.SIGTERM)
-    shutil.rmtree(f"{cluster.data(NODE)}/shard-1")
+    shutil.move(f"{cluster.data(NODE)}/shard-1", f"{cluster.dir}/latest")
     shutil.copytree(f"{cluster.dir}/copy", f"{cluster.data(NODE)}/shard-1")
     cluster.start(NODE)
     until(lambda: "older than the catalog" in problems(cluster), 30, "the loss was not noticed")
@@ -57,11 +55,14 @@ def main():
     cluster.cli("merge", "cancel", "b")
 
     cluster.kill(NODE, signal.SIGTERM)
-    cluster.must("start-node", NODE, "--accept-data-loss=1")
+    shutil.rmtree(f"{cluster.data(NODE)}/shard-1")
+    shutil.move(f"{cluster.dir}/latest", f"{cluster.data(NODE)}/shard-1")
+    cluster.start(NODE)
     end = time.time() + 20
     while True:
         try:
-            return cluster.sql("production", "SELECT count(*) FROM t", "SELECT count(*) FROM later")
+            sums = cluster.sql("production", "SELECT count(*) FROM later", "SELECT sum(n) FROM t")
+            return expect(sums, [(55,)], "the sum, which no merge has changed")
         except psycopg2.Error as error:
             if time.time() > end:
                 raise Bug(f"the shard gives {error.pgcode}, and status says: {problems(cluster)[-90:]}") from None

@@ -1,10 +1,9 @@
-"""After the catalog has given up a revert that all shards lost, `merge revert` exits 0 and production keeps the merge.
+"""After all shards have lost a revert, `merge revert` exits 0 and production keeps the merge.
 
-Promise (commands.md): `merge revert` undoes a merge, and exits 3 if it is too late. operating.md, When a shard waits:
-once the catalog has taken the shards' schema, "no merge can be reverted any more".
+Promise (commands.md): `merge revert` undoes a merge, and exits 3 if it is too late.
 Trigger: production is put back from between a merge and its revert, and the loss is accepted. The operator repeats the
 revert, which answers `reverted`. The values are still the merged ones.
-Cause: `LossRecovery.goBack` replaces the schema, and leaves the records of the merges that it gives up as they were.
+Cause: a repeated revert goes by the catalog's record of the merge.
 Right: the command fails, or the old values are back. The control puts nothing back.
 
 Status: fixed, checked
@@ -36,7 +35,6 @@ def main():
         shutil.copytree(f"{cluster.dir}/copy", cluster.data(NODE))
     cluster.must("start-node", NODE, "--accept-data-loss=0", "--accept-data-loss=1")
     time.sleep(8)
-    cluster.all_up()
     code, merge = cluster.cli("merge", "revert", "cents")
     if code == 0:
         expect(

@@ -248,7 +248,6 @@ public final class Catalog implements AutoCloseable {
     var dispatcher = new Dispatcher(leader, staleness);
     office = new Office(term, leading, new DdlService(leader), staleness);
     during(term, "catalog-staleness", staleness::watchProduction);
-    during(term, "catalog-loss-recovery", staleness::recoverProduction);
     during(term, "catalog-branch-check", staleness::checkBranches);
     during(term, "catalog-orders-check", staleness::checkBranchOrders);
     during(

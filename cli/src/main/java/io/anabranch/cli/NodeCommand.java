@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 final class NodeCommand implements Callable<Integer> {
   static final String ACCEPT_DATA_LOSS = "--accept-data-loss";
   static final String ACCEPT_DATA_LOSS_HELP =
-      "Let this shard's replica vote without the peers that it waits for. Writes that only they hold are lost. A shard that has lost changes of the schema goes on without its later folders.";
+      "Let this shard's replica vote without the peers that it waits for. Writes that only they hold are lost.";
 
   @Option(
       names = "--config",

@@ -80,7 +80,7 @@ public final class Node implements java.io.Closeable {
     transport.serve(
         shard,
         ShardRequests.IsLossAccepted.class,
-        Set.of(NodeKind.CATALOG, NodeKind.PRODUCTION_GATEWAY, transport.kind()),
+        Set.of(transport.kind()),
         (_, _) -> CompletableFuture.completedFuture(Done.DONE));
   }
 

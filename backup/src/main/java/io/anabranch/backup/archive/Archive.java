@@ -1,6 +1,5 @@
 package io.anabranch.backup.archive;
 
-import java.util.function.Supplier;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Reads and writes the files that {@link Names} lists. Each ends with a checksum of its content and

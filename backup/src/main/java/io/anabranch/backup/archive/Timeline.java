@@ -22,8 +22,11 @@ public record Timeline(Archive archive, List<IndexFile> files) {
   public static Timeline read(Archive archive) {
     return list(
         archive,
-        archive.find(Names.LATEST).map(bytes -> Wire.decode(Ends.class, bytes))
-            .map(ends -> List.of(ends.oldest(), ends.newest())).orElse(List.of()));
+        archive
+            .find(Names.LATEST)
+            .map(bytes -> Wire.decode(Ends.class, bytes))
+            .map(ends -> List.of(ends.oldest(), ends.newest()))
+            .orElse(List.of()));
   }
 
   /** Returns the indexes that are there, with some that should be. */

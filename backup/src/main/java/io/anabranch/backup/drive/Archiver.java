@@ -229,7 +229,8 @@ public final class Archiver {
     if (held != null && hasBegun()) {
       IndexFile last = held.newestFile();
       Index index = held.newest();
-      Optional<Generation> generation = Archive.ifSound(() -> archive.generation(last.generation()));
+      Optional<Generation> generation =
+          Archive.ifSound(() -> archive.generation(last.generation()));
       if (index == null || generation.isEmpty()) {
         breakOff("the backup's last index or list of bases is missing or damaged");
       } else {

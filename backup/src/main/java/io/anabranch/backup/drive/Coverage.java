@@ -1,6 +1,5 @@
 package io.anabranch.backup.drive;
 
-import java.util.function.Function;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.Index;
 import io.anabranch.backup.archive.IndexFile;
@@ -10,6 +9,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param age how long the backup has run
  * @param newest the last index, or null if that is damaged
  */
-public record Coverage(List<Beginning> generations, IndexFile newestFile, Duration age, @Nullable Index newest) {
+public record Coverage(
+    List<Beginning> generations, IndexFile newestFile, Duration age, @Nullable Index newest) {
   /** A generation's first index, and the backup's age in it. */
   public record Beginning(IndexFile file, Duration age) {}
 
@@ -31,11 +32,13 @@ public record Coverage(List<Beginning> generations, IndexFile newestFile, Durati
   /** Reads as much as a backup needs to go on, whatever is damaged. */
   static Optional<Coverage> salvage(Archive archive) {
     return of(
-        Archive.ifSound(() -> Timeline.read(archive)).orElseGet(() -> Timeline.list(archive, List.of())),
+        Archive.ifSound(() -> Timeline.read(archive))
+            .orElseGet(() -> Timeline.list(archive, List.of())),
         file -> Archive.ifSound(() -> archive.index(file)));
   }
 
-  private static Optional<Coverage> of(Timeline timeline, Function<IndexFile, Optional<Index>> read) {
+  private static Optional<Coverage> of(
+      Timeline timeline, Function<IndexFile, Optional<Index>> read) {
     List<IndexFile> files = timeline.files();
     if (files.isEmpty()) {
       return Optional.empty();
@@ -46,9 +49,13 @@ public record Coverage(List<Beginning> generations, IndexFile newestFile, Durati
     // A later index's age only keeps the generation before it for longer.
     List<Beginning> generations =
         timeline.beginnings().stream()
-            .map(file -> new Beginning(file, firstAge.apply(files.subList(files.indexOf(file), files.size())).orElse(age)))
+            .map(file ->
+                new Beginning(
+                    file,
+                    firstAge.apply(files.subList(files.indexOf(file), files.size())).orElse(age)))
             .toList();
-    return Optional.of(new Coverage(generations, files.getLast(), age, read.apply(files.getLast()).orElse(null)));
+    return Optional.of(
+        new Coverage(generations, files.getLast(), age, read.apply(files.getLast()).orElse(null)));
   }
 
   /** Returns the first time after the last gap. */

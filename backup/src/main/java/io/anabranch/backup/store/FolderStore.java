@@ -1,6 +1,5 @@
 package io.anabranch.backup.store;
 
-import java.time.Duration;
 import io.anabranch.base.DurableFiles;
 import java.io.IOException;
 import java.nio.file.DirectoryNotEmptyException;
@@ -8,6 +7,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -63,7 +63,8 @@ record FolderStore(Path root) implements ObjectStore {
   /** The folder's own time is from the same clock as its files'. */
   @Override
   public void deleteDrafts() throws IOException {
-    DurableFiles.deleteDrafts(root, Files.getLastModifiedTime(root).toInstant().minus(LONGEST_WRITE));
+    DurableFiles.deleteDrafts(
+        root, Files.getLastModifiedTime(root).toInstant().minus(LONGEST_WRITE));
   }
 
   @Override

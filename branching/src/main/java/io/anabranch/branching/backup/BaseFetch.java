@@ -1,21 +1,21 @@
 package io.anabranch.branching.backup;
 
-import java.nio.file.Files;
-import io.anabranch.net.Done;
-import java.io.OutputStream;
-import java.util.concurrent.CompletableFuture;
-import io.anabranch.base.DurableFiles;
-import java.nio.file.Path;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import io.anabranch.backup.archive.Archive;
-import java.io.IOException;
-import io.anabranch.backup.archive.Blob;
-import java.util.List;
-import io.anabranch.base.Scheduler;
-import io.anabranch.backup.archive.Names;
-import java.util.concurrent.Semaphore;
 import io.anabranch.backup.archive.BaseFiles;
+import io.anabranch.backup.archive.Blob;
+import io.anabranch.backup.archive.Names;
+import io.anabranch.base.DurableFiles;
+import io.anabranch.base.Scheduler;
+import io.anabranch.net.Done;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 
 /** Fetches the files of a shard's base that a folder lacks, several at once. */
 record BaseFetch(Archive archive, int shard, Path folder, Runnable heed) {
@@ -28,7 +28,10 @@ record BaseFetch(Archive archive, int shard, Path folder, Runnable heed) {
     for (BaseFiles.File file : base.files()) {
       if (started.stream().noneMatch(CompletableFuture::isCompletedExceptionally)) {
         FILES_AT_ONCE.acquireUninterruptibly();
-        started.add(scheduler.spawn("restore-fetch", () -> fetch(file)).whenComplete((_, _) -> FILES_AT_ONCE.release()));
+        started.add(
+            scheduler
+                .spawn("restore-fetch", () -> fetch(file))
+                .whenComplete((_, _) -> FILES_AT_ONCE.release()));
       }
     }
     scheduler.await(CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new)));

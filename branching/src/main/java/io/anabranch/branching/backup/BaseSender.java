@@ -88,8 +88,8 @@ record BaseSender(ShardHost host, Path folder, BiFunction<Store, Path, Exported>
     Set<String> present = new HashSet<>();
     archive.list(bases, present::add);
     Archive.ifSound(() -> archive.files(host.shard(), previous).pieces()).orElse(List.of()).stream()
-          .filter(piece -> present.contains(Names.of(bases, piece)))
-          .forEach(piece -> held.put(piece.sha256(), piece));
+        .filter(piece -> present.contains(Names.of(bases, piece)))
+        .forEach(piece -> held.put(piece.sha256(), piece));
     return held;
   }
 

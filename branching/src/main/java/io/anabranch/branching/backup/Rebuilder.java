@@ -1,15 +1,9 @@
 package io.anabranch.branching.backup;
 
-import java.time.Duration;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BaseFiles;
-import io.anabranch.backup.archive.Blob;
 import io.anabranch.backup.archive.LogFile;
-import io.anabranch.backup.archive.Names;
-import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
@@ -22,15 +16,13 @@ import io.anabranch.branching.placement.Tables;
 import io.anabranch.branching.support.Checkpoints;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.store.Store;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes the tables of a moment from a backup, and stages them in the replica's store, where nothing

@@ -50,7 +50,10 @@ final class Replay implements AutoCloseable {
     this.store = own.openBeside(folder, loop);
   }
 
-  /** Takes the trees of a base, and starts again the builds that were under way in it. Its sender checked every block, and the pieces' checksums have covered them since. */
+  /**
+   * Takes the trees of a base, and starts again the builds that were under way in it. Its sender
+   * checked every block, and the pieces' checksums have covered them since.
+   */
   void begin(Path base, ProductionTables source) {
     var draft = new ForestDraft(Forest.EMPTY, nextId);
     Tables local = Tables.create(draft, source.current().schema());

@@ -1,6 +1,5 @@
 package io.anabranch.branching.support;
 
-import java.util.stream.Collectors;
 import io.anabranch.base.Folders;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
@@ -10,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** File work on the folder of a checkpoint, on either side of a seed. */
 public final class Checkpoints {
@@ -41,7 +41,9 @@ public final class Checkpoints {
   /** Does the same without reading any file again, for files that are known to be sound. */
   public static void stageSound(Store store, Path checkpoint, Map<TreeId, TreeId> trees) {
     Set<String> all =
-        Folders.list(checkpoint).stream().map(file -> file.getFileName().toString()).collect(Collectors.toSet());
+        Folders.list(checkpoint).stream()
+            .map(file -> file.getFileName().toString())
+            .collect(Collectors.toSet());
     stage(store, checkpoint, all, trees);
   }
 

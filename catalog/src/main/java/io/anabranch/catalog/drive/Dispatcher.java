@@ -172,6 +172,19 @@ public final class Dispatcher {
     });
   }
 
+  /** A revert that is repeated goes by the catalog's record, which production may have lost. */
+  private void requireRecordsHold(Task task) {
+    if (task.command() instanceof Task.RevertMerge
+        && staleness.productionIsOlder()
+        && term.state().findSwitch(task).isEmpty()) {
+      staleness
+          .lookAgain()
+          .ifPresent(problem -> {
+            throw new Stopped(Failure.refused(problem));
+          });
+    }
+  }
+
   private void runOnce(Task task) {
     try {
       switch (task.command()) {
@@ -186,9 +199,12 @@ public final class Dispatcher {
         case Task.Relist _ -> new RankDriver(leader, task).run();
         case Task.Follow _ -> new SchemaDriver(leader, guard, task).follow();
         case Task.Adopt adopt -> new SchemaDriver(leader, guard, task).adopt(adopt);
-        case Task.CloseWindow close -> new RevertDriver(leader, guard, task, close).run();
         case Task.BuildAhead ahead ->
             new HeadStartDriver(leader, guard, task, ahead.mergeId()).run();
+        case Task.CloseWindow close -> {
+          requireRecordsHold(task);
+          new RevertDriver(leader, guard, task, close).run();
+        }
         case Task.RunMerge(long mergeId) -> new MergeDriver(leader, guard, task, mergeId).run();
       }
     } catch (Stopped stopped) {

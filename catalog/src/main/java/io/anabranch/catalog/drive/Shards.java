@@ -87,11 +87,6 @@ public final class Shards {
         .toList();
   }
 
-  /** Returns those of one shard's replicas. */
-  <R> List<R> askReplicas(int shard, Request<R> request, Duration patience) {
-    return scheduler.await(router.tellReplicas(shard, request, patience));
-  }
-
   /** Returns the answers of the shards that gave one in time. */
   public <R> List<R> askWhoever(Request<R> request, Duration patience) {
     return poll(request, patience).stream().flatMap(answer -> answer.value().stream()).toList();

@@ -40,7 +40,6 @@ public final class StalenessCheck {
 
   private final Leader leader;
   private final Term term;
-  private final LossRecovery recovery;
   private final BranchClusterCheck branchCluster;
   private final CompletableFuture<Done> firstLook = new CompletableFuture<>();
   private final CompletableFuture<Done> firstLookAtBranches = new CompletableFuture<>();
@@ -55,7 +54,6 @@ public final class StalenessCheck {
   public StalenessCheck(Leader leader) {
     this.leader = leader;
     this.term = leader.term();
-    this.recovery = new LossRecovery(leader);
     this.branchCluster = new BranchClusterCheck(leader);
   }
 
@@ -68,18 +66,6 @@ public final class StalenessCheck {
         firstLook.complete(Done.DONE);
       }
       term.awaitUntil(_ -> false, heardAll ? PERIOD : RETRY_PAUSE);
-    }
-  }
-
-  /**
-   * Mends production that is older than the catalog, if the operator says so, until the term ends.
-   */
-  public void recoverProduction() {
-    while (true) {
-      awaitAllClear();
-      if (!productionIsOlder() || !recovery.step()) {
-        term.awaitUntil(_ -> false, PERIOD);
-      }
     }
   }
 
@@ -147,15 +133,7 @@ public final class StalenessCheck {
 
   /** Returns what has been found so far, without waiting. Any thread. */
   public Optional<String> problem() {
-    return Optional.ofNullable(olderCatalog)
-        .or(() ->
-            Optional.ofNullable(olderProduction)
-                .map(older ->
-                    older
-                        + recovery
-                            .obstacle()
-                            .map(why -> ". The loss is accepted, but " + why)
-                            .orElse("")));
+    return Optional.ofNullable(olderCatalog).or(() -> Optional.ofNullable(olderProduction));
   }
 
   /**
@@ -235,7 +213,7 @@ public final class StalenessCheck {
     long lowest = shards.stream().mapToLong(CatalogMarks::schemaVersion).min().orElse(recorded);
     if (lowest < recorded) {
       olderProduction =
-          "production is older than the catalog: a shard's schema is at version %d, and not %d. The schema cannot change until that shard has its latest data folders back, the catalog and all shards have copies of one moment, or each such shard has a node that was started with --accept-data-loss"
+          "production is older than the catalog: a shard's schema is at version %d, and not %d. The schema cannot change until that shard has its latest data folders back, or the catalog and all shards have copies of one moment. Failing that, restore a backup into a new cluster"
               .formatted(lowest, recorded);
     } else if (refusal.isPresent() || all) {
       olderProduction = refusal.orElse(null);

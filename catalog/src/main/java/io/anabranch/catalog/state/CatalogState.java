@@ -95,11 +95,6 @@ public record CatalogState(
     return loss != null && mergeId <= loss.lastNumber();
   }
 
-  /** Returns whether production's schema is the one that it took after a loss. */
-  public boolean standsAtLoss() {
-    return loss != null && loss.schemaVersion() == production.current().version();
-  }
-
   public Machines machines() {
     return Objects.requireNonNullElse(loggedMachines, Machines.INITIAL);
   }

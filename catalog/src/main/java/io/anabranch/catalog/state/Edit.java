@@ -27,7 +27,9 @@ public sealed interface Edit {
   @WireTag(0xae09b1)
   record ChangeProduction(SchemaChange change) implements Edit {}
 
-  /** Gives up production's history for a schema that its shards have, while there is no branch. */
+  /**
+   * Gives up production's history for a schema that its shards have. Only logs of 0.3.0 hold it.
+   */
   @WireTag(0x7e4a15)
   record ReplaceProduction(Schema schema) implements Edit {}
 

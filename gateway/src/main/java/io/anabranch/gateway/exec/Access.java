@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
@@ -100,9 +99,7 @@ public final class Access {
   public Map<Integer, Arguments> route(Execution execution, Arguments base) {
     Map<Integer, Arguments> routed =
         byFullKey ? routeKeys(execution, base) : routeRanges(execution, base);
-    SortedSet<Integer> shown = Exchange.of(execution).session().database().shards();
-    routed.keySet().retainAll(shown);
-    return routed.isEmpty() ? Map.of(shown.first(), base.withKeys(List.of())) : routed;
+    return routed.isEmpty() ? Map.of(0, base.withKeys(List.of())) : routed;
   }
 
   /** Returns the shards that it can reach, or null if they depend on what the statement reads. */
@@ -124,7 +121,6 @@ public final class Access {
         throw e;
       }
     }
-    shards.retainAll(Exchange.of(execution).session().database().shards());
     return shards;
   }
 

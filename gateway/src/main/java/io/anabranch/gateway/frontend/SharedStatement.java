@@ -165,12 +165,11 @@ final class SharedStatement {
     return plan;
   }
 
-  /** A plan on a newer schema does as well, unless the session is held to an older one. */
+  /** A plan on a newer schema does as well, unless the transaction is held to its snapshot's. */
   private static boolean serves(Planned plan, Schema schema, Session session) {
     return plan.schemaVersion() == schema.version()
         || (plan.schemaVersion() > schema.version()
-            && session.isolation().transactionSchema() == null
-            && !session.database().isPartial());
+            && session.isolation().transactionSchema() == null);
   }
 
   private Planned make(Schema schema, Map<Integer, Integer> arrayCapacities, Session session) {

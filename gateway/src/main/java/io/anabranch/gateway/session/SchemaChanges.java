@@ -56,9 +56,7 @@ public final class SchemaChanges {
       Session session,
       List<DdlRequests.Statement> statements,
       @Nullable Consumer<DdlRequests.Boarding> rider) {
-    if (session.database().isPartial()) {
-      throw SqlException.unsupported("DDL in the database of one shard");
-    }
+
     String id = new UUID(scheduler.random().nextLong(), scheduler.random().nextLong()).toString();
     var run =
         new DdlRequests.RunDdl(

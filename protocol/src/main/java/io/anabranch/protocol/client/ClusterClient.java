@@ -9,7 +9,6 @@ import io.anabranch.net.Request;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
-import io.anabranch.protocol.ShardRequests.IsLossAccepted;
 import io.anabranch.protocol.ShardRequests.Notice;
 import io.anabranch.protocol.ShardRequests.ReadNotice;
 import io.anabranch.protocol.sql.LockRequests;
@@ -22,7 +21,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -37,8 +35,6 @@ public final class ClusterClient {
 
   /** If none of those has answered after so long, all the others are asked too. */
   private static final Duration BEFORE_ASKING_ALL = Duration.ofSeconds(1);
-
-  private static final Duration CONSENT_PATIENCE = Duration.ofSeconds(2);
 
   private static final Duration LOCKS_PATIENCE = Duration.ofSeconds(3);
   private static final int DATABASES_CACHED = 1024;
@@ -98,18 +94,7 @@ public final class ClusterClient {
   }
 
   public DatabaseClient database(DatabaseId id) {
-    return databases.computeIfAbsent(id, _ -> new DatabaseClient(this, id, null));
-  }
-
-  /**
-   * Returns one shard of production as a database, if the operator has accepted that it has lost
-   * writes. Its schema may be behind the others', so that no other database reaches its rows.
-   */
-  public Optional<DatabaseClient> restoredShard(int shard) {
-    return shard < shardCount()
-            && !await(router.tellReplicas(shard, new IsLossAccepted(), CONSENT_PATIENCE)).isEmpty()
-        ? Optional.of(new DatabaseClient(this, DatabaseId.PRODUCTION, shard))
-        : Optional.empty();
+    return databases.computeIfAbsent(id, _ -> new DatabaseClient(this, id));
   }
 
   /** Returns the notice that the catalog last finished posting, or a later one. */

@@ -1,7 +1,6 @@
 package io.anabranch.protocol.client;
 
 import com.google.common.collect.ContiguousSet;
-import io.anabranch.base.SqlException;
 import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
@@ -9,7 +8,6 @@ import io.anabranch.protocol.ShardRequests.Lease;
 import io.anabranch.protocol.ShardRequests.ReadSchema;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.Reply.Page;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -19,36 +17,17 @@ import org.jspecify.annotations.Nullable;
 public final class DatabaseClient {
   private final ClusterClient cluster;
   private final DatabaseId id;
-  private final @Nullable Integer onlyShard;
   private final SortedSet<Integer> shards;
   private volatile @Nullable Schema schema;
 
-  DatabaseClient(ClusterClient cluster, DatabaseId id, @Nullable Integer onlyShard) {
+  DatabaseClient(ClusterClient cluster, DatabaseId id) {
     this.cluster = cluster;
     this.id = id;
-    this.onlyShard = onlyShard;
-    this.shards =
-        onlyShard == null
-            ? ContiguousSet.closedOpen(0, cluster.shardCount())
-            : ContiguousSet.closed(onlyShard, onlyShard);
+    this.shards = ContiguousSet.closedOpen(0, cluster.shardCount());
   }
 
-  /** Returns whether it shows one shard's rows alone, by that shard's schema. */
-  public boolean isPartial() {
-    return onlyShard != null;
-  }
-
-  /** Returns the shards whose rows it shows. */
   public SortedSet<Integer> shards() {
     return shards;
-  }
-
-  /** Refuses a statement for a shard that it does not show, which may have another schema. */
-  void requireShown(Set<Integer> wanted) {
-    if (onlyShard != null && !shards.containsAll(wanted)) {
-      throw SqlException.unsupported(
-          "a write to another shard in the database of shard " + onlyShard);
-    }
   }
 
   public DatabaseId id() {
@@ -68,10 +47,7 @@ public final class DatabaseClient {
 
   Schema refreshSchema(Function<CompletableFuture<Schema>, Schema> waiting) {
     var request = new ReadSchema(id);
-    return learn(
-        onlyShard == null
-            ? cluster.askAny(request, waiting)
-            : waiting.apply(cluster.router().call(onlyShard, request)));
+    return learn(cluster.askAny(request, waiting));
   }
 
   /** Returns the first of {@code count} numbers that nobody else gets, none below the floor. */

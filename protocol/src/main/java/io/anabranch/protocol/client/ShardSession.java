@@ -98,7 +98,6 @@ public final class ShardSession {
 
   /** Like {@link #execute(Plan, Map)}, but it finds its rows as of the point, if there is one. */
   public Result execute(Plan plan, Map<Integer, Arguments> shards, @Nullable ReadPoint point) {
-    database.requireShown(shards.keySet());
     if (plan.operation().locks()
         && shards.size() == 1
         && !WriteNotes.areNeeded(database, plan.operation())) {

@@ -160,7 +160,6 @@ public final class Transaction {
       throw new IllegalStateException("the transaction has ended");
     }
     session.cancellation().check();
-    session.database().requireShown(shards.keySet());
     if (point != null && plan.operation().findsAndLocks()) {
       return () -> atPoint(plan, shards, point);
     }

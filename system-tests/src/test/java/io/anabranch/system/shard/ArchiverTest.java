@@ -1,14 +1,12 @@
 package io.anabranch.system.shard;
 
-import io.anabranch.backup.archive.IndexFile;
-import org.junit.jupiter.api.BeforeEach;
-import io.anabranch.backup.archive.ReadBack;
-import java.nio.file.attribute.FileTime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BackupId;
+import io.anabranch.backup.archive.IndexFile;
+import io.anabranch.backup.archive.ReadBack;
 import io.anabranch.backup.archive.Timeline;
 import io.anabranch.backup.drive.Archiver;
 import io.anabranch.backup.drive.BackupHost;
@@ -18,6 +16,7 @@ import io.anabranch.base.Bytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -27,6 +26,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Drives a backup of shards that can be put back while it runs. */
@@ -39,7 +39,8 @@ class ArchiverTest extends ShardsFixture {
 
     @Override
     public boolean isWanted() {
-      return wanted && archiver.coverage().map(held -> held.newestFile().number()).orElse(0L) < lastIndex;
+      return wanted
+          && archiver.coverage().map(held -> held.newestFile().number()).orElse(0L) < lastIndex;
     }
 
     @Override
@@ -90,7 +91,8 @@ class ArchiverTest extends ShardsFixture {
     var replicas = new Replicas(shards.catalog, shards.scheduler, shards::replicas);
     archiver = new Archiver(backup, 0, replicas, host, new ReentrantLock());
     archiver.start();
-    shards.until(() -> archiver.coverage().filter(held -> held.latest().isAfter(began)).isPresent());
+    shards.until(
+        () -> archiver.coverage().filter(held -> held.latest().isAfter(began)).isPresent());
   }
 
   @AfterEach
@@ -109,7 +111,10 @@ class ArchiverTest extends ShardsFixture {
     List<IndexFile> indexes = Timeline.read(archive).files();
     String oldest = indexes.getFirst().name();
     Files.delete(store.resolve(oldest));
-    assertThat(new ReadBack(archive).run()).singleElement().asString().contains(oldest, "is missing");
+    assertThat(new ReadBack(archive).run())
+        .singleElement()
+        .asString()
+        .contains(oldest, "is missing");
 
     Files.writeString(store.resolve(indexes.getLast().name()), "damage");
     Files.writeString(store.resolve("latest"), "damage");
@@ -117,7 +122,10 @@ class ArchiverTest extends ShardsFixture {
 
     assertThat(host.gaps).singleElement().asString().contains("missing or damaged");
     assertThat(Timeline.read(archive).latest().file().run()).isGreaterThan(indexes.getLast().run());
-    assertThat(new ReadBack(archive).run()).singleElement().asString().contains(indexes.getLast().name());
+    assertThat(new ReadBack(archive).run())
+        .singleElement()
+        .asString()
+        .contains(indexes.getLast().name());
   }
 
   @Test
