@@ -31,7 +31,6 @@ final class Handover {
   private boolean invited;
   private int ticksLeft;
   private int backlogTicksLeft;
-  private int followersAtWork;
 
   Handover(
       Replica replica, Leadership leadership, List<Pipeline> pipelines, PlacementPolicy policy) {
@@ -65,16 +64,10 @@ final class Handover {
     return !fit.isEmpty() && fit.stream().allMatch(Condition::cold);
   }
 
-  /** Returns how many fit followers had unfinished work at the last tick. */
-  int followersAtWork() {
-    return followersAtWork;
-  }
-
   void tick() {
     harm.tick(replica.scheduler.nanos(), replica.log.last().index(), replica.applier::reached);
     policy.prefer(replica.config.preferredLeader());
     View view = view();
-    followersAtWork = PlacementPolicy.followersAtWork(view);
     Reason reason = policy.tick(view).orElse(null);
     pipelines.forEach(peer -> peer.outranked(policy.outranked(peer.describe(), view)));
     if (successor != null) {

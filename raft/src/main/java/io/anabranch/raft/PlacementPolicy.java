@@ -170,20 +170,6 @@ final class PlacementPolicy {
                     || isQuicker(other.condition(), follower.condition())));
   }
 
-  /** Counts the followers that are building, and that could take over once they have finished. */
-  static int followersAtWork(View view) {
-    int count = 0;
-    for (Follower peer : view.followers()) {
-      Condition condition = peer.condition();
-      if (condition.fitness() == Fitness.READY
-          && !condition.cold()
-          && condition.unfinishedWork() > 0) {
-        count++;
-      }
-    }
-    return count;
-  }
-
   /** Returns whether the leader has been unable to serve for too long to wait for its applying. */
   boolean troubled() {
     return troubledTicks >= Ticks.STALL;

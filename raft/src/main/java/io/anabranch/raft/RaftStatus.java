@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param changingLeader whether it was caught up a moment ago, and lacks only a leader that serves
  * @param waiting why it is not caught up, in words for an operator
  * @param damage what an {@linkplain RaftGroup#inspect inspection} found, until it is repaired
- * @param majorityAtWork whether it leads, and a majority without it is sound and has unfinished
- *     work
  */
 public record RaftStatus(
     Role role,
@@ -26,8 +24,7 @@ public record RaftStatus(
     boolean caughtUp,
     boolean changingLeader,
     @Nullable String waiting,
-    @Nullable String damage,
-    boolean majorityAtWork) {
+    @Nullable String damage) {
   /** A replica's part in its group. */
   public enum Role {
     /** Restarted, and not yet allowed to vote. */

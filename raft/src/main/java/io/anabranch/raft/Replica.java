@@ -116,8 +116,7 @@ final class Replica {
             /* caughtUp= */ false,
             /* changingLeader= */ false,
             "starting",
-            null,
-            /* majorityAtWork= */ false);
+            null);
     roster = new Roster(config, log);
     identity = new GroupIdentity(log, roster);
     lineage = new Lineage(this);
@@ -684,9 +683,7 @@ final class Replica {
             waiting == null,
             ticks < changingUntilTick && (LEADERLESS.equals(waiting) || ELECTED.equals(waiting)),
             waiting,
-            inspection.damage(),
-            leadership != null
-                && leadership.handover().followersAtWork() > roster.voters().size() / 2);
+            inspection.damage());
   }
 
   private @Nullable String waiting() {

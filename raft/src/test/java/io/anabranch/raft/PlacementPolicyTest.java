@@ -56,17 +56,6 @@ class PlacementPolicyTest {
   }
 
   @Test
-  void aFollowerCountsAsAtWorkOnlyIfItCouldThenTakeOver() {
-    preferred.work = 1;
-    other.work = 1;
-    assertThat(PlacementPolicy.followersAtWork(view())).isEqualTo(2);
-    other.cold = true;
-    assertThat(PlacementPolicy.followersAtWork(view())).isEqualTo(1);
-    preferred.fitness = Fitness.SHORT_OF_DISK;
-    assertThat(PlacementPolicy.followersAtWork(view())).isZero();
-  }
-
-  @Test
   void staysWhileThePreferredReplicaHasMoreWorkOrAsMuch() {
     preferred.work = 1;
     other.work = 1;

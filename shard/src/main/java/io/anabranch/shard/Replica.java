@@ -45,6 +45,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -77,6 +78,7 @@ final class Replica implements ShardHost, LocalShard {
   private final ScanQueue scans = new ScanQueue(this);
   private final Cursors cursors = new Cursors(this);
   private final StoreFolders folders;
+  private final BuildSharing buildSharing;
   private volatile Store store;
   private BuildMarks buildMarks;
   private volatile @Nullable RaftGroup<Long> raft;
@@ -110,6 +112,7 @@ final class Replica implements ShardHost, LocalShard {
     this.leaderQueries = new LeaderQueries(scheduler);
     this.disks = new DiskWatch(config.membership().voters().size());
     this.folders = folders;
+    this.buildSharing = new BuildSharing(this, config.folder().resolve("fetched-ranges"));
     this.store = folders.open();
     this.buildMarks = new BuildMarks(store);
     this.catchUp = new CatchUp(scheduler::nanos);
@@ -222,6 +225,7 @@ final class Replica implements ShardHost, LocalShard {
   private void load() {
     loaded = false;
     versions.clear();
+    store.shelf().shareWith(buildSharing::crew);
     store.onProgress(() -> {
       versions().storeChanged();
       treesChanged();
@@ -326,6 +330,14 @@ final class Replica implements ShardHost, LocalShard {
 
   BuildMarks buildMarks() {
     return buildMarks;
+  }
+
+  BuildSharing buildSharing() {
+    return buildSharing;
+  }
+
+  Optional<NodeId> knownLeader() {
+    return Optional.ofNullable(raft).map(opened -> opened.status().leader());
   }
 
   UnfinishedWork unfinished() {

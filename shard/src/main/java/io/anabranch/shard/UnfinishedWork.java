@@ -28,22 +28,27 @@ final class UnfinishedWork {
   private static final int WINDOW_COUNTS = 20;
 
   /**
-   * A leader that will finish within so many windows says that it has no work. A new leader is
-   * slower for some seconds, which a short wait is not worth (journal/fastest-replicas.md).
+   * A leader that will finish within so many counts, or half of those so far, says that it has no
+   * work. A new leader is slower for some seconds, which a short wait is not worth
+   * (journal/fastest-replicas.md).
    */
-  private static final int WINDOWS_WORTH_WAITING = 2;
+  private static final int COUNTS_WORTH_WAITING = 100;
 
   /** Each switch is judged alone, so that a short build beside a long one moves no lead. */
   private final class Pace {
     private long counts;
+    private long advancedAt;
     private double doneBefore;
     private boolean farFromDone;
 
     boolean isFarFromDone(Set<TreeId> trees) {
       if (++counts % WINDOW_COUNTS == 0) {
         double done = TreeProgress.of(replica.store(), trees).done();
-        farFromDone = (done - doneBefore) * WINDOWS_WORTH_WAITING <= 1 - done;
+        advancedAt = done > doneBefore ? counts : advancedAt;
         doneBefore = done;
+        long worthWaiting = Math.max(COUNTS_WORTH_WAITING, advancedAt / 2);
+        boolean stuck = counts - advancedAt > advancedAt / 2;
+        farFromDone = stuck || counts * (1 - done) > done * worthWaiting;
       }
       return farFromDone;
     }
@@ -86,25 +91,10 @@ final class UnfinishedWork {
       }
     }
     count = replica.leader() == null ? pieces : lasting;
-    replica
-        .store()
-        .prioritizeBuilds(
-            isAwaited() && !leavesToFollowers(pieces) ? Priority.AWAITED : Priority.BEHIND);
+    replica.store().prioritizeBuilds(isAwaited() ? Priority.AWAITED : Priority.BEHIND);
     if (pieces > 0 || replica.catchUp().hurries()) {
       changed();
     }
-  }
-
-  /**
-   * A leader's machine has the least to spare, and every write feels its build. So while the
-   * followers alone can make a long build's majority, it uses only what is plainly idle. With a
-   * second build it must keep pace, or each short one would move the lead.
-   */
-  private boolean leavesToFollowers(int pieces) {
-    return pieces == 1
-        && count == 1
-        && replica.role().switchQuorum() == BuildQuorum.MAJORITY
-        && replica.raft().status().majorityAtWork();
   }
 
   /**

@@ -11,6 +11,7 @@ import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.store.build.BuildRehearsal;
 import io.anabranch.store.build.Builder;
+import io.anabranch.store.build.Shelf;
 import io.anabranch.store.log.ChangeLog;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
@@ -114,6 +115,8 @@ final class RocksStore implements Store, Ledger.Listener {
   public void expectCopy(long bytes) {
     if (bytes > COPY_THAT_OUTLASTS_A_REHEARSAL) {
       rocks.ifOpen(() -> rehearse(Priority.AWAITED));
+    } else if (bytes > BYTES_WORTH_REHEARSING) {
+      rocks.ifOpen(() -> rehearse(Priority.HOUSEKEEPING));
     }
   }
 
@@ -330,6 +333,11 @@ final class RocksStore implements Store, Ledger.Listener {
   @Override
   public BuildProgress progress(TreeId tree) {
     return builder.progress(tree);
+  }
+
+  @Override
+  public Shelf shelf() {
+    return builder.shelf();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.anabranch.store;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.store.build.Shelf;
 import io.anabranch.store.tree.Draft;
 import java.nio.file.Path;
 import java.util.List;
@@ -56,6 +57,9 @@ public interface Store extends StoreReader, AutoCloseable {
   Forest forest();
 
   BuildProgress progress(TreeId tree);
+
+  /** Returns where its builds meet those of other replicas. Any thread. */
+  Shelf shelf();
 
   /** Sets what runs on the loop whenever a build changes phase. */
   void onProgress(Runnable listener);

@@ -17,7 +17,7 @@ final class Places {
       Comparator.comparing(Place::rank).thenComparing(place -> !place.isShort);
 
   /** A task that has waited so long goes as if it were awaited, which keeps it from starving. */
-  private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
   private static final int MOST = 16;

@@ -1,6 +1,7 @@
 package io.anabranch.base.worker;
 
 import io.anabranch.base.budget.Budget;
+import io.anabranch.base.budget.Priority;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import java.util.Optional;
@@ -66,7 +67,8 @@ public final class ProcessWorker implements Worker {
                   progress,
                   () -> {
                     budget.workerRuns(order.priority());
-                    return supervisor.keepsUp(process);
+                    // A warm-up would be of no use in the node.
+                    return order.priority() == Priority.HOUSEKEEPING || supervisor.keepsUp(process);
                   }));
     }
   }

@@ -33,7 +33,8 @@ public final class FileTransfer {
   /** Why files are served. Each purpose has its own folders and its own readers. */
   public enum Purpose {
     SNAPSHOT(1 << 20),
-    SEED(2 << 20);
+    SEED(2 << 20),
+    BUILD(3 << 20);
 
     private final int groupOffset;
 

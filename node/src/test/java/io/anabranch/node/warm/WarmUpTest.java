@@ -34,8 +34,7 @@ class WarmUpTest {
               return coldUntil.complete((CompletableFuture<?>) arguments[0]);
             }
             long last = lastIndex.addAndGet(entriesPerLook);
-            return new RaftStatus(
-                role, 1, null, last, last, last, 0, true, false, null, null, false);
+            return new RaftStatus(role, 1, null, last, last, last, 0, true, false, null, null);
           });
 
   @Test

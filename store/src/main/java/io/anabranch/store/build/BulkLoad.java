@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 
 /**
  * Makes a build's members, as of its start, as SST files, and puts them in a column family of their
@@ -56,11 +57,19 @@ final class BulkLoad {
    * Returns files that do not overlap. Rows precede their children, so candidates are judged in
    * member order.
    */
-  Product write() {
-    Plan plan = runner.once("plan", Plan.class, () -> runner.runInNode(_ -> plan()));
+  Product write(Shelf shelf) {
+    Plan plan =
+        runner.once(
+            "plan",
+            Plan.class,
+            () -> agreed(runner.runInNode(_ -> plan(shelf.crew().size())), shelf));
+    List<KeyRange> ranges = plan.ranges();
+    IntFunction<Product> scan = i -> scan(scanName(i), ranges.get(i));
     Product scanned =
         Product.sum(
-            runner.runAll(plan.ranges().size(), i -> scan("scan." + i, plan.ranges().get(i))));
+            isShared(plan, shelf)
+                ? new SharedScan(build, ranges, buildFolder, runner, meter, shelf).run(scan)
+                : runner.runAll(ranges.size(), scan));
     Verifier.requireEqual("the rows that were scanned", build.input().tally(), scanned.consumed());
     Failpoints.reach("build.scanned");
     Merger merger = new Merger(build, buildFolder, runner, plan.rangeBytes());
@@ -82,14 +91,30 @@ final class BulkLoad {
     return new Product(files, made.tallies(), scanned.consumed(), scanned.consumedBytes());
   }
 
-  private Plan plan() {
+  static String scanName(int range) {
+    return "scan." + range;
+  }
+
+  private boolean isShared(Plan plan, Shelf shelf) {
+    return shelf.crew().size() > RangeBoard.WITNESSES && SharedScan.suits(build, plan.ranges());
+  }
+
+  private Plan agreed(Plan own, Shelf shelf) {
+    return isShared(own, shelf)
+        ? new Plan(
+            SharedScan.agree(build, own.ranges(), shelf, runner.workers().scheduler()),
+            own.rangeBytes())
+        : own;
+  }
+
+  private Plan plan(int builders) {
     Space source = build.input().live();
     try (View view = runner.view()) {
       long sourceBytes = rocks.size(source, KeyRange.ALL);
       Folders.create(buildFolder.folder());
       buildFolder.requireRoom(
           (long) (sourceBytes * build.members().stream().mapToDouble(BulkLoad::diskShare).sum()));
-      long rangeBytes = Ranges.targetBytes(sourceBytes, runner.workers());
+      long rangeBytes = Ranges.targetBytes(sourceBytes / builders, runner.workers());
       return new Plan(
           Ranges.between(aligned(view, Ranges.cuts(rocks, view, source, rangeBytes))), rangeBytes);
     }

@@ -101,12 +101,12 @@ final class Job {
   /**
    * Returns the build once it is verified. The listener runs on the loop when verification starts.
    */
-  Build run(Runnable verifying) {
+  Build run(Shelf shelf, Runnable verifying) {
     long began = scheduler.nanos();
     Failpoints.reach("build.started");
     boolean small = isSmall(start, runner.workers());
     BuildFolder folder = small ? buildFolder : buildFolder.with(runner.chore(this::caching));
-    Build build = start.loaded() ? start : small ? copy() : bulkLoad(folder);
+    Build build = start.loaded() ? start : small ? copy() : bulkLoad(folder, shelf);
     Failpoints.reach("build.loaded");
     long loaded = scheduler.nanos();
     if (build.live()) {
@@ -158,15 +158,17 @@ final class Job {
     return onLoop(() -> ledger.load(placed, placed.spaces(), Map.of()));
   }
 
-  private Build bulkLoad(BuildFolder folder) {
+  private Build bulkLoad(BuildFolder folder, Shelf shelf) {
     // The source is read from its files. And finished ranges are of use after a crash only if the
     // build that they belong to survives it.
+    long began = scheduler.nanos();
     runner.chore(() -> {
       rocks.families().flush();
       return true;
     });
+    LOG.info("A build waited {} ms for its flush", millis(began, scheduler.nanos()));
     BulkLoad load = new BulkLoad(rocks, start, folder, runner, meter);
-    Product product = load.write();
+    Product product = load.write(shelf);
     try (var families = new BuiltFamilies(rocks.families(), runner)) {
       families.create(start.members().size(), product).forEach(load::ingest);
       Map<Space, Tally> tallies = new HashMap<>(Map.of(start.consumed(), product.consumed()));

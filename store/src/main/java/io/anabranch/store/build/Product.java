@@ -1,5 +1,7 @@
 package io.anabranch.store.build;
 
+import com.google.common.hash.Hashing;
+import io.anabranch.base.Wire;
 import io.anabranch.store.tree.Tally;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +28,15 @@ record Product(
       bytes += part.consumedBytes;
     }
     return new Product(files, tallies, consumed, bytes);
+  }
+
+  private record Entries(Map<Output, Tally> made, Tally consumed) {}
+
+  /** Sums up what was read and made, however that lies in files. */
+  long digest() {
+    return Hashing.sha256()
+        .hashBytes(Wire.encode(Entries.class, new Entries(tallies, consumed)).array())
+        .asLong();
   }
 
   Tally tally(Output output) {

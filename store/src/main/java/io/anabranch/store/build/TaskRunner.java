@@ -1,6 +1,8 @@
 package io.anabranch.store.build;
 
 import io.anabranch.base.Folders;
+import io.anabranch.base.Futures;
+import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.base.worker.Order;
 import io.anabranch.base.worker.TaskContext;
@@ -10,9 +12,11 @@ import io.anabranch.store.rocks.View;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -148,33 +152,51 @@ final class TaskRunner implements Order {
   }
 
   /**
-   * Runs numbered tasks. Only one more is queued than there are threads, so that builds take turns,
-   * and a thread that ends one finds the next before a task of lower priority.
+   * Returns how many tasks to have under way. It is one more than there are threads, so that builds
+   * take turns, and a thread that ends one finds the next before a task of lower priority.
    */
+  int lanes() {
+    return workers.worker().threads() + 1;
+  }
+
+  /** Runs numbered tasks. */
   <T> List<T> runAll(int count, IntFunction<T> task) {
     AtomicReferenceArray<T> results = new AtomicReferenceArray<>(count);
     AtomicInteger next = new AtomicInteger();
-    List<CompletableFuture<Boolean>> lanes = new ArrayList<>();
-    for (int lane = 0; lane < Math.min(count, workers.worker().threads() + 1); lane++) {
-      lanes.add(
-          workers
-              .scheduler()
+    runEach(
+        Collections.nCopies(
+            Math.min(count, lanes()),
+            () -> {
+              for (int i = next.getAndIncrement(); i < count; i = next.getAndIncrement()) {
+                results.set(i, task.apply(i));
+              }
+            }));
+    return IntStream.range(0, count).mapToObj(results::get).toList();
+  }
+
+  /** Runs each lane on a thread of its own. The first that fails stops the build. */
+  void runEach(List<Runnable> lanes) {
+    Scheduler scheduler = workers.scheduler();
+    List<CompletableFuture<Boolean>> running = new ArrayList<>();
+    for (Runnable lane : lanes) {
+      running.add(
+          scheduler
               .spawn(
                   "build-lane",
                   () -> {
-                    try {
-                      for (int i = next.getAndIncrement(); i < count; i = next.getAndIncrement()) {
-                        results.set(i, task.apply(i));
-                      }
-                    } catch (RuntimeException e) {
-                      stop.compareAndSet(null, e);
-                    }
+                    lane.run();
                     return true;
-                  }));
+                  })
+              .exceptionally(failure -> stop.compareAndSet(null, unchecked(failure))));
     }
-    lanes.forEach(workers.scheduler()::await);
+    running.forEach(scheduler::await);
     requireWanted();
-    return IntStream.range(0, count).mapToObj(results::get).toList();
+  }
+
+  private static RuntimeException unchecked(Throwable failure) {
+    return Futures.cause(failure) instanceof RuntimeException e
+        ? e
+        : new CompletionException(failure);
   }
 
   /** Runs one of the build's chores in its turn. */

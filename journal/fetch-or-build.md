@@ -1,0 +1,39 @@
+# Fetch or build
+
+## The problem
+
+Each shard did its build three times. On [twelve shards](twelve-shards.md) the median first replica was done in 34 s, the second in 43 and the third in 52, and one took 254.
+A leader built slowly on purpose while both followers did, so in the peak's merge all twelve shards changed their leader.
+
+## What a fetched range must be checked against
+
+A checksum and a read-back show that a file holds what its maker computed. They do not show that it computed the right rows. With one maker, a flipped bit there reaches all three
+replicas, and the comparison before the swap finds them in agreement.
+
+These costs are sums of steps that were timed alone, in µs a row: a build with its verification 1.4, a read 0.22, a copy 0.09 in and 0.07 out, and translating about 0.4, which is the remainder.
+
+| Design | A fetched row | Mean of three replicas | One replica's mistake |
+| --- | --- | --- | --- |
+| All build | | 1.4 | Is outvoted |
+| One builds. The others add up their own source's range, and read the file through | 0.75 | 1.0 | **Reaches all three** |
+| One builds. The others also translate their source again, and compare digests | 1.15 | 1.3 | Is found |
+| **Two build. The third fetches if their digests agree, and reads the file through** | 0.53 | 1.13 | Is found |
+
+The plan was the second, and we first thought of mending it into the third. That would keep almost nothing of the gain. The fourth is safe, is the cheapest for a slow replica, and copies half as much as either.
+The fetcher need not even read its source: the ranges' digests of what they consumed must add up to the one that its own store keeps.
+
+Reading a file through before it is used doubles its read-back, for 0.22 µs. Without that a wrong file would be ingested, and cost the whole build. A Bloom filter is only checked against its checksum, so a wrong one can reach
+two replicas, but not the third.
+
+## Ranges are not logged
+
+Cuts follow the sizes of local files, so replicas must be told the same ones. The plan was a log entry, which needs a command, state and a way to clear it. But no answer depends on agreement: a build's name is a hash of its
+definitions, its source's digest and its cuts, and replicas whose names differ never meet. So each proposes its cuts to the leader, which keeps the first in memory. A change of leader in that moment loses the sharing of one build.
+
+Nothing is claimed either. A replica waits for a range that a peer has under way for about as long as its own last range took, and then builds it.
+
+## Wrong guesses
+
+- Builders at first left every fetchable range to the fetchers until one fetch had been timed. Copies that paid the node's budget then took 7 s for half of a table that one replica built alone in 3. A fetch's age now counts while it runs, and builders take ranges from the far end.
+- We expected replicas to start together. The one that had lent a seed flushed in 0.6 s, and the others in 3.3 and 4.0, since the budget paces a build's first flush. So it built everything, and the lead went to it.
+  A leader now keeps the lead unless it stands still, or needs over 10 s more and half as long again.
