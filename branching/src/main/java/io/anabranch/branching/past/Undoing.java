@@ -1,5 +1,6 @@
 package io.anabranch.branching.past;
 
+import java.util.Comparator;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -26,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Undoing {
   private static final int HEAP_PER_CHANGE = 200;
+
+  /** The store sorts a batch's writes on the shard's loop, unless they come in order. */
+  private static final Comparator<RowChange> BY_KEY =
+      Comparator.<RowChange>comparingLong(change -> change.table().value()).thenComparing(RowChange::key);
 
   private record Row(TableId table, Bytes key) {}
 
@@ -117,7 +122,7 @@ final class Undoing {
     List<RowChange> changes =
         net.values().stream()
             .filter(change -> !Objects.equals(change.before(), change.after()))
-            .toList();
+            .sorted(BY_KEY).toList();
     net.clear();
     heapBytes = 0;
     return changes;
