@@ -54,4 +54,30 @@ So `stopping` is a logged state, which the leader ends once it has saved a momen
 - The first test against SeaweedFS passed, but the server's log showed two refused uploads, which the retries had hidden. A test of 1,010 uploads with no retries then failed.
   By default the client sends its checksum after a chunked body. With the checksum in a header, none of the 1,010 failed. We did not look for the cause inside the server.
 
-Nothing here has been measured for speed yet.
+## Speed
+
+`scripts/backup-speed` loads accounts with 256 bytes of text, and has 32 clients each insert a charge and update its account, chosen by a Zipf law. It checks the sums of every result.
+The first table is from 32 idle cores, with 2 shards of 3 replicas, 4M accounts, spells of 5 s and a folder on the same disk. Restores had one replica, so one node took all 1,125 MB.
+Two builds ran alternately, three times each. Our time limit cut every run off after these steps.
+
+| | aim | measured |
+| --- | --- | --- |
+| writes at risk, at 4,200 to 4,900 commits/s | 10 s | at most 2.7 to 3.0 s |
+| write p99 beside a base, at 1,000 commits/s | 1.25 times idle | 0.78, 0.87, 0.88, 0.92, 1.01 and 1.24 times. Idle was 11 to 15 ms, just after the load, so a small cost could hide |
+| `cp` of the same files, and a sync | | 0.87 to 0.91 s |
+| `restore`, before 9726dddb | 80% of that speed | 3.09 to 3.42 s, or 29% |
+| `restore`, after it | | 1.66 to 1.87 s, or 52% |
+
+The restore was furthest off, for two reasons, which the replica's log tells apart:
+
+| change | before | after |
+| --- | --- | --- |
+| Fetch eight files at once on a node, and not one for each shard | 0.95 to 1.18 s | 0.71 to 0.83 s |
+| Do not check every block again at both stagings. The sender has, and each piece has a checksum | 1.45 to 1.65 s | 0.33 to 0.39 s |
+
+The fetch now beats `cp`. The rest is staging the trees twice, and half a second for the command and the catalog's stages. We expect those not to grow with the data, but have not run a larger restore, nor timed S3.
+
+The other two figures are from 8 cores of a machine with two to four times as much work as cores, so they are low.
+
+- **Replay**, aiming at 100,000 changes/s on a shard: 1M changes took 4.9, 5.4 and 5.7 s, or 175,000 to 205,000 a second. They were 40,000 commits of 20 changes, and one large delete. A cold process made only 56,000 a second over 30,000 changes in commits of two.
+- **Against PostgreSQL**, aiming at twice its speed: with 1M accounts, in one run, copying a `pg_basebackup` and starting it took 0.62 s, and our restore 2.4 s. That restore is a plain copy of 395 MB against our 280, so even at the disk's speed we would gain only 1.4 times. Twice needs smaller files.

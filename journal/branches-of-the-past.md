@@ -39,3 +39,17 @@ The frozen tables have today's schema. A change from before a swap is put throug
 That way back must be exact, so dropped and rewritten values are refused. A merge and its revert cancel out.
 
 Values that are only hidden for a revert could be served too. We left that out: whoever wants them back can revert.
+
+## Speed
+
+The aim was a branch of ten minutes ago within 10 s, at peak load. We have not run ten minutes of it.
+
+| | |
+| --- | --- |
+| 5 s of writes, about 46,000 changes on two shards, in [the backups' runs](backups.md#speed) | 0.73 to 0.84 s for the whole command |
+| 800,000 changes on one shard of one replica, half of them with an index, on an overloaded machine | 3.4 to 5.8 s |
+
+The branch shard's loop is the limit, and a profile showed a third of its time in sorting each batch. The leader now sorts the changes on its own thread. For the 800,000 that took the loop from 2.86, 2.95 and 2.99 s of processor time to 2.20, 2.21 and 2.38 s.
+
+So a shard undoes at most about 360,000 changes a second, and the aim can hold only up to about 6,000 changes a second on a shard. Beyond that it is missed.
+To go much further, each replica would have to sort the images into files off the loop, as a build does.

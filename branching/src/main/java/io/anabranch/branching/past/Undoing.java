@@ -1,6 +1,5 @@
 package io.anabranch.branching.past;
 
-import java.util.Comparator;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -10,6 +9,7 @@ import io.anabranch.model.change.Translator;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,7 +30,8 @@ final class Undoing {
 
   /** The store sorts a batch's writes on the shard's loop, unless they come in order. */
   private static final Comparator<RowChange> BY_KEY =
-      Comparator.<RowChange>comparingLong(change -> change.table().value()).thenComparing(RowChange::key);
+      Comparator.<RowChange>comparingLong(change -> change.table().value())
+          .thenComparing(RowChange::key);
 
   private record Row(TableId table, Bytes key) {}
 
@@ -122,7 +123,8 @@ final class Undoing {
     List<RowChange> changes =
         net.values().stream()
             .filter(change -> !Objects.equals(change.before(), change.after()))
-            .sorted(BY_KEY).toList();
+            .sorted(BY_KEY)
+            .toList();
     net.clear();
     heapBytes = 0;
     return changes;

@@ -242,18 +242,16 @@ class PastBranchTest {
     CLUSTER.execute(PRODUCTION, "INSERT INTO marks VALUES ('" + id + "')");
     return await()
         .atMost(Duration.ofMinutes(1))
+        .ignoreExceptionsMatching(
+            e -> Pattern.compile("no moment that early|being dropped").matcher(e.toString()).find())
         .until(() -> momentWith(id), Optional::isPresent)
         .orElseThrow();
   }
 
   private static Optional<Instant> momentWith(String mark) throws SQLException {
-    String probe = UUID.randomUUID().toString();
-    if (CLUSTER.run("branch", "create", probe, "--at", "0s").exitCode() != 0) {
-      return Optional.empty();
-    }
-    Instant at = Waits.time(CLUSTER.ok("branch", "status", probe), "at");
-    boolean holds = CLUSTER.query(probe, "SELECT id FROM marks").contains(mark);
-    CLUSTER.ok("branch", "drop", probe);
+    Instant at = createAt(Instant.now());
+    boolean holds = CLUSTER.query(PAST, "SELECT id FROM marks").contains(mark);
+    CLUSTER.ok("branch", "drop", PAST);
     return Optional.of(at).filter(_ -> holds);
   }
 }
