@@ -37,6 +37,8 @@ With 3,000 new tables, the wait at the begin fell from 170 to 210 ms to 50 to 11
 The rest of the wait at the swap was on the gateway, which [decoded the schema once for each statement under way](small-merge-among-many-tables-holds-writes.md).
 With 32 clients, one replica and 12,000 new tables, alternating runs gave **1,618, 1,747 and 1,462 ms** at `3419548c`, and **327, 335 and 407** with that fixed.
 
+A later profile of 12,000 tables showed one more wait, of 145 to 214 ms just before the begin: the node's network thread decoded the plan, and so held all its shards. The plan now travels as bytes, and is decoded on another thread.
+
 ## What is left
 
 The loop still hands the records to RocksDB, copies the plan into the switch's record, and walks all the trees for each report to the catalog. With 6,000 tables, that holds writes for about 105 ms at the begin. At the swap they wait about 60 ms for the shard, and then about 100 for the gateway's one decoding.

@@ -1,6 +1,7 @@
 package io.anabranch.base;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 
 /** The owner of some state: its tasks run one at a time, in the order given. */
@@ -26,6 +27,11 @@ public interface Loop extends Executor, AutoCloseable {
    */
   default boolean blocked() {
     return false;
+  }
+
+  /** Says where in the code a task is, if it has been running for over 20 ms. Any thread. */
+  default Optional<String> longTask() {
+    return Optional.empty();
   }
 
   Timer schedule(Duration delay, Runnable task);

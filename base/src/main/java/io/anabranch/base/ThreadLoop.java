@@ -5,12 +5,15 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +36,9 @@ final class ThreadLoop implements Loop {
   /** A caller runs no more than so many tasks after its own. */
   private static final int MOST_FOLLOWING = 4;
 
+  private static final long LONG_TASK_NANOS = Duration.ofMillis(20).toNanos();
+  private static final int FRAMES_NAMED = 6;
+
   /** A look at the running task, with its thread's processor time unless it was the first look. */
   private record Look(long task, long nanos, long processorNanos, long workedNanos) {}
 
@@ -54,6 +60,7 @@ final class ThreadLoop implements Loop {
   private final AtomicInteger queued = new AtomicInteger();
   private final AtomicLong tasksStarted = new AtomicLong();
   private volatile @Nullable Thread runner;
+  private volatile long startedAt;
   private volatile Look lastLook = new Look(0, 0, 0, 0);
 
   ThreadLoop(String name, ScheduledThreadPoolExecutor executor, BorrowedTime borrowed) {
@@ -130,6 +137,23 @@ final class ThreadLoop implements Loop {
   }
 
   @Override
+  public Optional<String> longTask() {
+    Thread thread = runner;
+    if (thread == null || System.nanoTime() - startedAt < LONG_TASK_NANOS) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        Stream.of(thread.getStackTrace())
+            .filter(frame ->
+                frame.getClassName().startsWith("io.anabranch.")
+                    && !frame.getMethodName().startsWith("lambda$"))
+            .limit(FRAMES_NAMED)
+            .map(
+                frame -> frame.getClassName().replaceAll(".*\\.", "") + "." + frame.getMethodName())
+            .collect(Collectors.joining(" < ")));
+  }
+
+  @Override
   public Timer schedule(Duration delay, Runnable task) {
     var cancelled = new AtomicBoolean();
     // A brief task may cancel a timer that is already due, and is waiting for its turn.
@@ -175,6 +199,7 @@ final class ThreadLoop implements Loop {
 
   private void runOrHalt(Runnable task) {
     tasksStarted.incrementAndGet();
+    startedAt = System.nanoTime();
     runner = Thread.currentThread();
     try {
       task.run();

@@ -1,5 +1,7 @@
 package io.anabranch.protocol;
 
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.schema.TableId;
@@ -95,9 +97,20 @@ public final class SwitchRequests {
     }
   }
 
-  /** Starts to build the shadows. */
-  public record Begin(DatabaseId database, long switchId, SwitchPlan plan)
-      implements Request<Progress> {}
+  /**
+   * Starts to build the shadows. A large plan would hold the network's thread if that decoded it.
+   */
+  public record Begin(DatabaseId database, long switchId, Bytes encodedPlan)
+      implements Request<Progress> {
+    public Begin(DatabaseId database, long switchId, SwitchPlan plan) {
+      this(database, switchId, Wire.encode(SwitchPlan.class, plan));
+    }
+
+    /** Decodes the plan. */
+    public SwitchPlan plan() {
+      return Wire.decode(SwitchPlan.class, encodedPlan);
+    }
+  }
 
   /** Reports progress, waiting up to the given time while the shard is building or verifying. */
   public record Watch(DatabaseId database, long switchId, int waitMillis)

@@ -453,7 +453,20 @@ public final class LeaderEndpoints {
     } else if (!asked.term.intake().offer(stake, loop, task)) {
       answer.completeExceptionally(Sheddable.saturated(shard.shard()));
     }
+    if (asked != null && isSmallWrite(request)) {
+      asked.term.holdUps().watch(answer);
+    }
     return answer;
+  }
+
+  private static boolean isSmallWrite(Request<?> request) {
+    return switch (request) {
+      case StatementRequests.Autocommit write ->
+          write.statement().arguments().ranges().isEmpty()
+              && write.statement().arguments().rows().size() <= 1;
+      case CommitRequests.Commit _, CommitRequests.Conclude _ -> true;
+      default -> false;
+    };
   }
 
   private <R, Q extends Request<R>> void start(

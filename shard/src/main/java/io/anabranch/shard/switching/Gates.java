@@ -61,6 +61,7 @@ public final class Gates implements CommitGate {
   Attempt start(DatabaseId database, SwitchRecord record, long number) {
     var attempt = new Attempt(term, transactions, this, database, record, number);
     attempts.put(database, attempt);
+    term.swapping(true);
     return attempt;
   }
 
@@ -155,5 +156,6 @@ public final class Gates implements CommitGate {
   void remove(DatabaseId database, Attempt attempt) {
     attempts.remove(database, attempt);
     trials.remove(database, attempt);
+    term.swapping(!attempts.isEmpty());
   }
 }

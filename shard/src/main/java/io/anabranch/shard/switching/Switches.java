@@ -82,7 +82,9 @@ public final class Switches {
     term.database(request.database());
     return begins.take(
         new SwitchKey(request.database(), request.switchId()),
-        () -> prepare(request.plan()).thenCompose(_ -> beginPrepared(request)));
+        () ->
+            term.onLoop(term.shard().scheduler().offload(request::plan))
+                .thenCompose(plan -> prepare(plan).thenCompose(_ -> beginPrepared(request, plan))));
   }
 
   /**
@@ -103,7 +105,7 @@ public final class Switches {
             }));
   }
 
-  private CompletableFuture<Progress> beginPrepared(SwitchRequests.Begin request) {
+  private CompletableFuture<Progress> beginPrepared(SwitchRequests.Begin request, SwitchPlan plan) {
     DatabaseId id = request.database();
     var key = new SwitchKey(id, request.switchId());
     term.database(id);
@@ -114,23 +116,24 @@ public final class Switches {
         other ->
             other.database().equals(id)
                 && other.id() < key.id()
-                && !request.plan().earlier().contains(other.id());
+                && !plan.earlier().contains(other.id());
     Attempt earlier = gates.attempt(id);
     if (earlier != null && superseded.test(earlier.key())) {
       earlier.object();
       return earlier
           .over()
           .thenCompose(_ -> term.settled())
-          .thenCompose(_ -> beginPrepared(request));
+          .thenCompose(_ -> beginPrepared(request, plan));
     }
-    for (SwitchRecord old : term.state().switchesOf(id).supersededBy(key.id(), request.plan())) {
+    for (SwitchRecord old : term.state().switchesOf(id).supersededBy(key.id(), plan)) {
       term.propose(new ShardCommand.Cancel(id, old.switchId(), term.epochMillis()));
     }
     forget(superseded);
-    return term.propose(new ShardCommand.Begin(id, key.id(), request.plan(), term.epochMillis()))
+    return term.propose(new ShardCommand.Begin(id, key.id(), plan, term.epochMillis()))
         .thenCompose(_ -> {
           if (record(key).phase() == Phase.UNKNOWN) {
-            return CompletableFuture.completedFuture(Progress.of(Phase.FAILED, whyNot(request)));
+            return CompletableFuture.completedFuture(
+                Progress.of(Phase.FAILED, whyNot(request, plan)));
           }
           gates.forget(superseded);
           Failpoints.reach("switch.begun");
@@ -138,13 +141,12 @@ public final class Switches {
         });
   }
 
-  private String whyNot(SwitchRequests.Begin request) {
+  private String whyNot(SwitchRequests.Begin request, SwitchPlan plan) {
     int shard = term.shard().shard();
     long version = term.database(request.database()).schema().version();
-    return version == request.plan().fromVersion()
+    return version == plan.fromVersion()
         ? "shard %d has another change of the same tables under way".formatted(shard)
-        : "shard %d has schema version %d, not %d"
-            .formatted(shard, version, request.plan().fromVersion());
+        : "shard %d has schema version %d, not %d".formatted(shard, version, plan.fromVersion());
   }
 
   public CompletableFuture<Progress> pause(SwitchRequests.Pause request) {

@@ -89,6 +89,10 @@ public final class Intake {
     }
   }
 
+  boolean isQueueing() {
+    return queued.get() > NEWCOMERS_A_TURN;
+  }
+
   void waits() {
     if (backlog.incrementAndGet() > Saturation.LEAST_BACKLOG
         && watched.compareAndSet(false, true)) {

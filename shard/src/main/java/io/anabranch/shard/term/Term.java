@@ -11,12 +11,17 @@ import io.anabranch.base.budget.Turns;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.raft.RaftGroup;
+import io.anabranch.raft.RaftStatus;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One spell of leadership, and the only way that a leader's parts reach the log and the loop. Once
@@ -28,7 +33,9 @@ public final class Term {
    */
   public static final Duration TICK = Duration.ofMillis(100);
 
+  private static final Logger LOG = LoggerFactory.getLogger(Term.class);
   private static final int BRIEF_COMMAND_BYTES = 2048;
+  private static final int LARGE_BYTES = 64 << 10;
 
   private final long number;
   private final LocalShard shard;
@@ -37,13 +44,20 @@ public final class Term {
   private final Stamps stamps = new Stamps(this);
   private final Agreement agreement = new Agreement(this);
   private final Intake intake;
-  private long bytesInFlight;
+  private final HoldUps holdUps;
+  private final AtomicLong bytesInFlight = new AtomicLong();
+  private volatile boolean swapping;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
   public Term(long number, LocalShard shard) {
     this.number = number;
     this.shard = shard;
     this.intake = new Intake(this);
+    this.holdUps =
+        new HoldUps(
+            shard.scheduler(),
+            this::obstacle,
+            why -> LOG.info("A write on shard {} waited {}", shard.shard(), why));
   }
 
   public long number() {
@@ -68,6 +82,37 @@ public final class Term {
 
   public Intake intake() {
     return intake;
+  }
+
+  public HoldUps holdUps() {
+    return holdUps;
+  }
+
+  /** Hears whether an attempt at a switch may be holding writes. */
+  public void swapping(boolean mayHold) {
+    swapping = mayHold;
+  }
+
+  private Optional<String> obstacle() {
+    Optional<String> task = shard.loop().longTask();
+    if (task.isPresent()) {
+      return Optional.of("a task in " + task.get());
+    }
+    if (intake.isQueueing()) {
+      return Optional.of("other requests");
+    }
+    if (bytesInFlight() == 0) {
+      return swapping ? Optional.of("a swap's decision") : Optional.empty();
+    }
+    RaftStatus log = shard.raft().status();
+    String stage =
+        log.commitIndex() > log.appliedIndex()
+            ? "applying the log"
+            : "a majority's disks and network";
+    return Optional.of(
+        stage
+            + (bytesInFlight() > LARGE_BYTES ? " with large entries" : "")
+            + (swapping ? " in a swap" : ""));
   }
 
   public long nanos() {
@@ -108,14 +153,14 @@ public final class Term {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "the change is too large for a shard's log");
     }
-    bytesInFlight += encoded.length();
+    bytesInFlight.addAndGet(encoded.length());
     shard.proposing(encoded, command);
     boolean brief = fewRows && encoded.length() <= BRIEF_COMMAND_BYTES;
     lastProposal =
         brief ? shard.raft().proposeBrief(number, encoded) : shard.raft().propose(number, encoded);
     intake.waits();
     return lastProposal.whenComplete((_, _) -> {
-      bytesInFlight -= encoded.length();
+      bytesInFlight.addAndGet(-encoded.length());
       intake.answered();
     });
   }
@@ -126,7 +171,7 @@ public final class Term {
   }
 
   public long bytesInFlight() {
-    return bytesInFlight;
+    return bytesInFlight.get();
   }
 
   /** Completes once all that has been proposed is applied, and its proposers have been told. */
