@@ -42,7 +42,7 @@ public enum Caching {
     } catch (IOException | UnsupportedOperationException e) {
       LOG.atLevel(large ? Level.WARN : Level.DEBUG)
           .log(
-              "A build goes through the page cache, since {} cannot be read past it: {}",
+              "Bulk work goes through the page cache, since {} cannot be read past it: {}",
               sample,
               e.toString());
       return CACHED;

@@ -1,5 +1,6 @@
 package io.anabranch.net;
 
+import java.util.Optional;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +68,11 @@ public interface Transport {
    */
   default void sendBack(NodeId to, int group, Message message) {
     send(to, group, message);
+  }
+
+  /** Returns nothing if this node has no worker, or the network no sockets. */
+  default Optional<WorkerRoute> workerRoute(NodeId to) {
+    return Optional.empty();
   }
 
   /** Serves a record class to the given kinds of node. Any other kind is refused. */

@@ -47,6 +47,7 @@ record ShardService(
 
     Scheduler scheduler = node.scheduler();
     Storage storage = startStorage(node.config(), node.folder(), scheduler);
+    node.transport().delegateTo(storage.worker());
     Preloader.load("model", "protocol", "raft", "store", "shard", "branching");
     SharedMachine.connect(node);
     List<Integer> shards = Placement.shardsOn(node.config(), node.topology());

@@ -1,5 +1,6 @@
 package io.anabranch.store;
 
+import io.anabranch.base.Caching;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
@@ -177,26 +178,16 @@ public final class Storage implements AutoCloseable {
 
   static void verify(
       Path checkpoint, Set<String> verifiedFiles, Budget budget, Supplier<Priority> priority) {
+    long bytes = Folders.bytes(checkpoint);
     Checksums.verify(
         checkpoint,
         table -> {
           if (!verifiedFiles.contains(table.getFileName().toString())) {
             Duration wait = budget.spend(priority.get(), Cost.CHECK, table.toFile().length());
             Uninterruptibles.sleepUninterruptibly(wait);
-            verifyFile(table);
+            new FileCheck(table.toString(), bytes).runHere();
           }
         });
-  }
-
-  /**
-   * Does as much of {@link #verify} as one of a checkpoint's files allows by itself, at once.
-   * Blocks.
-   */
-  public static void verifyFile(Path file) {
-    if (file.toString().endsWith(".sst")) {
-      TableCheck.verify(file);
-      Checksums.verifyTable(file);
-    }
   }
 
   Tuning tuning() {

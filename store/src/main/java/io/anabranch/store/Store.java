@@ -143,7 +143,7 @@ public interface Store extends StoreReader, AutoCloseable {
     return openDonor(folder, Set.of());
   }
 
-  /** Does not read again the named files, which have passed {@link Storage#verifyFile}. */
+  /** Does not read again the named files, which have passed a {@link FileCheck}. */
   Donor openDonor(Path folder, Set<String> verifiedFiles);
 
   /** Another store's checkpoint. */

@@ -6,8 +6,11 @@ package io.anabranch.base.budget;
  * budget as a whole follows the harm.
  */
 public enum Cost {
-  /** Reading a file and sending it, or receiving it and syncing it. */
+  /** Moving bytes through the node, as when it receives a file and syncs it. */
   COPY(128 << 20),
+
+  /** Reading a file and sending it. Under half of this is the processor's (journal/copies.md). */
+  LEND(256 << 20),
 
   /** Reading stored bytes to check them. */
   CHECK(512 << 20),

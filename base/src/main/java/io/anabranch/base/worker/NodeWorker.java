@@ -27,7 +27,7 @@ public final class NodeWorker implements Worker {
   private <R> R run(
       Order order, boolean isShort, TaskContext.Progress progress, Function<TaskContext, R> work) {
     try (Places.Place place = places.queue(order::priority, isShort)) {
-      place.await(order::requireWanted);
+      place.await(order);
       return threads.run(order, progress, work);
     }
   }

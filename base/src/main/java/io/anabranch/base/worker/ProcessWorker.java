@@ -44,7 +44,7 @@ public final class ProcessWorker implements Worker {
     }
     try (Places.Place place = standIns.queue(order::priority, order.isShort())) {
       if (!order.isShort()) {
-        place.await(order::requireWanted);
+        place.await(order);
       }
       inNode.increment();
       return node.run(task, order, progress);
@@ -57,7 +57,7 @@ public final class ProcessWorker implements Worker {
       return Optional.empty();
     }
     try (Places.Place place = places.queue(order::priority, order.isShort())) {
-      place.await(order::requireWanted);
+      place.await(order);
       return supervisor
           .usable(false)
           .flatMap(process ->

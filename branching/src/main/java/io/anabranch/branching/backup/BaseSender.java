@@ -1,5 +1,6 @@
 package io.anabranch.branching.backup;
 
+import io.anabranch.store.FileCheck;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BaseFiles;
@@ -67,7 +68,7 @@ record BaseSender(ShardHost host, Path folder, BiFunction<Store, Path, Exported>
       for (FileManifest.Entry entry : FileManifest.of("base", copy).files()) {
         Path file = copy.resolve(entry.name());
         rest(Cost.CHECK, entry.bytes());
-        Storage.verifyFile(file);
+        new FileCheck(file.toString(), entry.bytes()).runHere();
         files.add(new BaseFiles.File(entry, pieces(file, save)));
       }
       var manifest = new BaseFiles(Wire.encode(Exported.class, exported), files);

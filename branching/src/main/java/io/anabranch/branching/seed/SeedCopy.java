@@ -1,5 +1,8 @@
 package io.anabranch.branching.seed;
 
+import io.anabranch.base.worker.WorkerTask;
+import java.util.function.Consumer;
+import io.anabranch.store.FileCheck;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Priority;
@@ -333,9 +336,18 @@ final class SeedCopy {
 
     @Override
     public void arrived(Path file) {
+      check(file, FileCheck::runHere);
+    }
+
+    @Override
+    public void streamed(Path file, Consumer<WorkerTask<?>> worker) {
+      check(file, worker);
+    }
+
+    private void check(Path file, Consumer<? super FileCheck> run) {
       String name = file.getFileName().toString();
       if (!verified.contains(name)) {
-        Storage.verifyFile(file);
+        run.accept(new FileCheck(file.toAbsolutePath().toString(), seed.checkpoint().manifest().totalBytes()));
         verified.add(name);
       }
       progress.touch();

@@ -1,5 +1,7 @@
 package io.anabranch.net.files;
 
+import io.anabranch.net.WorkerRoute;
+import java.util.Optional;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.CallException;
@@ -39,6 +41,15 @@ final class ChunkSource {
     this.scheduler = scheduler;
     this.group = group;
     this.sources = List.copyOf(sources);
+  }
+
+  int group() {
+    return group;
+  }
+
+  /** Returns the worker's way to the source that last answered. */
+  Optional<WorkerRoute> workerRoute() {
+    return transport.workerRoute(sources.get(current));
   }
 
   Pending ask(Chunks.Read read) {

@@ -1,5 +1,6 @@
 package io.anabranch.net.files;
 
+import io.anabranch.net.Done;
 import com.google.common.primitives.Ints;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.QuietDisk;
@@ -54,19 +55,31 @@ final class Chunks {
 
     /** Returns the checked piece, which is empty if the receiver holds it. */
     ByteBuffer pieceOf(Bytes answer) {
-      if (answer.equals(GONE)) {
+      return pieceOf(ByteBuffer.wrap(answer.array()));
+    }
+
+    ByteBuffer pieceOf(ByteBuffer answer) {
+      if (!answer.hasRemaining()) {
         throw new FileTransfer.SourceGoneException(id);
       }
-      if (held != null && answer.equals(Bytes.wrap(Ints.toByteArray(held)))) {
+      if (held != null && answer.limit() == Integer.BYTES && answer.getInt(0) == held) {
         return ByteBuffer.allocate(0);
       }
-      var whole = ByteBuffer.wrap(answer.array());
-      if (answer.length() != length + Integer.BYTES
-          || checksum(whole.slice(0, length)) != whole.getInt(length)) {
+      if (answer.limit() != length + Integer.BYTES
+          || checksum(answer.slice(0, length)) != answer.getInt(length)) {
         throw new CallException.OutcomeUnknown("a piece of " + file + " arrived damaged");
       }
-      return whole.slice(0, length);
+      return answer.slice(0, length);
     }
+  }
+
+  /** Writes a piece through the page cache, and syncs it. */
+  static Done write(FileChannel file, long offset, ByteBuffer piece) throws IOException {
+    while (piece.hasRemaining()) {
+      file.write(piece, offset + piece.position());
+    }
+    QuietDisk.sync(file);
+    return Done.DONE;
   }
 
   static ByteBuffer read(FileChannel file, long offset, int length) throws IOException {

@@ -1,5 +1,7 @@
 package io.anabranch.net.files;
 
+import io.anabranch.base.worker.WorkerTask;
+import java.util.function.Consumer;
 import java.nio.file.Path;
 
 /** Hears how a fetch goes, from several threads at once. */
@@ -9,8 +11,13 @@ public interface FetchListener {
   void holds(long bytes);
 
   /**
-   * Gets each file once it is whole, while it is still in the page cache and others are arriving.
+   * Gets each file once it is whole, while others are arriving.
    * It may block, and what it throws ends the fetch. A folder that was whole already gives none.
    */
   default void arrived(Path file) {}
+
+  /** Takes the place of {@link #arrived} for a file that the worker fetched, and can go on with. */
+  default void streamed(Path file, Consumer<WorkerTask<?>> worker) {
+    arrived(file);
+  }
 }

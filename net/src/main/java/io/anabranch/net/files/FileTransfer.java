@@ -90,7 +90,7 @@ public final class FileTransfer {
           int charged = Math.max(read.length(), LEAST_BYTES_CHARGED);
           return scheduler
               .budget()
-              .admit(read.priority(), Cost.COPY, charged)
+              .admit(read.priority(), Cost.LEND, charged)
               .thenCompose(_ -> answer(read, folders))
               .whenComplete((_, failure) -> {
                 places.release();

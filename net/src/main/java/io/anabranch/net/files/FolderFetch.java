@@ -1,5 +1,12 @@
 package io.anabranch.net.files;
 
+import java.util.concurrent.Semaphore;
+import io.anabranch.net.WorkerRoute;
+import java.util.function.LongConsumer;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.anabranch.base.Caching;
+import io.anabranch.base.worker.Order;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.QuietDisk;
@@ -30,10 +37,21 @@ import java.util.stream.IntStream;
  * resumed copy trusts the whole files and checks the others against the source, piece by piece.
  */
 final class FolderFetch {
+  private static final Logger LOG = LoggerFactory.getLogger(FolderFetch.class);
+
   /** While one file waits for the disk or is checked, the other uses the network. */
   private static final int PARALLEL_FILES = 2;
 
   private static final int PIECES_IN_FLIGHT = 4;
+
+  /** A smaller file would not repay the handshake of a connection of its own. */
+  private static final long LEAST_STREAMED_BYTES = 4 << 20;
+
+  /** Nor would a smaller folder repay the start of the worker's process. */
+  private static final long MOST_BYTES_OF_A_SHORT_COPY = 64 << 20;
+
+  /** Each stream holds a thread and a megabyte of buffers. */
+  private static final Semaphore STREAMS = new Semaphore(16);
 
   private interface DiskWork<T> {
     T run() throws IOException;
@@ -44,6 +62,7 @@ final class FolderFetch {
   private final FileManifest manifest;
   private final Path folder;
   private final Path partial;
+  private final Path label;
   private final Path pieces;
   private final Path whole;
   private final Supplier<Priority> priority;
@@ -68,6 +87,7 @@ final class FolderFetch {
     this.folder = folder;
     this.listener = listener;
     partial = FileTransfer.partial(folder);
+    label = partial.resolve("manifest");
     pieces = partial.resolve("pieces");
     whole = partial.resolve("whole");
     remaining = new ConcurrentLinkedQueue<>(manifest.files());
@@ -91,7 +111,6 @@ final class FolderFetch {
   }
 
   private Done prepare() throws IOException {
-    Path label = partial.resolve("manifest");
     byte[] expected = Wire.encode(FileManifest.class, manifest).array();
     if (!Files.exists(label) || !Arrays.equals(Files.readAllBytes(label), expected)) {
       Files.deleteIfExists(label);
@@ -116,11 +135,6 @@ final class FolderFetch {
     try {
       for (var file = remaining.poll(); file != null; file = remaining.poll()) {
         copy(file);
-        Path arrived = whole.resolve(file.name());
-        onDisk(() -> {
-          listener.arrived(arrived);
-          return Done.DONE;
-        });
       }
       return Done.DONE;
     } catch (IOException e) {
@@ -131,23 +145,104 @@ final class FolderFetch {
   }
 
   private void copy(FileManifest.Entry file) throws IOException {
+    Path draft = pieces.resolve(file.name());
     Path target = whole.resolve(file.name());
     if (Files.exists(target)) {
       listener.holds(bytesHeld.addAndGet(file.bytes()));
+    } else if (!Files.exists(draft) && copyInWorker(file, draft, target)) {
       return;
+    } else {
+      copyByCalls(file, draft);
+      keep(draft, target);
     }
+    onDisk(() -> {
+      listener.arrived(target);
+      return Done.DONE;
+    });
+  }
+
+  private void keep(Path draft, Path target) {
+    onDisk(() -> Files.move(draft, target));
+    Failpoints.reach("transfer.file-copied");
+  }
+
+  private void copyByCalls(FileManifest.Entry file, Path draft) throws IOException {
     requireWanted();
-    Path draft = pieces.resolve(file.name());
     try (var channel =
         FileChannel.open(
             draft, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
       fill(file, channel);
       onDisk(() -> {
         channel.truncate(file.bytes()).force(true);
-        return Files.move(draft, target);
+        return Done.DONE;
       });
     }
-    Failpoints.reach("transfer.file-copied");
+  }
+
+  /** A copy that nobody waits for is slow, and so costs the node little. */
+  private boolean copyInWorker(FileManifest.Entry file, Path draft, Path target) {
+    requireWanted();
+    WorkerRoute route = source.workerRoute().orElse(null);
+    if (route == null
+        || file.bytes() < LEAST_STREAMED_BYTES
+        || priority.get() != Priority.AWAITED
+        || !STREAMS.tryAcquire()) {
+      return false;
+    }
+    try {
+      if (!stream(route, file)) {
+        return false;
+      }
+      keep(draft, target);
+      return onDisk(() -> {
+        listener.streamed(target, task -> route.worker().run(task, new Terms()));
+        return true;
+      });
+    } finally {
+      STREAMS.release();
+    }
+  }
+
+  /** Has the worker fetch a file, and returns whether its draft is then whole and synced. */
+  private boolean stream(WorkerRoute route, FileManifest.Entry file) {
+    Caching caching = onDisk(() -> Caching.of(file.bytes(), label));
+    var task =
+        new FileStream(route.dial(), source.group(), manifest.id(), file, caching != Caching.CACHED);
+    var counted = new AtomicLong();
+    LongConsumer reach = bytes -> listener.holds(bytesHeld.addAndGet(bytes - counted.getAndSet(bytes)));
+    String failure = route.worker().run(task, new Terms(), (_, bytes) -> reach.accept(bytes)).failure();
+    reach.accept(failure == null ? file.bytes() : 0);
+    if (failure != null) {
+      LOG.info("The stream of {} from {} ended early: {}", file.name(), route.dial().to(), failure);
+    }
+    return failure == null;
+  }
+
+  private final class Terms implements Order {
+    @Override
+    public Path folder() {
+      return pieces;
+    }
+
+    @Override
+    public Priority priority() {
+      return priority.get();
+    }
+
+    @Override
+    public boolean isShort() {
+      return manifest.totalBytes() <= MOST_BYTES_OF_A_SHORT_COPY;
+    }
+
+    @Override
+    public boolean waitsForPeer() {
+      return true;
+    }
+
+    @Override
+    public void requireWanted() {
+      FolderFetch.this.requireWanted();
+    }
   }
 
   private void fill(FileManifest.Entry file, FileChannel channel) throws IOException {
@@ -175,7 +270,7 @@ final class FolderFetch {
       ByteBuffer piece = source.await(next);
       requireWanted();
       if (piece.hasRemaining()) {
-        onDisk(() -> write(channel, next.read().offset(), piece));
+        onDisk(() -> Chunks.write(channel, next.read().offset(), piece));
       }
       listener.holds(bytesHeld.addAndGet(next.read().length()));
       CompletableFuture<Void> paid =
@@ -191,17 +286,8 @@ final class FolderFetch {
    */
   private static int resume(FileChannel channel, long offset, int length) throws IOException {
     ByteBuffer piece = Chunks.read(channel, offset, length);
-    write(channel, offset, piece.duplicate());
+    Chunks.write(channel, offset, piece.duplicate());
     return Chunks.checksum(piece);
-  }
-
-  private static Done write(FileChannel channel, long offset, ByteBuffer buffer)
-      throws IOException {
-    while (buffer.hasRemaining()) {
-      channel.write(buffer, offset + buffer.position());
-    }
-    QuietDisk.sync(channel);
-    return Done.DONE;
   }
 
   private void requireWanted() {

@@ -19,6 +19,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 
 /** What both ends of a connection have in common. Each one opens with mutual TLS. */
 final class Connections {
+  static final String PROTOCOL = "TLSv1.3";
   static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(20);
 
   /** How often a caller pings an idle connection, which firewalls may forget after 4 minutes. */
@@ -28,7 +29,7 @@ final class Connections {
 
   static void open(
       Channel channel, SSLEngine engine, Executor cryptography, ChannelHandler handler) {
-    engine.setEnabledProtocols(new String[] {"TLSv1.3"});
+    engine.setEnabledProtocols(new String[] {PROTOCOL});
     var tls = new SslHandler(engine, cryptography);
     tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT.toMillis());
     channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(1 << 20, 4 << 20));

@@ -1,5 +1,7 @@
 package io.anabranch.net.tcp;
 
+import io.anabranch.base.Wire;
+import io.anabranch.base.Bytes;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.base.version.VersionRange;
 import io.anabranch.net.Lane;
@@ -54,6 +56,13 @@ record Endpoint(
 
   AddressBook.Entry address() {
     return addresses.find(credentials.identity().peer().id()).orElseThrow();
+  }
+
+  /** Returns this node's first words on a connection. */
+  Bytes hello(Lane lane) {
+    return Wire.encode(
+        Hello.class,
+        new Hello(layout, lane, address().host(), address().port(), addresses.replacementsAmong(fellows), gate.spoken()));
   }
 
   SSLEngine clientEngine() {

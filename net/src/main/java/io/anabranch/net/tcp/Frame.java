@@ -1,5 +1,10 @@
 package io.anabranch.net.tcp;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.DataInputStream;
 import io.anabranch.base.Bytes;
 import io.anabranch.net.Envelope;
 import io.anabranch.net.Mark;
@@ -63,6 +68,36 @@ record Frame(Kind kind, long id, int group, long tag, @Nullable Mark mark, Bytes
     return HEADER_BYTES + (mark == null ? 0 : MARK_BYTES) + body.length();
   }
 
+  private ByteBuf writeHead(ByteBuf out) {
+    out.writeInt(length())
+        .writeByte(kind.ordinal() | (mark == null ? 0 : MARKED))
+        .writeLong(id)
+        .writeInt(group)
+        .writeLong(tag);
+    return mark == null ? out : out.writeLong(mark.term()).writeLong(mark.index());
+  }
+
+  void writeTo(OutputStream out) throws IOException {
+    out.write(ByteBufUtil.getBytes(writeHead(Unpooled.buffer()).writeBytes(body.array())));
+    out.flush();
+  }
+
+  /** What a reader that blocks needs of a frame before it takes the body. */
+  record Head(Kind kind, long id, int bodyLength) {
+    static Head readFrom(DataInputStream in) throws IOException {
+      int length = in.readInt();
+      int first = in.readUnsignedByte();
+      long id = in.readLong();
+      int markBytes = (first & MARKED) == 0 ? 0 : MARK_BYTES;
+      in.skipNBytes((long) Integer.BYTES + Long.BYTES + markBytes);
+      int bodyLength = length - HEADER_BYTES - markBytes;
+      if ((first & ~MARKED) >= KINDS.size() || bodyLength < 0 || bodyLength > Transport.MAX_MESSAGE_BYTES) {
+        throw new IOException("a frame is unreadable");
+      }
+      return new Head(KINDS.get(first & ~MARKED), id, bodyLength);
+    }
+  }
+
   static final class Encoder extends MessageToByteEncoder<Frame> {
     Encoder() {
       super(Frame.class);
@@ -75,14 +110,7 @@ record Frame(Kind kind, long id, int group, long tag, @Nullable Mark mark, Bytes
 
     @Override
     protected void encode(ChannelHandlerContext context, Frame frame, ByteBuf out) {
-      out.writeInt(frame.length())
-          .writeByte(frame.kind.ordinal() | (frame.mark == null ? 0 : MARKED))
-          .writeLong(frame.id)
-          .writeInt(frame.group)
-          .writeLong(frame.tag);
-      if (frame.mark != null) {
-        out.writeLong(frame.mark.term()).writeLong(frame.mark.index());
-      }
+      frame.writeHead(out);
       out.writeBytes(frame.body.array());
     }
   }

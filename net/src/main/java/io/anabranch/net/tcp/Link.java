@@ -290,16 +290,8 @@ final class Link {
           return;
         }
         listener = found;
-        var hello =
-            new Hello(
-                endpoint.layout(),
-                lane,
-                endpoint.address().host(),
-                endpoint.address().port(),
-                endpoint.addresses().replacementsAmong(endpoint.fellows()),
-                endpoint.gate().spoken());
         context.writeAndFlush(
-            Frame.of(Frame.Kind.HELLO, Hello.GREETING, Wire.encode(Hello.class, hello)));
+            Frame.of(Frame.Kind.HELLO, Hello.GREETING, endpoint.hello(lane)));
       } catch (SSLPeerUnverifiedException e) {
         exceptionCaught(context, e);
       }

@@ -1,5 +1,8 @@
 package io.anabranch.net.tcp;
 
+import io.anabranch.net.WorkerRoute;
+import io.anabranch.base.worker.Worker;
+import java.util.Optional;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Scheduler;
@@ -48,6 +51,7 @@ import org.jspecify.annotations.Nullable;
 public final class TcpTransport extends ServingTransport implements AutoCloseable {
   private final Endpoint endpoint;
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
+  private volatile @Nullable Worker worker;
 
   public TcpTransport(
       Credentials credentials, AddressBook addresses, Topology topology, Scheduler scheduler) {
@@ -149,6 +153,21 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
    */
   public void keepConnected(NodeId to, Lane lane) {
     link(to, lane).keepConnected();
+  }
+
+  /** Lets a worker call peers in this node's name. */
+  public void delegateTo(Worker nodesWorker) {
+    worker = nodesWorker;
+  }
+
+  @Override
+  public Optional<WorkerRoute> workerRoute(NodeId to) {
+    Worker present = worker;
+    String credentials = endpoint.credentials().folder().toString();
+    return present == null
+        ? Optional.empty()
+        : endpoint.addresses().find(to).map(address ->
+            new WorkerRoute(present, new Dial(to, address, credentials, endpoint.hello(Lane.BULK))));
   }
 
   @Override

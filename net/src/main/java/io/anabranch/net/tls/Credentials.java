@@ -17,7 +17,7 @@ import javax.net.ssl.TrustManagerFactory;
  * @param tls presents the certificate, and trusts only the cluster's authority
  * @param authority that authority's public key
  */
-public record Credentials(Identity identity, SSLContext tls, Bytes authority) {
+public record Credentials(Identity identity, SSLContext tls, Bytes authority, Path folder) {
   public static final String AUTHORITY_FILE = "ca.pem";
   static final String CERTIFICATE_FILE = "node.pem";
   static final String KEY_FILE = "node.key";
@@ -40,7 +40,7 @@ public record Credentials(Identity identity, SSLContext tls, Bytes authority) {
       return new Credentials(
           Identity.of(certificate),
           context(keys.getKeyManagers(), authority),
-          Bytes.wrap(authority.getPublicKey().getEncoded()));
+          Bytes.wrap(authority.getPublicKey().getEncoded()), folder.toAbsolutePath());
     } catch (GeneralSecurityException e) {
       throw new IOException(
           "the credentials in " + folder + " are not valid: " + e.getMessage(), e);

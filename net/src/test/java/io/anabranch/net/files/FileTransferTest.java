@@ -103,7 +103,7 @@ class FileTransferTest {
 
   @Test
   void aBusyLenderHoldsItsPiecesBack() {
-    // Beside writes, a machine of one processor starts by granting half of it, or 64 MiB a second.
+    // Beside writes, a machine of one processor starts by granting half of it, or 128 MiB a second.
     Budget spent = Budget.start(scheduler, 1, () -> Unused.ALL_IDLE);
     spent.wrote(List.of(1L), true);
     while (spent.processorsGranted() == 1) {
@@ -124,9 +124,9 @@ class FileTransferTest {
         .serve(
             Set.of(NodeKind.BRANCH_SHARD), _ -> Optional.of(original), readErrors::incrementAndGet);
     long start = scheduler.nanos();
-    spent.spend(Priority.AWAITED, Cost.COPY, 80 << 20);
+    spent.spend(Priority.AWAITED, Cost.LEND, 180 << 20);
     fetch("a", lender);
-    // 20 MiB of its own, behind 80 of other work.
+    // 20 MiB of its own, behind 180 of other work.
     assertThat(Duration.ofNanos(scheduler.nanos() - start)).isGreaterThan(Duration.ofMillis(1400));
     assertCopied();
   }

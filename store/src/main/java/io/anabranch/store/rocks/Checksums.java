@@ -58,15 +58,4 @@ public final class Checksums {
       }
     });
   }
-
-  /** Has RocksDB check the blocks of one table. Blocks. */
-  public static void verifyTable(Path table) {
-    Failures.run(() -> {
-      try (var options = new Options();
-          var reader = new SstFileReader(options)) {
-        reader.open(table.toString());
-        reader.verifyChecksum();
-      }
-    });
-  }
 }

@@ -111,14 +111,9 @@ final class BlockFile implements AutoCloseable {
   /** Replaces the content of a buffer with a block. */
   void read(Format.Handle handle, Encoder into) {
     int size = handle.size();
-    expect(size);
-    int at = fetch(handle.offset(), size + Format.TRAILER_BYTES);
+    int at = check(handle);
     byte[] bytes = stored.array();
     byte compression = bytes[at + size];
-    if (Format.checksum(checksumKind, bytes, at, size)
-        != (int) Format.INT.get(bytes, at + size + 1)) {
-      throw damaged("has a wrong checksum at " + handle.offset());
-    }
     into.length(0);
     switch (compression) {
       case Format.UNCOMPRESSED -> into.bytes(bytes, at, size);
@@ -142,6 +137,18 @@ final class BlockFile implements AutoCloseable {
           StoreException.Kind.INPUT_OUTPUT, path + " has a block of " + bytes + " bytes", null);
     }
     LargeWork.expect(bytes);
+  }
+
+  /** Compares a block with its checksum, and returns where in {@link #stored} it starts. */
+  int check(Format.Handle handle) {
+    int size = handle.size();
+    expect(size);
+    int at = fetch(handle.offset(), size + Format.TRAILER_BYTES);
+    if (Format.checksum(checksumKind, stored.array(), at, size)
+        != (int) Format.INT.get(stored.array(), at + size + 1)) {
+      throw damaged("has a wrong checksum at " + handle.offset());
+    }
+    return at;
   }
 
   /** Makes {@link #stored} hold some bytes of the file, and returns where in it they start. */
