@@ -1,6 +1,5 @@
 package io.anabranch.net.tcp;
 
-import io.netty.channel.ChannelPromise;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -41,7 +40,6 @@ record Frame(Kind kind, long id, int group, long tag, @Nullable Mark mark, Bytes
   private static final int LENGTH_BYTES = Integer.BYTES;
   private static final int HEADER_BYTES = 1 + Long.BYTES + Integer.BYTES + Long.BYTES;
   private static final int MARK_BYTES = 2 * Long.BYTES;
-  private static final int LARGE_BODY_BYTES = 64 << 10;
   private static final int MARKED = 0x40;
   private static final List<Kind> KINDS = List.of(Kind.values());
 
@@ -103,17 +101,6 @@ record Frame(Kind kind, long id, int group, long tag, @Nullable Mark mark, Bytes
   static final class Encoder extends MessageToByteEncoder<Frame> {
     Encoder() {
       super(Frame.class);
-    }
-
-    /** A large body is not copied here, since TLS reads the heap faster than a direct buffer. */
-    @Override
-    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) throws Exception {
-      if (message instanceof Frame frame && frame.body.length() >= LARGE_BODY_BYTES) {
-        context.write(frame.writeHead(Unpooled.buffer()), context.voidPromise());
-        context.write(Unpooled.wrappedBuffer(frame.body.array()), promise);
-      } else {
-        super.write(context, message, promise);
-      }
     }
 
     @Override
