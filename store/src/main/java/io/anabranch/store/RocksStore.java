@@ -60,6 +60,7 @@ final class RocksStore implements Store, Ledger.Listener {
   private final AtomicLong donorCount = new AtomicLong();
   private final AtomicLong unflushedBytes = new AtomicLong();
   private final AtomicBoolean flushing = new AtomicBoolean();
+  private final AtomicLong unjoinedFlushes = new AtomicLong();
   private final AtomicBoolean closed = new AtomicBoolean();
   private volatile long freedLogBytes;
   private long sweptLogBytes;
@@ -82,6 +83,9 @@ final class RocksStore implements Store, Ledger.Listener {
         new Sweeper(rocks, ledger, builder, loop, storage.workers(), builds, this::flushGently);
     purger = new Purger(rocks, ledger, loop, storage.workers());
     mover = new Mover(rocks, ledger, loop, storage.workers(), this::requestSweep);
+    if (!storage.tuning().repeatable()) {
+      rocks.families().afterFlush(this::joinFlushedFiles);
+    }
     Set<String> needed = builder.neededFolders();
     Folders.list(builds).stream()
         .filter(build -> !needed.contains(build.getFileName().toString()))
@@ -157,6 +161,27 @@ final class RocksStore implements Store, Ledger.Listener {
             flushing.set(false);
             if (failure != null && !closed.get()) {
               LOG.error("Could not flush {}", folder, Futures.cause(failure));
+            }
+          });
+    }
+  }
+
+  private void joinFlushedFiles() {
+    if (unjoinedFlushes.getAndIncrement() == 0) {
+      storage
+          .workers()
+          .chores()
+          .submit(() -> {
+            rocks.families().joinFlushedFiles();
+            rocks.survey();
+            return true;
+          })
+          .whenComplete((_, failure) -> {
+            boolean flushedMeanwhile = unjoinedFlushes.getAndSet(0) > 1;
+            if (failure != null) {
+              rocks.failedInBackground(failure);
+            } else if (flushedMeanwhile) {
+              joinFlushedFiles();
             }
           });
     }

@@ -31,6 +31,11 @@ public final class Families {
   private final LiveCompactions compactions = new LiveCompactions();
   private final AtomicLong next;
 
+  /** Keeps a family from being dropped while its files are joined. */
+  private final Object joining = new Object();
+
+  private volatile Runnable flushed = () -> {};
+
   Families(Rocks rocks, Tuning tuning, Rocks.Use use, Map<Long, ColumnFamilyHandle> opened) {
     this.rocks = rocks;
     this.tuning = tuning;
@@ -179,7 +184,11 @@ public final class Families {
   }
 
   public void drop(long family) {
-    rocks.run(db -> compactions.excluding(rocks.throttle(), () -> dropNow(db, family)));
+    rocks.run(db -> {
+      synchronized (joining) {
+        compactions.excluding(rocks.throttle(), () -> dropNow(db, family));
+      }
+    });
   }
 
   private synchronized boolean dropNow(RocksDB db, long family) throws RocksDBException {
@@ -218,11 +227,35 @@ public final class Families {
             }));
   }
 
-  /** Keeps the number of open files in proportion to their bytes. Only for the sweeper. */
+  /** Keeps the number of open files in proportion to their bytes. */
   public void joinSmallFiles() {
-    if (!rocks.repeatable()) {
-      settled().forEach(family -> rocks.run(db -> SmallFiles.join(db, handle(family))));
+    joinInEach(SmallFiles::join);
+  }
+
+  /** Keeps small flushes from setting off large compactions. */
+  public void joinFlushedFiles() {
+    joinInEach(SmallFiles::joinFlushed);
+  }
+
+  private interface Join {
+    void run(RocksDB db, ColumnFamilyHandle family) throws RocksDBException;
+  }
+
+  private void joinInEach(Join join) {
+    for (long family : rocks.repeatable() ? Set.<Long>of() : settled()) {
+      rocks.run(db -> {
+        synchronized (joining) {
+          if (handles.containsKey(family)) {
+            join.run(db, handle(family));
+          }
+        }
+      });
     }
+  }
+
+  /** Sets what hears of each flush, on the flushing thread. */
+  public void afterFlush(Runnable listener) {
+    flushed = listener;
   }
 
   /** Makes all writes durable, in a hurry. It also hurries a gentle flush that is ahead of it. */
@@ -247,6 +280,7 @@ public final class Families {
    */
   synchronized void flushing(Failures.Action call) {
     Failures.run(call);
+    flushed.run();
   }
 
   void close() {

@@ -1,5 +1,6 @@
 package io.anabranch.store.rocks;
 
+import org.rocksdb.ColumnFamilyMetaData;
 import java.util.ArrayList;
 import java.util.List;
 import org.rocksdb.ColumnFamilyHandle;
@@ -22,7 +23,31 @@ final class SmallFiles {
   /** Bounds the work of one call, for a store that has gathered many. */
   private static final int LONGEST_RUN = 64;
 
+  /** With one more at the top level, RocksDB merges them all with the level below. */
+  private static final int MOST_FLUSHED_FILES = 3;
+
+  private static final long MOST_FLUSHED_BYTES = 8 << 20;
+
+  /** That merge is put off while it would rewrite so many times their bytes. */
+  private static final int TIMES_THEIR_BYTES = 10;
+
   private SmallFiles() {}
+
+  /**
+   * Joins the top level's files if they are small. Each seed, build and sweep flushes, so a few of
+   * them would have a whole table rewritten for a handful of rows. RocksDB avoids that itself only
+   * in a family of over 256 MB. Blocks.
+   */
+  static void joinFlushed(RocksDB db, ColumnFamilyHandle family) throws RocksDBException {
+    if (Integer.parseInt(db.getProperty(family, "rocksdb.num-files-at-level0")) < MOST_FLUSHED_FILES) {
+      return;
+    }
+    ColumnFamilyMetaData all = db.getColumnFamilyMetaData(family);
+    LevelMetaData top = all.levels().getFirst();
+    if (top.files().size() >= MOST_FLUSHED_FILES && top.size() <= Math.min(MOST_FLUSHED_BYTES, all.size() / TIMES_THEIR_BYTES)) {
+      compact(db, family, top.files().stream().map(SstFileMetaData::fileName).toList(), 0);
+    }
+  }
 
   /** Joins the first run of each level but the top one, which RocksDB keeps short. Blocks. */
   static void join(RocksDB db, ColumnFamilyHandle family) throws RocksDBException {

@@ -45,6 +45,24 @@ class GarbageTest {
     }
   }
 
+  @Test
+  void smallFlushesThatAreJoinedLeaveALargeFileAlone() {
+    try (var tuning = new Tuning(8 * MIB, 128 * MIB, false);
+        var rocks = new Rocks(folder, tuning, Rocks.Use.SERVE)) {
+      write(rocks, LIVE, 16 * ROWS_IN_A_MIB, 1);
+      rocks.families().flushGently();
+      Compactions.compact(rocks, Space.SHARED_FAMILY);
+      long before = tuning.throttle().limiter().getTotalBytesThrough();
+      for (int flush = 0; flush < 8; flush++) {
+        write(rocks, LIVE, 16 * ROWS_IN_A_MIB, 4 * ROWS_IN_A_MIB);
+        rocks.families().flushGently();
+        rocks.families().joinFlushedFiles();
+      }
+      Replica.until(() -> filesOnTop(rocks) < 4);
+      assertThat(tuning.throttle().limiter().getTotalBytesThrough() - before).isLessThan(8 * MIB);
+    }
+  }
+
   /** Flushes files that span the space, and are too large to be joined among themselves. */
   private static void startCompaction(Rocks rocks, Space space) {
     for (int file = 0; file < 4; file++) {
