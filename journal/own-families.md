@@ -33,3 +33,10 @@ One run each of the standard cycle: 8 million rows, two shards of one replica, 5
 | Processor-seconds of compactions after the swap: production; the branch node | 10.7; 10.8 | 1.9; 1.5 |
 | From the swap until settled, s | 29 | 9 |
 | Loading, which now includes two moves on each shard: rows/s; seconds of the shards' loops | 248,000; 28.4 | 276,000; 27.4 |
+
+## Small flushes
+
+RocksDB's log showed what was left. A family of under 256 MB has one level below the top, so every fourth flush rewrote all of it, for under a megabyte of new rows. A cycle makes about that many flushes.
+The store now joins three small files at the top among themselves. A smaller base level would do the same, but give every large table two more levels to write and search.
+
+RocksDB also rewrites a last-level file once the views that were open at its making have closed, which doubles such a compaction. We left that on, since it is what frees a range that was dropped under a view.

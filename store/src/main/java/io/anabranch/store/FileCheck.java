@@ -1,11 +1,12 @@
 package io.anabranch.store;
 
-import io.anabranch.base.worker.WorkerTask;
+import io.anabranch.base.Caching;
 import io.anabranch.base.worker.TaskContext;
+import io.anabranch.base.worker.WorkerTask;
 import io.anabranch.store.sst.TableCheck;
 import java.nio.file.Path;
 import java.util.function.IntConsumer;
-import io.anabranch.base.Caching;
+
 /**
  * Does as much of {@link Storage#verify} as one of a checkpoint's files allows by itself.
  *

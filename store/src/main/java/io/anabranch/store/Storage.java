@@ -1,6 +1,5 @@
 package io.anabranch.store;
 
-import io.anabranch.base.Caching;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
@@ -18,7 +17,6 @@ import io.anabranch.store.rocks.Checksums;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Tuning;
-import io.anabranch.store.sst.TableCheck;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;

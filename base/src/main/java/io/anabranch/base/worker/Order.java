@@ -14,7 +14,9 @@ public interface Order {
   /** Returns whether the whole job takes about a second. It then waits for no longer one. */
   boolean isShort();
 
-  /** Returns whether a peer sets the pace. Such tasks queue for nothing, so their owner limits them. */
+  /**
+   * Returns whether a peer sets the pace. Such tasks queue for nothing, so their owner limits them.
+   */
   default boolean waitsForPeer() {
     return false;
   }

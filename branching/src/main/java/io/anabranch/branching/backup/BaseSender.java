@@ -1,6 +1,5 @@
 package io.anabranch.branching.backup;
 
-import io.anabranch.store.FileCheck;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BaseFiles;
@@ -17,7 +16,7 @@ import io.anabranch.base.budget.Cost;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.net.files.FileManifest;
 import io.anabranch.shard.role.ShardHost;
-import io.anabranch.store.Storage;
+import io.anabranch.store.FileCheck;
 import io.anabranch.store.Store;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,11 +1,9 @@
 package io.anabranch.branching.seed;
 
-import io.anabranch.base.worker.WorkerTask;
-import java.util.function.Consumer;
-import io.anabranch.store.FileCheck;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.base.worker.WorkerTask;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.mirror.MirrorState;
 import io.anabranch.branching.support.Checkpoints;
@@ -17,7 +15,7 @@ import io.anabranch.net.files.FetchListener;
 import io.anabranch.net.files.FileTransfer;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.ShardHost;
-import io.anabranch.store.Storage;
+import io.anabranch.store.FileCheck;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreException;
 import java.nio.file.Path;
@@ -28,6 +26,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -347,7 +346,9 @@ final class SeedCopy {
     private void check(Path file, Consumer<? super FileCheck> run) {
       String name = file.getFileName().toString();
       if (!verified.contains(name)) {
-        run.accept(new FileCheck(file.toAbsolutePath().toString(), seed.checkpoint().manifest().totalBytes()));
+        run.accept(
+            new FileCheck(
+                file.toAbsolutePath().toString(), seed.checkpoint().manifest().totalBytes()));
         verified.add(name);
       }
       progress.touch();

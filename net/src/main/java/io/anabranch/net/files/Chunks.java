@@ -1,11 +1,11 @@
 package io.anabranch.net.files;
 
-import io.anabranch.net.Done;
 import com.google.common.primitives.Ints;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.QuietDisk;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.net.CallException;
+import io.anabranch.net.Done;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Request;
 import java.io.EOFException;

@@ -1,8 +1,8 @@
 package io.anabranch.net.files;
 
 import io.anabranch.base.worker.WorkerTask;
-import java.util.function.Consumer;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 
 /** Hears how a fetch goes, from several threads at once. */
 @FunctionalInterface
@@ -11,8 +11,8 @@ public interface FetchListener {
   void holds(long bytes);
 
   /**
-   * Gets each file once it is whole, while others are arriving.
-   * It may block, and what it throws ends the fetch. A folder that was whole already gives none.
+   * Gets each file once it is whole, while others are arriving. It may block, and what it throws
+   * ends the fetch. A folder that was whole already gives none.
    */
   default void arrived(Path file) {}
 

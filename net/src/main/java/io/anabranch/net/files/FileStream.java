@@ -1,27 +1,28 @@
 package io.anabranch.net.files;
 
-import io.anabranch.base.worker.WorkerTask;
-import io.anabranch.base.worker.TaskContext;
-import java.nio.file.StandardOpenOption;
+import io.anabranch.base.DirectFile;
 import io.anabranch.base.QuietDisk;
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
+import io.anabranch.base.worker.TaskContext;
+import io.anabranch.base.worker.WorkerTask;
+import io.anabranch.net.CallException;
+import io.anabranch.net.tcp.Dial;
 import io.anabranch.net.tcp.Line;
 import java.io.IOException;
-import java.util.HashMap;
-import java.nio.channels.FileChannel;
-import java.time.Duration;
-import io.anabranch.base.DirectFile;
-import io.anabranch.net.tcp.Dial;
-import io.anabranch.net.CallException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Fetches one large, awaited file on a connection of its own, through one reused array. It makes one try: a
- * failure leaves what has arrived, from which {@link FolderFetch} goes on by ordinary calls.
+ * Fetches one large, awaited file on a connection of its own, through one reused array. It makes
+ * one try: a failure leaves what has arrived, from which {@link FolderFetch} goes on by ordinary
+ * calls.
  */
-record FileStream(
-    Dial dial, int group, String id, FileManifest.Entry file, boolean pastCache)
+record FileStream(Dial dial, int group, String id, FileManifest.Entry file, boolean pastCache)
     implements WorkerTask<FileStream.Outcome> {
   /** Whole pages, and short of the size at which the lender's collector sets an array apart. */
   private static final int PIECE_BYTES = 62 * DirectFile.PAGE_BYTES;
@@ -42,7 +43,12 @@ record FileStream(
   public Outcome run(TaskContext context) {
     Path path = context.folder().resolve(file.name());
     try (Line line = Line.open(dial, PATIENCE);
-        var channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE);
+        var channel =
+            FileChannel.open(
+                path,
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.WRITE);
         DirectFile direct = pastCache ? DirectFile.open(path, StandardOpenOption.WRITE) : null) {
       receive(line, channel, direct, context);
       channel.force(true);
@@ -52,7 +58,8 @@ record FileStream(
     }
   }
 
-  private void receive(Line line, FileChannel channel, @Nullable DirectFile direct, TaskContext context)
+  private void receive(
+      Line line, FileChannel channel, @Nullable DirectFile direct, TaskContext context)
       throws IOException {
     var array = new byte[PIECE_BYTES + Integer.BYTES];
     Map<Long, Chunks.Read> inFlight = new HashMap<>();

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -55,14 +56,29 @@ public final class FileTransfer {
   /** A piece of any size costs the opening of its file. */
   private static final int LEAST_BYTES_CHARGED = 4 << 10;
 
+  /** A worker's first streams cost it seconds of compiling, which less would not repay. */
+  private static final long BYTES_WORTH_STREAMING = 512 << 20;
+
   private final Transport transport;
   private final Scheduler scheduler;
   private final int group;
+  private final AtomicLong bytesUntilStreams;
 
   /** When the last fetch or deletion of each folder will have left the disk alone. */
   private final Map<Path, CompletableFuture<Void>> lastTurns = new ConcurrentHashMap<>();
 
   public FileTransfer(Transport transport, Scheduler scheduler, Purpose purpose, int group) {
+    this(transport, scheduler, purpose, group, BYTES_WORTH_STREAMING);
+  }
+
+  /** Leaves large files to the node's worker once so many bytes have been ordered in all. */
+  public FileTransfer(
+      Transport transport,
+      Scheduler scheduler,
+      Purpose purpose,
+      int group,
+      long bytesWorthStreaming) {
+    bytesUntilStreams = new AtomicLong(bytesWorthStreaming);
     this.transport = transport;
     this.scheduler = scheduler;
     this.group = purpose.groupOffset + group;
@@ -125,7 +141,8 @@ public final class FileTransfer {
       Supplier<Priority> priority,
       FetchListener listener) {
     var result = new CompletableFuture<Void>();
-    var source = new ChunkSource(transport, scheduler, group, sources, result);
+    boolean streams = bytesUntilStreams.addAndGet(-manifest.totalBytes()) <= 0;
+    var source = new ChunkSource(transport, scheduler, group, sources, streams, result);
     var fetch = new FolderFetch(source, scheduler, manifest, folder, priority, listener, result);
     inTurn(folder, () -> scheduler.spawn("fetch", fetch::run))
         .whenComplete((_, failure) -> {

@@ -1,20 +1,15 @@
 package io.anabranch.net.files;
 
-import java.util.concurrent.Semaphore;
-import io.anabranch.net.WorkerRoute;
-import java.util.function.LongConsumer;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.anabranch.base.Caching;
-import io.anabranch.base.worker.Order;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Failpoints;
-import io.anabranch.base.QuietDisk;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.base.budget.Cost;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.base.worker.Order;
 import io.anabranch.net.Done;
+import io.anabranch.net.WorkerRoute;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -28,9 +23,13 @@ import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One copy of a folder. A file moves from {@code pieces} to {@code whole} once it is synced, so a
@@ -46,9 +45,6 @@ final class FolderFetch {
 
   /** A smaller file would not repay the handshake of a connection of its own. */
   private static final long LEAST_STREAMED_BYTES = 4 << 20;
-
-  /** Nor would a smaller folder repay the start of the worker's process. */
-  private static final long MOST_BYTES_OF_A_SHORT_COPY = 64 << 20;
 
   /** Each stream holds a thread and a megabyte of buffers. */
   private static final Semaphore STREAMS = new Semaphore(16);
@@ -207,10 +203,13 @@ final class FolderFetch {
   private boolean stream(WorkerRoute route, FileManifest.Entry file) {
     Caching caching = onDisk(() -> Caching.of(file.bytes(), label));
     var task =
-        new FileStream(route.dial(), source.group(), manifest.id(), file, caching != Caching.CACHED);
+        new FileStream(
+            route.dial(), source.group(), manifest.id(), file, caching != Caching.CACHED);
     var counted = new AtomicLong();
-    LongConsumer reach = bytes -> listener.holds(bytesHeld.addAndGet(bytes - counted.getAndSet(bytes)));
-    String failure = route.worker().run(task, new Terms(), (_, bytes) -> reach.accept(bytes)).failure();
+    LongConsumer reach =
+        bytes -> listener.holds(bytesHeld.addAndGet(bytes - counted.getAndSet(bytes)));
+    String failure =
+        route.worker().run(task, new Terms(), (_, bytes) -> reach.accept(bytes)).failure();
     reach.accept(failure == null ? file.bytes() : 0);
     if (failure != null) {
       LOG.info("The stream of {} from {} ended early: {}", file.name(), route.dial().to(), failure);
@@ -231,7 +230,7 @@ final class FolderFetch {
 
     @Override
     public boolean isShort() {
-      return manifest.totalBytes() <= MOST_BYTES_OF_A_SHORT_COPY;
+      return false;
     }
 
     @Override

@@ -1,7 +1,8 @@
 package io.anabranch.net.tcp;
 
-import io.anabranch.net.NodeId;
 import io.anabranch.base.Bytes;
+import io.anabranch.net.NodeId;
+
 /**
  * All that another process on a node's machine needs to call a peer in that node's name.
  *

@@ -1,7 +1,7 @@
 package io.anabranch.net.tcp;
 
-import io.anabranch.base.Wire;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.base.version.VersionRange;
 import io.anabranch.net.Lane;
@@ -62,7 +62,13 @@ record Endpoint(
   Bytes hello(Lane lane) {
     return Wire.encode(
         Hello.class,
-        new Hello(layout, lane, address().host(), address().port(), addresses.replacementsAmong(fellows), gate.spoken()));
+        new Hello(
+            layout,
+            lane,
+            address().host(),
+            address().port(),
+            addresses.replacementsAmong(fellows),
+            gate.spoken()));
   }
 
   SSLEngine clientEngine() {

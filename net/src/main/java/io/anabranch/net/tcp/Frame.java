@@ -1,19 +1,19 @@
 package io.anabranch.net.tcp;
 
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.DataInputStream;
 import io.anabranch.base.Bytes;
 import io.anabranch.net.Envelope;
 import io.anabranch.net.Mark;
 import io.anabranch.net.Reply;
 import io.anabranch.net.Transport;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.MessageToByteEncoder;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +91,9 @@ record Frame(Kind kind, long id, int group, long tag, @Nullable Mark mark, Bytes
       int markBytes = (first & MARKED) == 0 ? 0 : MARK_BYTES;
       in.skipNBytes((long) Integer.BYTES + Long.BYTES + markBytes);
       int bodyLength = length - HEADER_BYTES - markBytes;
-      if ((first & ~MARKED) >= KINDS.size() || bodyLength < 0 || bodyLength > Transport.MAX_MESSAGE_BYTES) {
+      if ((first & ~MARKED) >= KINDS.size()
+          || bodyLength < 0
+          || bodyLength > Transport.MAX_MESSAGE_BYTES) {
         throw new IOException("a frame is unreadable");
       }
       return new Head(KINDS.get(first & ~MARKED), id, bodyLength);

@@ -1,30 +1,28 @@
 package io.anabranch.net.tcp;
 
-import java.util.concurrent.TimeUnit;
-import java.util.Queue;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CompletableFuture;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.security.cert.X509Certificate;
-import io.anabranch.base.Wire;
-import java.nio.charset.StandardCharsets;
-import io.anabranch.net.Request;
-import java.nio.file.Path;
-import io.anabranch.net.tls.Identity;
-import java.io.IOException;
-import io.anabranch.net.Envelope;
-import java.time.Duration;
-import io.anabranch.net.tls.Credentials;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Wire;
+import io.anabranch.net.Envelope;
+import io.anabranch.net.Request;
+import io.anabranch.net.tls.Credentials;
+import io.anabranch.net.tls.Identity;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection for one thread, which blocks. The peer sees an ordinary caller on the bulk lane, but
@@ -37,7 +35,8 @@ public final class Line implements AutoCloseable {
   private static final int BUFFER_BYTES = 128 << 10;
 
   /** A handshake takes both ends as long as 20 MB, and far longer while their code is cold. */
-  private static final Executor AFTER_LINGERING = CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS);
+  private static final Executor AFTER_LINGERING =
+      CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS);
 
   /** One time for which a line was left open. */
   private record Spare(Line line, long sinceNanos) {}
@@ -57,9 +56,12 @@ public final class Line implements AutoCloseable {
     out = layer.getOutputStream();
   }
 
-  /** Connects, or takes a spare line. This, and each later read, fails if the peer is silent for so long. */
+  /**
+   * Connects, or takes a spare line. This, and each later read, fails if the peer is silent for so
+   * long.
+   */
   public static Line open(Dial dial, Duration patience) throws IOException {
-    for (Spare spare : SPARES) {
+    for (Spare spare : SPARES.toArray(Spare[]::new)) {
       if (spare.line().dial.equals(dial) && SPARES.remove(spare)) {
         return spare.line();
       }

@@ -290,8 +290,7 @@ final class Link {
           return;
         }
         listener = found;
-        context.writeAndFlush(
-            Frame.of(Frame.Kind.HELLO, Hello.GREETING, endpoint.hello(lane)));
+        context.writeAndFlush(Frame.of(Frame.Kind.HELLO, Hello.GREETING, endpoint.hello(lane)));
       } catch (SSLPeerUnverifiedException e) {
         exceptionCaught(context, e);
       }

@@ -1,14 +1,12 @@
 package io.anabranch.net.tcp;
 
-import io.anabranch.net.WorkerRoute;
-import io.anabranch.base.worker.Worker;
-import java.util.Optional;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.base.version.Release;
 import io.anabranch.base.version.VersionGate;
+import io.anabranch.base.worker.Worker;
 import io.anabranch.net.Call;
 import io.anabranch.net.Done;
 import io.anabranch.net.Envelope;
@@ -20,6 +18,7 @@ import io.anabranch.net.Request;
 import io.anabranch.net.ServingTransport;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Witness;
+import io.anabranch.net.WorkerRoute;
 import io.anabranch.net.tls.Credentials;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -35,6 +34,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -166,8 +166,12 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
     String credentials = endpoint.credentials().folder().toString();
     return present == null
         ? Optional.empty()
-        : endpoint.addresses().find(to).map(address ->
-            new WorkerRoute(present, new Dial(to, address, credentials, endpoint.hello(Lane.BULK))));
+        : endpoint
+            .addresses()
+            .find(to)
+            .map(address ->
+                new WorkerRoute(
+                    present, new Dial(to, address, credentials, endpoint.hello(Lane.BULK))));
   }
 
   @Override

@@ -40,7 +40,8 @@ public record Credentials(Identity identity, SSLContext tls, Bytes authority, Pa
       return new Credentials(
           Identity.of(certificate),
           context(keys.getKeyManagers(), authority),
-          Bytes.wrap(authority.getPublicKey().getEncoded()), folder.toAbsolutePath());
+          Bytes.wrap(authority.getPublicKey().getEncoded()),
+          folder.toAbsolutePath());
     } catch (GeneralSecurityException e) {
       throw new IOException(
           "the credentials in " + folder + " are not valid: " + e.getMessage(), e);

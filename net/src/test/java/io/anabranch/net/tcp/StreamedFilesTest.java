@@ -1,52 +1,53 @@
 package io.anabranch.net.tcp;
 
-import io.anabranch.base.worker.WorkerTask;
-import io.anabranch.base.worker.WorkerSetup;
-import io.anabranch.base.worker.Worker;
-import io.anabranch.base.version.VersionGate;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.anabranch.net.Topology;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import io.anabranch.base.SystemScheduler;
-import java.util.SplittableRandom;
-import java.util.Set;
-import java.net.ServerSocket;
-import io.anabranch.base.Scheduler;
-import io.anabranch.base.version.Release;
-import io.anabranch.base.worker.ProcessWorker;
-import io.anabranch.base.budget.Priority;
-import io.anabranch.net.Peer;
-import java.nio.file.Path;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Optional;
-import io.anabranch.base.worker.NodeWorker;
-import io.anabranch.net.NodeKind;
-import io.anabranch.net.NodeId;
-import java.util.Map;
-import java.util.function.LongConsumer;
-import java.util.List;
-import java.net.InetSocketAddress;
-import io.anabranch.net.tls.Identity;
-import java.io.IOException;
-import java.util.HashMap;
-import java.nio.file.Files;
-import io.anabranch.net.files.FileTransfer;
-import io.anabranch.net.files.FileManifest;
-import io.anabranch.net.files.FetchListener;
-import io.anabranch.net.tls.Credentials;
-import java.util.function.Consumer;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import io.anabranch.net.CallException;
-import java.util.function.BooleanSupplier;
-import io.anabranch.net.tls.Authority;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.AfterEach;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.SystemScheduler;
+import io.anabranch.base.budget.Priority;
+import io.anabranch.base.version.Release;
+import io.anabranch.base.version.VersionGate;
+import io.anabranch.base.worker.NodeWorker;
+import io.anabranch.base.worker.ProcessWorker;
+import io.anabranch.base.worker.Worker;
+import io.anabranch.base.worker.WorkerSetup;
+import io.anabranch.base.worker.WorkerTask;
+import io.anabranch.net.CallException;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Peer;
+import io.anabranch.net.Topology;
+import io.anabranch.net.files.FetchListener;
+import io.anabranch.net.files.FileManifest;
+import io.anabranch.net.files.FileTransfer;
+import io.anabranch.net.tls.Authority;
+import io.anabranch.net.tls.Credentials;
+import io.anabranch.net.tls.Identity;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node's worker fetches large files on connections of its own. */
 class StreamedFilesTest {
@@ -106,19 +107,24 @@ class StreamedFilesTest {
 
   @Test
   void aWorkerThatIsKilledInTheMiddleOfAFileCostsOnlyTime() throws IOException {
-    worker = new ProcessWorker(scheduler.budget(), inNode, new WorkerSetup(folder.resolve("worker"), 160 * MIB, 2));
-    write("a", 65 * MIB);
+    worker =
+        new ProcessWorker(
+            scheduler.budget(), inNode, new WorkerSetup(folder.resolve("worker"), 160 * MIB, 2));
+    write("a", 20 * MIB);
     var pieces = new AtomicInteger();
     var killed = new AtomicInteger();
     Set<ProcessHandle> others = ProcessHandle.current().children().collect(Collectors.toSet());
-    lend(FIRST, () -> {
-      if (pieces.incrementAndGet() == 40) {
-        ProcessHandle.current().children()
-            .filter(child -> !others.contains(child) && child.destroyForcibly())
-            .forEach(_ -> killed.incrementAndGet());
-      }
-      return true;
-    });
+    lend(
+        FIRST,
+        () -> {
+          if (pieces.incrementAndGet() == 40) {
+            ProcessHandle.current()
+                .children()
+                .filter(child -> !others.contains(child) && child.destroyForcibly())
+                .forEach(_ -> killed.incrementAndGet());
+          }
+          return true;
+        });
     fetch(NodeKind.BRANCH_SHARD, FIRST);
     assertThat(killed).hasValue(1);
   }
@@ -127,7 +133,8 @@ class StreamedFilesTest {
   void aWorkerHasOnlyItsNodesRights() throws IOException {
     write("a", 5 * MIB);
     lend(FIRST, () -> true);
-    assertThatThrownBy(() -> fetch(NodeKind.BRANCH_GATEWAY, FIRST)).isInstanceOf(CallException.Refused.class);
+    assertThatThrownBy(() -> fetch(NodeKind.BRANCH_GATEWAY, FIRST))
+        .isInstanceOf(CallException.Refused.class);
   }
 
   @Test
@@ -135,17 +142,19 @@ class StreamedFilesTest {
     write("a", 5 * MIB);
     lend(SECOND, () -> true);
     addresses.put(FIRST, addresses.get(SECOND));
-    assertThatThrownBy(() -> fetch(NodeKind.BRANCH_SHARD, FIRST)).isInstanceOf(CallException.NotDelivered.class);
+    assertThatThrownBy(() -> fetch(NodeKind.BRANCH_SHARD, FIRST))
+        .isInstanceOf(CallException.NotDelivered.class);
     assertThat(mostHeld).hasValue(0);
   }
 
   private void once(long bytes, Runnable fault) {
     var done = new AtomicBoolean();
-    onProgress = held -> {
-      if (held >= bytes && !done.getAndSet(true)) {
-        fault.run();
-      }
-    };
+    onProgress =
+        held -> {
+          if (held >= bytes && !done.getAndSet(true)) {
+            fault.run();
+          }
+        };
   }
 
   private void write(String name, int length) throws IOException {
@@ -156,7 +165,10 @@ class StreamedFilesTest {
 
   private void lend(NodeId id, BooleanSupplier held) throws IOException {
     new FileTransfer(start(id, NodeKind.PRODUCTION_SHARD), scheduler, FileTransfer.Purpose.SEED, 0)
-        .serve(Set.of(NodeKind.BRANCH_SHARD), _ -> Optional.of(original).filter(_ -> held.getAsBoolean()), () -> {});
+        .serve(
+            Set.of(NodeKind.BRANCH_SHARD),
+            _ -> Optional.of(original).filter(_ -> held.getAsBoolean()),
+            () -> {});
   }
 
   /** Fetches the folder, and checks the copy. */
@@ -164,35 +176,45 @@ class StreamedFilesTest {
     TcpTransport receiver = start(new NodeId("receiver"), as);
     receiver.delegateTo(worker);
     var manifest = FileManifest.of("id", original);
-    var listener = new FetchListener() {
-      @Override
-      public void holds(long bytes) {
-        mostHeld.accumulateAndGet(bytes, Math::max);
-        onProgress.accept(bytes);
-      }
+    var listener =
+        new FetchListener() {
+          @Override
+          public void holds(long bytes) {
+            mostHeld.accumulateAndGet(bytes, Math::max);
+            onProgress.accept(bytes);
+          }
 
-      @Override
-      public void streamed(Path file, Consumer<WorkerTask<?>> itsWorker) {
-        streamed.add(file.getFileName().toString());
-      }
-    };
+          @Override
+          public void streamed(Path file, Consumer<WorkerTask<?>> itsWorker) {
+            streamed.add(file.getFileName().toString());
+          }
+        };
     Path copy = folder.resolve("copy");
-    scheduler.await(new FileTransfer(receiver, scheduler, FileTransfer.Purpose.SEED, 0)
-        .fetch(List.of(lenders), manifest, copy, () -> Priority.AWAITED, listener));
+    scheduler.await(
+        new FileTransfer(receiver, scheduler, FileTransfer.Purpose.SEED, 0, 0)
+            .fetch(List.of(lenders), manifest, copy, () -> Priority.AWAITED, listener));
     for (FileManifest.Entry file : manifest.files()) {
-      assertThat(Files.mismatch(copy.resolve(file.name()), original.resolve(file.name()))).isEqualTo(-1);
+      assertThat(Files.mismatch(copy.resolve(file.name()), original.resolve(file.name())))
+          .isEqualTo(-1);
     }
     assertThat(mostHeld).hasValue(manifest.totalBytes());
   }
 
   private TcpTransport start(NodeId id, NodeKind kind) throws IOException {
     Path own = folder.resolve(id.name());
-    Authority.open(folder.resolve("authority")).issue(new Identity(new Peer(id, kind), 1), List.of("127.0.0.1"), own);
+    Authority.open(folder.resolve("authority"))
+        .issue(new Identity(new Peer(id, kind), 1), List.of("127.0.0.1"), own);
     try (var probe = new ServerSocket(0)) {
       addresses.put(id, new AddressBook.Entry("127.0.0.1", probe.getLocalPort(), 1));
     }
-    var transport = new TcpTransport(Credentials.read(own), new AddressBook(addresses, _ -> {}),
-        new Topology(List.of(), List.of(), List.of(FIRST)), scheduler, VersionGate.unsaved(Release.VERSIONS), encrypt);
+    var transport =
+        new TcpTransport(
+            Credentials.read(own),
+            new AddressBook(addresses, _ -> {}),
+            new Topology(List.of(), List.of(), List.of(FIRST)),
+            scheduler,
+            VersionGate.unsaved(Release.VERSIONS),
+            encrypt);
     started.put(id, transport);
     transport.listen(new InetSocketAddress("127.0.0.1", addresses.get(id).port()));
     return transport;

@@ -36,7 +36,7 @@ record CheckTask(String folder, Caching caching, Product product) implements Wor
     Map<Output, Tally> found = new HashMap<>();
     product.tallies().keySet().forEach(output -> found.put(output, Tally.ZERO));
     for (SortedFile file : product.files()) {
-      TableCheck.verify(Path.of(folder, file.name()));
+      TableCheck.verifyUnscanned(Path.of(folder, file.name()));
       found.merge(file.output(), read(file, context), Tally::plus);
     }
     return found.equals(product.tallies());

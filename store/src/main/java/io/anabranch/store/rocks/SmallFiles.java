@@ -1,9 +1,9 @@
 package io.anabranch.store.rocks;
 
-import org.rocksdb.ColumnFamilyMetaData;
 import java.util.ArrayList;
 import java.util.List;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyMetaData;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.LevelMetaData;
@@ -39,12 +39,14 @@ final class SmallFiles {
    * in a family of over 256 MB. Blocks.
    */
   static void joinFlushed(RocksDB db, ColumnFamilyHandle family) throws RocksDBException {
-    if (Integer.parseInt(db.getProperty(family, "rocksdb.num-files-at-level0")) < MOST_FLUSHED_FILES) {
+    if (Integer.parseInt(db.getProperty(family, "rocksdb.num-files-at-level0"))
+        < MOST_FLUSHED_FILES) {
       return;
     }
     ColumnFamilyMetaData all = db.getColumnFamilyMetaData(family);
     LevelMetaData top = all.levels().getFirst();
-    if (top.files().size() >= MOST_FLUSHED_FILES && top.size() <= Math.min(MOST_FLUSHED_BYTES, all.size() / TIMES_THEIR_BYTES)) {
+    if (top.files().size() >= MOST_FLUSHED_FILES
+        && top.size() <= Math.min(MOST_FLUSHED_BYTES, all.size() / TIMES_THEIR_BYTES)) {
       compact(db, family, top.files().stream().map(SstFileMetaData::fileName).toList(), 0);
     }
   }

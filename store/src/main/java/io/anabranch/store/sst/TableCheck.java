@@ -1,8 +1,9 @@
 package io.anabranch.store.sst;
 
+import io.anabranch.base.Caching;
 import java.nio.file.Path;
 import java.util.function.IntConsumer;
-import io.anabranch.base.Caching;
+
 /**
  * Checks a table's footer and every block, and decompresses only its indexes. RocksDB's own check
  * skips the filter, and does not call a bad footer damaged.
@@ -18,24 +19,30 @@ public final class TableCheck {
       BlockFile.Contents contents = indexes.contents();
       data.contents();
       var blocks = new BlockReader();
-      for (var partitions = new BlockReader().load(indexes, contents.index()); partitions.hasNext(); ) {
+      for (var partitions = new BlockReader().load(indexes, contents.index());
+          partitions.hasNext(); ) {
         for (blocks.load(indexes, partitions.nextHandle()); blocks.hasNext(); ) {
-          check(data, blocks.nextHandle(), checked);
+          Format.Handle block = blocks.nextHandle();
+          data.check(block);
+          checked.accept(block.size());
         }
       }
+    }
+    verifyUnscanned(table);
+  }
+
+  /** Checks the blocks that a scan of all entries may leave out. Blocks. */
+  public static void verifyUnscanned(Path table) {
+    try (var file = new BlockFile(table, Caching.CACHED)) {
+      BlockFile.Contents contents = file.contents();
       if (contents.filter() != null) {
-        for (blocks.load(indexes, contents.filter()); blocks.hasNext(); ) {
-          check(indexes, blocks.nextHandle(), checked);
+        for (var blocks = new BlockReader().load(file, contents.filter()); blocks.hasNext(); ) {
+          file.check(blocks.nextHandle());
         }
       }
       if (contents.deletedRanges() != null) {
-        check(indexes, contents.deletedRanges(), checked);
+        file.check(contents.deletedRanges());
       }
     }
-  }
-
-  private static void check(BlockFile file, Format.Handle block, IntConsumer checked) {
-    file.check(block);
-    checked.accept(block.size());
   }
 }
