@@ -43,7 +43,7 @@ final class Supervisor implements AutoCloseable {
       return Optional.empty();
     }
     if (process == null && worthStarting) {
-      process = WorkerProcess.start(setup);
+      process = WorkerProcess.start(setup, WorkerProcess.IDLE_LAUNCHER);
     }
     return Optional.ofNullable(process);
   }

@@ -40,7 +40,7 @@ final class WorkerProcess implements AutoCloseable {
    * These make it die with the thread that starts it, and put all of its threads in the idle class.
    * Being nice as well only has the kernel count its time apart.
    */
-  private static final List<String> LAUNCHER =
+  static final List<String> IDLE_LAUNCHER =
       List.of("setpriv", "--pdeathsig", "KILL", "nice", "-n", "19", "chrt", "--idle", "0");
 
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
@@ -60,9 +60,9 @@ final class WorkerProcess implements AutoCloseable {
     this.setup = setup;
   }
 
-  static WorkerProcess start(WorkerSetup setup) {
+  static WorkerProcess start(WorkerSetup setup, List<String> launcher) {
     var worker = new WorkerProcess(setup);
-    Thread.ofPlatform().daemon().name("worker-replies").start(worker::live);
+    Thread.ofPlatform().daemon().name("worker-replies").start(() -> worker.live(launcher));
     return worker;
   }
 
@@ -154,9 +154,9 @@ final class WorkerProcess implements AutoCloseable {
     }
   }
 
-  private void live() {
+  private void live(List<String> launcher) {
     try {
-      Process process = launch();
+      Process process = launch(launcher);
       ended.thenRun(process.toHandle()::destroyForcibly);
       LOG.info("Started the worker, as process {}", process.pid());
       try (var in = process.getInputStream()) {
@@ -176,8 +176,8 @@ final class WorkerProcess implements AutoCloseable {
     }
   }
 
-  private Process launch() throws IOException {
-    var command = new ArrayList<>(LAUNCHER);
+  private Process launch(List<String> launcher) throws IOException {
+    var command = new ArrayList<>(launcher);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(setup.javaOptions());
     command.add(WorkerMain.class.getName());

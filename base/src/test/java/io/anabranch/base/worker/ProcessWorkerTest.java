@@ -16,8 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -92,17 +95,35 @@ class ProcessWorkerTest {
     scheduler.shutDown();
   }
 
-  /** It waits for the process however busy the machine is, which a node does not. */
   @Test
-  void theProcessIsIdleAndHandsOverOnlyWhatIsFinishedAndWanted() throws IOException {
-    try (var process = WorkerProcess.start(setup())) {
+  void theProcessIsOfTheIdleClass() throws IOException {
+    Set<ProcessHandle> earlier = ProcessHandle.current().children().collect(Collectors.toSet());
+    try (Worker worker = worker()) {
+      assertThat(worker.claimWarmUp()).isTrue();
+      Optional<ProcessHandle> child = Optional.empty();
+      while (child.flatMap(it -> it.info().command()).filter(it -> it.endsWith("java")).isEmpty()) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(50));
+        child =
+            ProcessHandle.current()
+                .children()
+                .filter(it ->
+                    !earlier.contains(it)
+                        && it.info().commandLine().orElse("").endsWith("WorkerMain"))
+                .findAny();
+      }
+      String stat = Files.readString(Path.of("/proc/" + child.orElseThrow().pid() + "/stat"));
+      assertThat(Splitter.on(' ').splitToList(stat).get(40)).as("SCHED_IDLE").isEqualTo("5");
+    }
+  }
+
+  /** This process has normal priority, since on a full machine an idle one would never answer. */
+  @Test
+  void theProcessHandsOverOnlyWhatIsFinishedAndWanted() {
+    try (var process = WorkerProcess.start(setup(), List.of())) {
       var abandoned = process.run(held(), order, this::heard, () -> !firstRunner.isDone());
       long pid = firstRunner.join();
       assertThat(abandoned).isEmpty();
       assertThat(folder).isEmptyDirectory();
-      List<String> stat =
-          Splitter.on(' ').splitToList(Files.readString(Path.of("/proc/" + pid + "/stat")));
-      assertThat(stat.get(40)).as("the policy is SCHED_IDLE").isEqualTo("5");
 
       assertThat(process.run(free(false), order, this::heard, () -> true)).contains(pid);
       assertThat(folder.resolve("made")).hasContent("" + pid);
