@@ -130,9 +130,10 @@ final class RowWork {
     }
   }
 
-  /** Counts rows that were inserted in another way. */
-  void inserted(int rows) {
-    count += rows;
+  /** Takes note of rows that were inserted in bulk. */
+  void inserted(List<Bytes> rows) {
+    count += rows.size();
+    transaction.duties().loaded(transaction.step(), rules.links(), rules.table().id(), rows);
   }
 
   TableAccess table() {
