@@ -199,10 +199,7 @@ final class KeyWork implements AutoCloseable {
   }
 
   private void findParent(Link link, Duty duty) {
-    Bytes value =
-        duty instanceof Duty.Wanted wanted
-            ? link.wantedBy(tables.access(link.child()).current(wanted.row()))
-            : ((Duty.Loaded) duty).value();
+    Bytes value = link.wantedBy(tables.access(link.child()).current(duty.row()));
     if (value == null || tables.lockParent(link, value)) {
       duties.pop();
     } else if (duty.equals(secondTry)) {

@@ -130,10 +130,9 @@ final class RowWork {
     }
   }
 
-  /** Takes note of rows that were inserted in bulk. */
-  void inserted(List<Bytes> rows) {
-    count += rows.size();
-    transaction.duties().loaded(transaction.step(), rules.links(), rules.table().id(), rows);
+  /** Counts rows that were inserted in another way. */
+  void inserted(int rows) {
+    count += rows;
   }
 
   TableAccess table() {

@@ -158,7 +158,7 @@ final class RunningStatement extends RunningStep {
       }
       if (compiled.plan().onlyInserts()
           && toPresentSchema == null
-          && compiled.rules().links().areGivenByInsertsInto(table)) {
+          && compiled.rules().table().foreignKeys().isEmpty()) {
         load = new Load(term, transactions, transaction, access, this::isOver);
       }
       newRows = arguments.rows();
@@ -256,7 +256,7 @@ final class RunningStatement extends RunningStep {
   }
 
   private void loaded(int rows) {
-    Objects.requireNonNull(work).inserted(newRows.subList(next, next + rows));
+    Objects.requireNonNull(work).inserted(rows);
     declined = rows == 0;
     next += rows;
     goOn();

@@ -4,7 +4,6 @@ import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Reference;
-import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.sql.Deferral;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,7 +11,6 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -107,19 +105,6 @@ public final class Duties {
     }
   }
 
-  /** Adds the duties of new rows that were staged in bulk, one for each value. */
-  public void loaded(int step, Links links, TableId table, List<Bytes> rows) {
-    for (Link link : links.all()) {
-      if (link.child().equals(table)) {
-        rows.stream()
-            .map(link::wantedBy)
-            .filter(Objects::nonNull)
-            .distinct()
-            .forEach(value -> add(new Duty.Loaded(step, link.reference(), value)));
-      }
-    }
-  }
-
   public void add(Duty duty) {
     queue.add(counted(duty));
   }
@@ -149,8 +134,7 @@ public final class Duties {
       return;
     }
     Waiting others = waitingOf(duty.reference());
-    // A later step may change the rows that wanted a loaded value.
-    if (others.listed.size() < MOST_WAITING && !(duty instanceof Duty.Loaded)) {
+    if (others.listed.size() < MOST_WAITING) {
       others.listed.add(counted(duty));
     } else {
       others.unlisted = true;
@@ -259,10 +243,7 @@ public final class Duties {
 
   private static long heapOf(Duty duty) {
     return OVERHEAD_BYTES
-        + switch (duty) {
-          case Duty.Wanted wanted -> wanted.row().length();
-          case Duty.Loaded loaded -> loaded.value().length();
-          case Duty.Vacated vacated -> vacated.row().length() + 3L * vacated.value().length();
-        };
+        + duty.row().length()
+        + (duty instanceof Duty.Vacated vacated ? 3L * vacated.value().length() : 0);
   }
 }

@@ -14,6 +14,9 @@ public sealed interface Duty {
   /** Returns the key as it was then. */
   Reference reference();
 
+  /** Returns the primary key of the row that was written. */
+  Bytes row();
+
   default ForeignKey key() {
     return reference().key();
   }
@@ -30,9 +33,6 @@ public sealed interface Duty {
 
   /** The child that has this primary key by then must have a parent. */
   record Wanted(int step, Reference reference, Bytes row) implements Duty {}
-
-  /** Some rows that the running step has staged in bulk want this value. */
-  record Loaded(int step, Reference reference, Bytes value) implements Duty {}
 
   /**
    * A parent has given up a value, and its children are subject to an action.

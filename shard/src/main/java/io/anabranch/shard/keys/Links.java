@@ -31,18 +31,6 @@ public record Links(List<Link> all, boolean actsOnItself) {
     return all.stream().filter(link -> link.key().id() == key).findFirst();
   }
 
-  /**
-   * Returns whether a table's new rows arrive with the values that they want, and none is
-   * generated.
-   */
-  public boolean areGivenByInsertsInto(TableId table) {
-    return all.isEmpty()
-        || all.stream()
-            .filter(link -> link.child().equals(table))
-            .flatMap(link -> link.reference().childColumns().stream())
-            .allMatch(column -> column.generated() == null);
-  }
-
   /** Returns whether an update leaves a row with the parents that it had. */
   public boolean keepsParents(RowChange change) {
     for (Link link : all) {
