@@ -36,6 +36,24 @@ Deferred checks may wait for locks, so they are a step of their own before any s
 A suspect is a child's key or a vacated value, and is judged off the loop once its commit is applied. Because any later change makes a new suspect, the reading needs no single snapshot,
 and may remember the parents that it has seen. Only in the moments of an attempt are commits judged before they are logged.
 
+## Costs
+
+Two shards of one replica on a node of 1500MB, on eight cores of an overloaded machine, so only the ratios mean much. The child has 1 million rows and an index, and the parent 300,000.
+
+| | seconds |
+| --- | --- |
+| `merge apply` of an index, in turn with the next line | 1.6, 0.8, 0.8 |
+| of a key | 1.2, 0.7, 1.0 |
+| of a key, while each new value was looked up alone; the index took 1.2 then | 2.8 |
+| `COPY` without a key, and with one | 7.7 and 16.5; 4.6 and 17.7 |
+| `COPY` of half as many rows with a key, row by row | 8.6, 8.7, 8.7 |
+| The same, staged a piece at a time with one check for each value | 7.3, 8.3, 7.0 |
+
+The reading now sorts a slice's values, and walks along the parents while they lie close together.
+Staging in bulk was taken out again (commit "Stage the rows of a table with foreign keys in bulk"). Presumably the parents' locks cost most, since they must be staged between the pieces.
+
+On a branch with the placement `single`, 485 of the 491 keys of Lago's `db/structure.sql` were created, in the 181 of its 185 tables that load, and merged.
+
 ## Wrong guesses
 
 - That holding a parent's lock means that all its children are in the index. A commit passes its rows on when it is proposed, so one that updates a parent and inserts a child frees the parent early.
@@ -43,7 +61,7 @@ and may remember the parents that it has seen. Only in the moments of an attempt
 - That a search for children could take a new snapshot for each slice. An update of an index's later column, or of the primary key, moves a child behind the cursor.
 - That only transactions on altered tables meet a new key. The parent is not altered.
 - That a large transaction could leave every search for children to a scan off the loop. Cascading updates cannot share one, and 15,000 of them took 34 s.
-  A few staged entries are now read on the loop too.
+  A few staged entries are now read on the loop too, and it takes 2.3 s.
 
 ## Orphans on a branch
 

@@ -304,6 +304,11 @@ class ForeignKeysTest {
         "DELETE FROM @_c WHERE p < 20000; UPDATE @_p SET id = -id",
         "23503",
         "(k, id)=(9, 20000)");
+    t.fails(
+        PRODUCTION,
+        "SET CONSTRAINTS ALL IMMEDIATE; INSERT INTO @_c SELECT 9, -g, g / 2 FROM generate_series(2, 40002) g ORDER BY abs(g - 35000) DESC; SELECT 1 / 0",
+        "23503",
+        "(k, p)=(9, 20001)");
     t.run(PRODUCTION, "DELETE FROM @_p WHERE id <> 77");
     assertThat(t.read(PRODUCTION, "SELECT id FROM @_c ORDER BY 1")).containsExactly("154", "155");
   }
