@@ -60,6 +60,7 @@ On a branch with the placement `single`, 485 of the 491 keys of Lago's `db/struc
   The search now waits for such a commit. The attempt's check had the same hole, since it listed nothing for a child whose parent the same commit wrote.
 - That a search for children could take a new snapshot for each slice. An update of an index's later column, or of the primary key, moves a child behind the cursor.
 - That only transactions on altered tables meet a new key. The parent is not altered.
+- That a deferred key defers the check after `SET DEFAULT`. PostgreSQL makes it at once if the default is the value that went. Random writes found that, in the 11th seed.
 - That a large transaction could leave every search for children to a scan off the loop. Cascading updates cannot share one, and 15,000 of them took 34 s.
   A few staged entries are now read on the loop too, and it takes 2.3 s.
 

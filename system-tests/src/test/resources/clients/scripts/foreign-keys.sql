@@ -94,6 +94,13 @@ SET CONSTRAINTS ALL IMMEDIATE;
 ROLLBACK TO s;
 INSERT INTO toys VALUES (4, 'bone');
 COMMIT;
+CREATE TABLE bowls (pet int DEFAULT 3 REFERENCES pets ON DELETE SET DEFAULT INITIALLY DEFERRED);
+INSERT INTO bowls VALUES (3);
+BEGIN;
+DELETE FROM pets WHERE id = 3;
+ROLLBACK;
+DELETE FROM bowls;
+DROP TABLE bowls;
 
 -- A statement is checked at its end, however it is carried out.
 WITH gone AS (DELETE FROM owners WHERE id = 4) SELECT 1;

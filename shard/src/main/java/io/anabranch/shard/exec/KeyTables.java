@@ -112,13 +112,11 @@ final class KeyTables {
               .formatted(link.key().name(), rules.table().name()),
           "Insert the new parent, update its children, and then delete the old one.");
     }
-    children.update(key, row, after);
-    if (duty.value().equals(link.wantedBy(after))) {
-      // Its default is the very value that has gone.
-      transaction
-          .duties()
-          .add(new Duty.Wanted(transaction.step(), link.reference(), rules.key(after)));
+    if (duty.value().equals(link.wantedBy(after)) && !lockParent(link, duty.value())) {
+      // Its default is the very value that has gone. PostgreSQL does not defer that either.
+      throw link.stillReferenced(duty.value());
     }
+    children.update(key, row, after);
   }
 
   private Bytes assign(TableRules rules, ForeignKey key, Duty.Vacated duty, Bytes row) {

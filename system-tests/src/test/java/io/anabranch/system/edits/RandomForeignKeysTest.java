@@ -60,6 +60,9 @@ class RandomForeignKeysTest {
           transaction(ours, theirs, mode.equals("large"));
         }
       }
+      if (mode.equals("branch")) {
+        t.control.drop(t.name + "_b");
+      }
     }
   }
 
