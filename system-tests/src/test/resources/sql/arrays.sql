@@ -67,3 +67,7 @@ SELECT * FROM paths ORDER BY path
 SELECT * FROM paths WHERE path = '{1}'
 WITH RECURSIVE walk (n, seen) AS (SELECT 1, ARRAY[1] UNION ALL SELECT n * 2 % 7, seen || n * 2 % 7 FROM walk WHERE n * 2 % 7 <> ALL (seen)) SELECT * FROM walk
 SELECT ARRAY[1.0] = ARRAY[1.00], ARRAY[10] > ARRAY[9], ARRAY[1, 2] || 3
+-- Tools read a default by its cast.
+CREATE TABLE defaulted (id int PRIMARY KEY DEFAULT 1, a varchar(5)[] DEFAULT '{}', b text DEFAULT 'it''s', c varchar(3) DEFAULT 'x', d jsonb DEFAULT '{}', e date DEFAULT '2024-01-02', f bool DEFAULT true, g char(2) DEFAULT 'ab')
+SELECT column_name::text, column_default::text FROM information_schema.columns WHERE table_name = 'defaulted'
+SELECT ARRAY['a'] COLLATE "C"

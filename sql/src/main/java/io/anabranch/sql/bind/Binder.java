@@ -204,7 +204,7 @@ public final class Binder {
       case Term.Collate collate -> {
         Term.Collate.requireByteOrder(collate.collation());
         Expr value = bindOpen(collate.value());
-        if (!value.type().isText() && !value.type().equals(Type.UNKNOWN)) {
+        if (!value.type().scalar().isText() && !value.type().equals(Type.UNKNOWN)) {
           throw new SqlException(
               SqlState.DATATYPE_MISMATCH,
               "collations are not supported by type " + value.type().unlimited());
