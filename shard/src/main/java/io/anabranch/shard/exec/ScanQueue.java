@@ -32,7 +32,7 @@ import java.util.function.Supplier;
 public final class ScanQueue {
   private static final int MAX_OPEN_PER_DATABASE = 2048;
   private static final int RUNNING_PER_DATABASE =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
   /** What a slice is for. Earlier kinds get a free turn first. */
   enum Kind {
