@@ -114,6 +114,8 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [sql-parser](sql-parser.md) | A parser written by hand |
 | [one-algebra](one-algebra.md) | Queries are trees over variables, placed by rules |
 | [arrays](arrays.md) | Arrays are types, and the catalogs' types are aliases |
+| [linked-reads](linked-reads.md) | A join within one shard key is one request, whose rows the gateway pairs |
+| [scans-from-files](scans-from-files.md) | Long scans read the files, under the entries still in memory |
 | [catalog-queries](catalog-queries.md) | Catalog queries are planned, not recognized |
 | [ddl-in-transactions](ddl-in-transactions.md) | DDL and rows in one transaction |
 | [seeing-sessions](seeing-sessions.md) | Gateways ask each other about their sessions |

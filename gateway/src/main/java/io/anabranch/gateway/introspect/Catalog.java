@@ -114,10 +114,14 @@ final class Catalog {
         return "nextval('" + sequence().printedName().replace("'", "''") + "'::regclass)";
       }
       Expr value = column.generated() != null ? column.generated() : column.defaultValue();
-      if (value == null) { return null; }
-String printed = SqlPrinter.assigned(value, relation.table());
-// Tools tell a literal from an expression by the cast that PostgreSQL prints after it.
-return value instanceof Expr.Constant && printed.endsWith("'") ? printed + "::" + value.type().unlimited().sqlName() : printed;
+      if (value == null) {
+        return null;
+      }
+      String printed = SqlPrinter.assigned(value, relation.table());
+      // Tools tell a literal from an expression by the cast that PostgreSQL prints after it.
+      return value instanceof Expr.Constant && printed.endsWith("'")
+          ? printed + "::" + value.type().unlimited().sqlName()
+          : printed;
     }
 
     Rel sequence() {

@@ -178,7 +178,9 @@ final class GatewayTerms {
     if (cast.type().array()) {
       return switch (cast.type().name()) {
         case "oid" -> binder.castToArray(cast.operand(), Type.OID.array());
-        case "name" -> binder.castToArray(cast.operand(), Type.NAME.array()); case String type when OBJECT_TYPES.contains(type) -> throw SqlException.unsupported("an array of " + type);
+        case "name" -> binder.castToArray(cast.operand(), Type.NAME.array());
+        case String type when OBJECT_TYPES.contains(type) ->
+            throw SqlException.unsupported("an array of " + type);
         default -> null;
       };
     }

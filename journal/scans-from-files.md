@@ -1,0 +1,43 @@
+# Long scans read the files
+
+A filter and a sum over a million rows spent half its time in RocksDB's iterator, at four native calls a row. PostgreSQL takes 0.08 to 0.13 µs a row in all, so no tuning around that iterator could reach half its rate.
+
+Processor time of all production nodes, in µs a row, with four clients on a busy machine:
+
+| step | filter and sum | ten groups |
+| --- | --- | --- |
+| before | 0.51 | 0.87 |
+| the builder's reader of files (17edeabc) | 0.24 to 0.27 | 0.44 to 0.46 |
+| no copy of the row, and no encoding of a recent group's key (4310de32) | 0.19 to 0.23 | 0.23 to 0.26 |
+| PostgreSQL, measured beside the first and the last | 0.11, 0.13 | 0.15, 0.22 |
+
+A restart lay between the first two rows, so the first may have had more rows in memory. Of what is left, 40% is reading blocks, 10% splitting rows and 17% the filter.
+Unpacking alone is 9%, so the floor is about a tenth of today's cost. The next step would be to evaluate a block at a time, without copying it twice.
+
+## Rows that are still in memory
+
+| option | verdict |
+| --- | --- |
+| Flush first, as the builder does | Not built: each report would make small files in every family. |
+| Lay an iterator over the memtables alone on the files | Wrong by itself, since it hides deletions. |
+| Note deleted keys on the write path | Not built: a cost on every write, and more state to bound. |
+| That iterator, and RocksDB's count of the deletions that a step passed | Chosen. Halving finds which entry of a file is deleted. |
+
+Files are not pinned. If a compaction takes one away, or a block is large, or over 256 deletions lie in a row, the scan goes on with RocksDB's iterator from its last key, on the same snapshot, and tries again later.
+
+## More slices at once: lost
+
+A database runs slices on a quarter of a node's processors for each shard, so two shards leave half of eight cores idle. That, more than the cost of a row, keeps the rate of eight clients under half of PostgreSQL's.
+LOSER allowed half. In two alternating runs on a busy machine:
+
+| share | scans/s | of PostgreSQL's | one client's updates/s beside them |
+| --- | --- | --- | --- |
+| a quarter | 20.9, 19.0 | 0.28, 0.30 | 363, 420 |
+| half | 32.0, 24.9 | 0.36, 0.34 | 238, 112 |
+
+Writes matter more, so it was reverted.
+
+## A mistake in measuring
+
+The first script loaded its million rows in one transaction. A profile after such a load showed the store still writing, and the same scan fell from 0.28 to 0.16 µs a row within a minute.
+The figures in performance.md were taken that way, for both versions. The script now loads in small transactions.
