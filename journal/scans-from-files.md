@@ -28,7 +28,7 @@ Files are not pinned. If a compaction takes one away, or a block is large, or ov
 ## More slices at once: lost
 
 A database runs slices on a quarter of a node's processors for each shard, so two shards leave half of eight cores idle. That, more than the cost of a row, keeps the rate of eight clients under half of PostgreSQL's.
-LOSER allowed half. In two alternating runs on a busy machine:
+f713ea51 allowed half. In two alternating runs on a busy machine:
 
 | share | scans/s | of PostgreSQL's | one client's updates/s beside them |
 | --- | --- | --- | --- |
