@@ -50,7 +50,10 @@ Two shards of one replica on a node of 1500MB, on eight cores of an overloaded m
 | The same, staged a piece at a time with one check for each value | 7.3, 8.3, 7.0 |
 
 The reading now sorts a slice's values, and walks along the parents while they lie close together.
-Staging in bulk was taken out again (commit "Stage the rows of a table with foreign keys in bulk"). Presumably the parents' locks cost most, since they must be staged between the pieces.
+Staging in bulk was taken out again (commit 4193cd94). Presumably the parents' locks cost most, since they must be staged between the pieces.
+
+A table without keys pays one test for each row. The builds before and after ran at the same time on the same cores, each with 600 rounds a second of an update by a Zipf key, an insert and a transaction of one update.
+Production's shard node and gateway took 2.28, 1.99, 2.25, 2.16 and 2.23 ms of processor time for a round before, and 2.34, 1.96, 2.29, 2.13 and 2.24 after.
 
 On a branch with the placement `single`, 485 of the 491 keys of Lago's `db/structure.sql` were created, in the 181 of its 185 tables that load, and merged.
 
