@@ -20,6 +20,20 @@ With resends left refusable, `OverloadSimulationTest` finds a refused row commit
 
 Branches are never refused: one busy branch would get all the others refused, where now it slows them.
 
+## At three times the capacity
+
+`scripts/overload`, on four cores of a busy machine: three replicas on one, the gateway on two, and 3,000 connections. Latency counts from when a statement was due. Every sum was right.
+These are single runs, and on that machine the capacity itself varies by a third from one second to the next.
+
+| | capacity with 200 connections | served in each of seconds 5 to 10 | their p99, ms | worst p99 of seconds 1 to 4 | p99 in the two seconds after the end |
+| --- | --- | --- | --- | --- | --- |
+| Updates | 3,077 | 3,424 to 5,117 | 139 to 247 | 2,252 | 221, 51 |
+| Transactions of two updates | 1,869 | 391 to 1,912 | 419 to 5,588 | 2,916 | 3,844, 132 |
+| The same again | 2,113 | 765 to 2,701 | 3,885 to 6,087 | 3,033 | 6,369, 24 |
+
+**Transactions missed the goal** of 90% served within 300 ms. In the second run we looked at the cores: the gateway's two were full, at about 9,000 transactions a second with the refused ones, and the client's own queue never emptied.
+Nothing sheds for a saturated gateway. Whether the goal holds with a larger one is not measured.
+
 ## What the simulation found
 
 Its shards do a few hundred writes a second, for 1,400 clients. Refusing was not enough.

@@ -16,7 +16,7 @@ The catalog asked shard 0, which decided ABORT, and `status` then called the cat
 | Is from before its vote, or has aborted since | Refuses, and says why |
 
 In a sound cluster every shard has voted before anything commits, so none refuses. Shard 0 decides nothing in the 5 s for which it waits for the others.
-If it aborts after that, the catalog still records the swap that another shard reports, so the blame falls on shard 0 and `--accept-data-loss` can mend it.
+If it aborts after that, the catalog still records the swap that another shard reports, so the blame falls on shard 0.
 
 We first meant to send marks with the decision. But a shard also swaps when a gateway shows it a newer schema, which has no mark, and marks could only have refused where a vote allows a repair.
 

@@ -38,6 +38,7 @@ The rest of the wait at the swap was on the gateway, which [decoded the schema o
 With 32 clients, one replica and 12,000 new tables, alternating runs gave **1,618, 1,747 and 1,462 ms** at `3419548c`, and **327, 335 and 407** with that fixed.
 
 A later profile of 12,000 tables showed one more wait, of 145 to 214 ms just before the begin: the node's network thread decoded the plan, and so held all its shards. The plan now travels as bytes, and is decoded on another thread.
+The other two waits remain: one run on four full cores then saw 198 ms and 444.
 
 ## What is left
 
