@@ -69,6 +69,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [saved-transactions](saved-transactions.md) | Open transactions outlive their leader |
 | [orphaned-locks](orphaned-locks.md) | A waiter finds out whether a lock's owner is gone |
 | [cost-of-a-write](cost-of-a-write.md) | What a write costs the leader |
+| [batches-by-backlog](batches-by-backlog.md) | One message in flight, a spare follower, and the compiler's flags again |
 | [fewer-steps-in-a-write](fewer-steps-in-a-write.md) | Fewer packets and syncs for a write, and a gateway that rehearses |
 | [bulk-loads](bulk-loads.md) | `COPY`, in and out, and how its work left the shard's loop |
 | [shared-row-locks](shared-row-locks.md) | A lock's mode is its kind, and a row has one queue |

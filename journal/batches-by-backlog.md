@@ -30,9 +30,25 @@ Reads in place save packets too, which we had not expected: their answers now le
 | With a spare, a commit needs the leader's disk and one particular follower | The spare is called up once either has taken longer than the spare's mean trip plus four deviations, and at least 2 ms |
 | Only the follower with the longest log can be elected | There is no spare that would lead better. A follower that refuses a shorter log stands at the shortest timeout |
 | A barrier that rides with entries is answered after their sync | One that has waited 10 to 20 ms is asked again by a heartbeat |
-| With 64 clients that wait for their answers, batches form a convoy. On loopback, updates fell from 13,500-16,400 a second to 13,100-15,900 with half the leader idle | 16 waiting entries leave at once |
+| With 64 clients that wait for their answers, batches form a convoy. On loopback, updates fell from 13,500-16,400 a second to 13,100-15,900 with half the leader idle | 16 waiting entries leave at once. That was not timed by itself |
 
 The leader's lazy sync, from [an earlier round](fewer-steps-in-a-write.md), is gone: it needed both followers at once.
+
+## The compiler's flags stay
+
+A shard's JVM [does not speculate and inlines little](jvm-pauses-and-cold-starts.md#the-compiler), which one earlier run had put at a fifth of a leader's time. Six runs of each, side by side on loopback, half of them with batches:
+
+| leader's µs, median and range | as shipped | the JDK's trap limits | and its inlining |
+| --- | --- | --- | --- |
+| Updates, 750 a second | 499 (441-624) | 481 (384-631) | 416 (357-496) |
+| Updates, saturated | 97 (80-125) | 82 (73-105) | 77 (67-91) |
+| Reads, saturated | 40 (31-48) | 33 (27-44) | 32 (28-33) |
+
+So speculation gains a sixth when saturated, and nothing that stands out at the rate that matters. Inlining gains a seventh there, but [doubles a warm-up](warming-followers.md), during which a shard has no good successor.
+We had expected speculation to harm the p99 of a seed, as it once did. In two cycles each on four full cores it did not show: 23 and 18 ms against 16 and 28. But one of those had a write of 154 ms while settling, where the slowest without it took 76,
+and a successor that was compiled on a rehearsal and then takes a real load has not been timed with it. Both flags are worth another look on small real machines.
+
+A profile of a saturated leader and gateway is flat. The largest items are the gateway's write to its client (19%) and the thawing of its virtual threads (11 to 14%), and the leader's RocksDB (18 to 19%).
 
 ## Not built
 

@@ -65,6 +65,16 @@ Which of them was at work in that run is not known.
 | Every invitation carried the old leader's delay. So a replica that got the lead for any reason during a busy time stayed for 10 minutes, unless it was twice as slow as that | Only a move for slowness passes it on, and the moves that follow while the load is suspected |
 | A move that can wait went to a follower with up to twice the leader's delay, though the leader's includes its load | A quarter more |
 
+On real processes, with a core for each replica, 912 operations a second and 3 ms between them. One run each, and both with batches:
+
+| the leader | seconds until the lead moved, before | after | slowest operation, ms, before | after |
+| --- | --- | --- | --- | --- |
+| Shares its core with 12 busy processes | 2.9 | 1.0 | 681 | 839 |
+| Loses 8.5 ms of every 10 to a real-time process | 2.4 | 1.2 | 1,605 | 1,213 |
+| Is stopped for 200 ms in every 240 | 6.5 | 1.4 | 2,084 | 532 |
+
+So a machine that loses most of its processor at once still holds writes for over 300 ms.
+
 A share of stolen time from `/proc/stat` was considered and not built: late timers show that too, and also a quota or a neighbour in the same machine.
 
 ## A first copy stays on its machine
