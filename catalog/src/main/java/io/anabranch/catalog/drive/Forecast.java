@@ -40,8 +40,11 @@ public final class Forecast {
     return slowest();
   }
 
-  /** Does the same for the copying of production. */
+  /** Does the same for the copying of production, and promises nothing while that fails. */
   Optional<Estimate> updateCopies(List<MirrorReport> mirrors, long nanos) {
+    if (mirrors.stream().anyMatch(mirror -> mirror.problem() != null)) {
+      return Optional.empty();
+    }
     for (int shard = 0; shard < mirrors.size(); shard++) {
       MirrorReport mirror = mirrors.get(shard);
       if (mirror.seeded()) {
