@@ -34,7 +34,7 @@ final class SmallFiles {
   private SmallFiles() {}
 
   /**
-   * Joins the top level's files if they are small. Each seed, build and sweep flushes, so a few of
+   * Joins the top level's newest files if they are small. Each seed, build and sweep flushes, so a few of
    * them would have a whole table rewritten for a handful of rows. RocksDB avoids that itself only
    * in a family of over 256 MB. Blocks.
    */
@@ -44,10 +44,16 @@ final class SmallFiles {
       return;
     }
     ColumnFamilyMetaData all = db.getColumnFamilyMetaData(family);
-    LevelMetaData top = all.levels().getFirst();
-    if (top.files().size() >= MOST_FLUSHED_FILES
-        && top.size() <= Math.min(MOST_FLUSHED_BYTES, all.size() / TIMES_THEIR_BYTES)) {
-      compact(db, family, top.files().stream().map(SstFileMetaData::fileName).toList(), 0);
+    long room = Math.min(MOST_FLUSHED_BYTES, all.size() / TIMES_THEIR_BYTES);
+    List<String> newest = new ArrayList<>();
+    for (SstFileMetaData file : all.levels().getFirst().files()) {
+      room -= file.size();
+      if (room >= 0) {
+        newest.add(file.fileName());
+      }
+    }
+    if (newest.size() > 1) {
+      compact(db, family, newest, 0);
     }
   }
 
