@@ -16,9 +16,9 @@ The figures are all threads' processor time in µs for 66 bytes, of the first co
 | A blocking socket for each file, in the node, with direct writes | 0.41; 0.27 | | 0.59; 0.15 | 194; 364 |
 | That, in the worker | 0.14; 0.09 | 0.62; 0.22 | 0.57; 0.17 | 140; 276 |
 | And kept connections, buffered reads below TLS, and our own check past the page cache | 0.09; 0.05 | 0.37; 0.11 | 0.35; 0.13 | 181; 310 |
-| And pieces of 512 KB for 248 (not kept) | ; 0.05 | 0.42; 0.13 | 0.34; 0.12 | 170; 280 |
+| And pieces of 512 KB for 248 (not kept) | not known; 0.05 | 0.42; 0.13 | 0.34; 0.12 | 170; 280 |
 | **With the check in the worker too** | **0.07; 0.03** | **0.47; 0.15** | 0.42; 0.13 | 174; 334 |
-| And the lender's frames handed to TLS from the heap (reverted) | 0.07; 0.03 | 0.45; 0.16 | 0.35; 0.12 | 178; 327 |
+| And the lender's frames handed to TLS from the heap (`7eccce0b`, reverted) | 0.07; 0.03 | 0.45; 0.16 | 0.35; 0.12 | 178; 327 |
 
 So the node does a sixth of what it did. **The sum has not fallen**, and a cold copy costs more, since a second JVM compiles TLS. By `openssl speed` and `dd` the floor is about 0.07: 0.02 to decrypt, 0.02 to write, 0.01 to read back, and
 by estimate 0.02 for the socket and checksums. The worker's task threads take 0.087 to receive and 0.03 to check.

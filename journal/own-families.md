@@ -34,9 +34,14 @@ One run each of the standard cycle: 8 million rows, two shards of one replica, 5
 | From the swap until settled, s | 29 | 9 |
 | Loading, which now includes two moves on each shard: rows/s; seconds of the shards' loops | 248,000; 28.4 | 276,000; 27.4 |
 
+That was the best run. Four later ones, beside other changes, took 5.7, 11.1, 9.8 and 8.2 seconds on both nodes together, against the 21.5 before. The purge's gain was not measured.
+
 ## Small flushes
 
 RocksDB's log showed what was left. A family of under 256 MB has one level below the top, so every fourth flush rewrote all of it, for under a megabyte of new rows. A cycle makes about that many flushes.
 The store now joins three small files at the top among themselves. A smaller base level would do the same, but give every large table two more levels to write and search.
+
+We expected that to remove the rest, and it gained nothing that this benchmark shows: the last three of those runs had it. The load, seconds before, leaves two or three large files at the top, so their compaction is owed anyway,
+and a mirror inherits the debt with its seed. Only a unit test shows the gain for a table at rest. Still open: a table that is about to be dropped goes on being compacted until the last old read ends.
 
 RocksDB also rewrites a last-level file once the views that were open at its making have closed, which doubles such a compaction. We left that on, since it is what frees a range that was dropped under a view.

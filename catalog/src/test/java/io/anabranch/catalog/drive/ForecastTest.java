@@ -53,7 +53,10 @@ class ForecastTest {
     assertThat(estimate.slowest().shard()).isEqualTo(1);
     assertThat(estimate.secondsLeft()).isEqualTo(30.0);
     var failing = new MirrorReport(false, 25, 100, 0, 0, "cannot reach production");
-    assertThat(forecast.updateCopies(List.of(copied(100), failing, copied(95)), Duration.ofSeconds(11).toNanos())).isEmpty();
+    assertThat(
+            forecast.updateCopies(
+                List.of(copied(100), failing, copied(95)), Duration.ofSeconds(11).toNanos()))
+        .isEmpty();
   }
 
   private static MirrorReport copied(int percent) {

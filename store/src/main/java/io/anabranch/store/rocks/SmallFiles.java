@@ -34,9 +34,9 @@ final class SmallFiles {
   private SmallFiles() {}
 
   /**
-   * Joins the top level's newest files if they are small. Each seed, build and sweep flushes, so a few of
-   * them would have a whole table rewritten for a handful of rows. RocksDB avoids that itself only
-   * in a family of over 256 MB. Blocks.
+   * Joins the top level's newest files if they are small. Each seed, build and sweep flushes, so a
+   * few of them would have a whole table rewritten for a handful of rows. RocksDB avoids that
+   * itself only in a family of over 256 MB. Blocks.
    */
   static void joinFlushed(RocksDB db, ColumnFamilyHandle family) throws RocksDBException {
     if (Integer.parseInt(db.getProperty(family, "rocksdb.num-files-at-level0"))

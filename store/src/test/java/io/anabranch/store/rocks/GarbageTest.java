@@ -52,6 +52,11 @@ class GarbageTest {
       write(rocks, LIVE, 16 * ROWS_IN_A_MIB, 1);
       rocks.families().flushGently();
       Compactions.compact(rocks, Space.SHARED_FAMILY);
+      write(rocks, LIVE, 4 * ROWS_IN_A_MIB, 1);
+      rocks.families().flushGently();
+      var deletion = new Writes(rocks);
+      deletion.set(LIVE, key(1), null);
+      deletion.commit();
       long before = tuning.throttle().limiter().getTotalBytesThrough();
       for (int flush = 0; flush < 8; flush++) {
         write(rocks, LIVE, 16 * ROWS_IN_A_MIB, 4 * ROWS_IN_A_MIB);
@@ -60,6 +65,7 @@ class GarbageTest {
       }
       Replica.until(() -> filesOnTop(rocks) < 4);
       assertThat(tuning.throttle().limiter().getTotalBytesThrough() - before).isLessThan(8 * MIB);
+      assertThat(rocks.get(LIVE, key(1))).isNull();
     }
   }
 
