@@ -48,3 +48,11 @@ My first rule looked only for the column itself in the `SET`. That kept new valu
 ## What counts as listing keys
 
 Equality or `IN` on all parts of any unique key, in any alternative. A range is not refused, since `id < 1000` is a fair description of rows. A loop over ranges up to the highest id is therefore not caught, unless it is long enough to meet the limit on size.
+
+## Speed
+
+The goal of ten times PostgreSQL's batches is missed; [the manual](../docs/backfills.md#measured-times) has the pairs, from a busy machine. I had expected the builder's millions of rows a second.
+On 8 cores of a quiet machine, with a second cluster on other cores and the same disk, `9280fa9b` merged 8 million rows in 7.2, 7.4 and 8.1 s. The branch took 4.0 to 4.5 s more, and the statement, request and approval 4.4 to 5.1 s.
+PostgreSQL's half of that comparison ran past its time limit and gave no figure.
+
+Nothing was profiled. Three suspects: the merge builds the table's index again, it computes the value a second time for the revert's hidden column, and `Updated` boxes integers where a plain `USING` does not.

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 final class PartRunner {
   private static final Duration WRITE_TIME = Duration.ofMillis(10);
   private static final int FIRST_ROWS = 50;
-  private static final int MOST_ROWS = 2_000;
+  private static final int MOST_ROWS = 250;
 
   private final BackfillPlan plan;
   private final BackfillPlan.Part part;

@@ -1,0 +1,34 @@
+# Backfills in batches
+
+## The problem
+
+Of 96 real migrations that change data, 21 update from a join or a subquery and 9 delete. None is a function of one row, so none can be an edit. As one statement on production each would lock a whole table,
+and a client's own loop is not safe to restart for `SET n = n + 1`.
+
+## Where the place is kept
+
+| option | verdict |
+| --- | --- |
+| A file of the client's, or the catalog | Neither commits with the batch. After a lost answer nobody knows whether it ran |
+| A mark on each row | Needs a column, so a merge before and after |
+| A row of production for each shard, on that shard | Chosen. It commits with the batch on one shard, and a backup holds both alike. It costs a visible table, which is outside `public` so that tools do not offer to drop it |
+
+Each batch locks that row first. So it waits for a commit whose answer was lost, and two commands can share a backfill.
+
+The command is an SQL client, since it must have only the caller's rights. The catalog parses the statement, checks the role and writes the audit entry. So the HTTP API gives a plan and runs nothing.
+
+## One shard at a time
+
+A range of keys spans all shards, so finding its end would read a batch from each, and its commit would hold every shard's rows for the slowest. Instead `anabranch_shard_of(key) = N`, which was a filter already, now also routes.
+The planner narrows a scan by only one list of alternatives, so a range between two composite keys is written out as one such list. The two row comparisons stay beside it, because `1.0` and `1.00` are one key with two texts.
+
+## The size of a batch
+
+| rule | from the row, rows/s | from another table | write p99 in ms: idle, then beside each | machine |
+| --- | --- | --- | --- | --- |
+| 10 ms a statement, at most 2,000 rows; 2 shards | 21,000 | 2,000 | 5.9, 8.2, 12.6 | busy |
+| 10 ms more than the quickest; 4 shards, three runs | 40,000-42,000 | 12,000-13,000 | 6.1-8.7, 40-51, 6.7-7.5 | quiet |
+| the same, at most 250 rows | 29,000 | 14,000 | 2.9, 11.1, 9.0 | busy |
+
+The first rule failed on joins. One took 15 ms for 50 rows and 37 ms for 500, so it never grew past the least size. Under the second, plain batches seem to have grown until writes felt them.
+The third is kept. The rows differ in machine and shards, so they show a direction and no more.
