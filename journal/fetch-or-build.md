@@ -37,3 +37,17 @@ Nothing is claimed either. A replica waits for a range that a peer has under way
 - Builders at first left every fetchable range to the fetchers until one fetch had been timed. Copies that paid the node's budget then took 7 s for half of a table that one replica built alone in 3. A fetch's age now counts while it runs, and builders take ranges from the far end.
 - We expected replicas to start together. The one that had lent a seed flushed in 0.6 s, and the others in 3.3 and 4.0, since the budget paces a build's first flush. So it built everything, and the lead went to it.
   A leader now keeps the lead unless it stands still, or needs over 10 s more and half as long again.
+
+## What it gains
+
+On a small shard, nothing. These are the runs of [the worker](worker.md#what-it-gains): 4 million rows in 13 ranges. The slowed replica lost 2 ms of every 3 on each core to a real-time process.
+
+| | All build | Fetch or build |
+| --- | --- | --- |
+| Merge, s | 5.8, 5.0, 6.1 | **6.8, 5.7, 7.5**, each replica fetching 1 to 4 ranges |
+| With one replica slowed | 4.4, 4.7, 4.6 | 4.6, 4.9, 5.3 |
+| That replica's build | 12.6, cut off, 11.4 | 12.7, 14.2, 11.8, fetching 4 or 5 |
+
+No lead moved in any run. We see two likely causes. So few bytes are not streamed by the worker, and go through the node at 0.9 µs a row and on its budget. And a replica starts four ranges at once, which is a third of these, before any can be fetched.
+
+So only a source of 1.5 GB or more is shared. There the gain is still arithmetic: it has not been measured, and the mechanism should go if a run on large shards does not show it.

@@ -37,3 +37,18 @@ nodes in the same container. This has run only against a model of the kernel's f
 ## Memory
 
 A JVM takes about 96 MB before its heap. On a node of 768MB the smallest useful worker would halve the storage's share, so nodes under 1GB have none.
+
+## What it gains
+
+The standard cycle ran on one shard of 4 million rows at 312 writes/s, with each production replica on two cores of an EPYC virtual machine. One build had a switch for the worker, and neither side fetched ranges.
+Three clusters ran side by side on one disk. The last three runs had [a slowed replica](fetch-or-build.md#what-it-gains). The idle p99 was 7.5 to 9.1 ms.
+
+| | Merge, s | Its write p99, ms |
+| --- | --- | --- |
+| In the node, on the budget | cut off, 9.6, 12.4; 13.0, 9.2, 8.1 | none, 9.1, 31; 11.1, 9.3, 10.3 |
+| **In the worker** | 5.8, 5.0, 6.1; 4.4, 4.7, 4.6 | 45, 9.4, 31; 9.0, 10.2, 17.5 |
+
+So a merge takes half as long. The p99s of 31 and 45 came on all three clusters of their runs, in which the host also held the machine back most. We did not trace them, or the 17.5. The alter did not gain, with three branch nodes on two cores.
+At 1.4 µs a row, two wholly free cores would need 2.8 s. A worker with a share of 256 MB stayed under 160 MB resident.
+
+The next bottleneck is the flush with which a build and its read-back begin. It still pays the budget, and took up to 4 s just after a load.

@@ -96,7 +96,9 @@ final class BulkLoad {
   }
 
   private boolean isShared(Plan plan, Shelf shelf) {
-    return shelf.crew().size() > RangeBoard.WITNESSES && SharedScan.suits(build, plan.ranges());
+    return shelf.crew().size() > RangeBoard.WITNESSES
+        && plan.ranges().size() * plan.rangeBytes() >= runner.workers().leastSharedBytes()
+        && SharedScan.suits(build, plan.ranges());
   }
 
   private Plan agreed(Plan own, Shelf shelf) {

@@ -20,6 +20,7 @@ import java.util.function.ToLongFunction;
  * @param smallRows the most rows that are copied on the loop, where files would cost more than they
  *     save
  * @param leastRangeBytes the least that is worth a task and a file of its own
+ * @param leastSharedBytes the least source of which replicas fetch parts from each other
  * @param freeBytes tells the room on the disk of a folder
  */
 public record Workers(
@@ -29,6 +30,7 @@ public record Workers(
     LongSupplier processorNanos,
     long smallRows,
     long leastRangeBytes,
+    long leastSharedBytes,
     ToLongFunction<Path> freeBytes) {
   /** Returns the sizes from which a tree is kept apart from the others. */
   public Largeness largeness() {
