@@ -1,6 +1,8 @@
 package io.anabranch.base.worker;
 
 import io.anabranch.base.budget.Budget;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
@@ -10,6 +12,7 @@ public final class NodeWorker implements Worker {
   private final NodeThreads threads;
   private final Places places;
   private final AtomicBoolean warmed = new AtomicBoolean();
+  private final Counter inNode = Metrics.counter("anabranch.worker.tasks", "place", "node");
 
   /** Makes a worker that uses so many processors at most, and so much of the heap. */
   public NodeWorker(Budget budget, int processors, long heapBytes) {
@@ -21,6 +24,7 @@ public final class NodeWorker implements Worker {
 
   @Override
   public <R> R run(WorkerTask<R> task, Order order, TaskContext.Progress progress) {
+    inNode.increment();
     return run(order, order.isShort(), progress, task::run);
   }
 

@@ -16,7 +16,7 @@ final class Places {
   private static final Comparator<Place> URGENCY =
       Comparator.comparing(Place::rank).thenComparing(place -> !place.isShort);
 
-  /** A task that has waited so long goes as if it were awaited, which keeps it from starving. */
+  /** After so long, one task of each priority goes as if it were awaited, so that none starves. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
@@ -104,7 +104,7 @@ final class Places {
     private Priority rank() {
       boolean starves =
           clock.getAsLong() - queuedAt > PATIENCE_NANOS
-              && taken.stream().allMatch(Place::isAwaited);
+              && taken.stream().noneMatch(other -> other.priority.get() == priority.get());
       return starves ? Priority.AWAITED : priority.get();
     }
 

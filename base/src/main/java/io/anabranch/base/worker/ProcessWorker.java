@@ -22,14 +22,17 @@ public final class ProcessWorker implements Worker {
   private final Places standIns;
 
   private final Counter inWorker = Metrics.counter("anabranch.worker.tasks", "place", "worker");
-  private final Counter inNode = Metrics.counter("anabranch.worker.tasks", "place", "node");
 
   /** The process starts with the first warm-up or long job, so a node with little data has none. */
   public ProcessWorker(Budget budget, NodeWorker node, WorkerSetup setup) {
     this.budget = budget;
     this.node = node;
     threads = setup.threads();
-    supervisor = new Supervisor(setup, budget::machineIsFull);
+    supervisor =
+        new Supervisor(
+            () -> WorkerProcess.start(setup, WorkerProcess.IDLE_LAUNCHER),
+            System::nanoTime,
+            budget::machineIsFull);
     places = new Places(threads, System::nanoTime, budget::hasRoom, budget::givesWay);
     standIns =
         new Places(Math.ceilDiv(setup.processors(), 2), System::nanoTime, () -> true, () -> false);
@@ -42,11 +45,11 @@ public final class ProcessWorker implements Worker {
       inWorker.increment();
       return result.get();
     }
-    try (Places.Place place = standIns.queue(order::priority, order.isShort())) {
-      if (!order.isShort()) {
-        place.await(order);
-      }
-      inNode.increment();
+    if (order.isShort()) {
+      return node.run(task, order, progress);
+    }
+    try (Places.Place place = standIns.queue(order::priority, false)) {
+      place.await(order);
       return node.run(task, order, progress);
     }
   }

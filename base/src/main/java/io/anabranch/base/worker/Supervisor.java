@@ -3,6 +3,8 @@ package io.anabranch.base.worker;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,41 +18,46 @@ final class Supervisor implements AutoCloseable {
   /** With fewer processors than this, on a machine that has none idle, it starves. */
   private static final double LEAST_PROCESSORS = 0.1;
 
-  private final WorkerSetup setup;
+  private final Supplier<WorkerProcess> starter;
+  private final LongSupplier clock;
   private final BooleanSupplier machineIsFull;
   private @Nullable WorkerProcess process;
   private boolean closed;
   private boolean warmed;
-  private long usableAt = System.nanoTime();
-  private long lookedAt = usableAt - NANOS_JUDGED;
+  private long usableAt;
+  private long lookedAt;
   private long judgedFrom;
   private long usedBefore;
 
-  Supervisor(WorkerSetup setup, BooleanSupplier machineIsFull) {
-    this.setup = setup;
+  Supervisor(Supplier<WorkerProcess> starter, LongSupplier clock, BooleanSupplier machineIsFull) {
+    this.starter = starter;
+    this.clock = clock;
     this.machineIsFull = machineIsFull;
+    usableAt = clock.getAsLong();
+    lookedAt = usableAt - NANOS_JUDGED;
   }
 
   /** Returns the process, if tasks should go to it now. */
   synchronized Optional<WorkerProcess> usable(boolean worthStarting) {
-    long now = System.nanoTime();
+    long now = clock.getAsLong();
     if (process != null && process.hasEnded()) {
       usableAt = process.heardAt() + NANOS_WITHOUT;
+      // If none can start, each further warm-up would only run in the node again.
+      warmed &= !process.hasAnswered();
       process = null;
-      warmed = false;
     }
     if (closed || now - usableAt < 0) {
       return Optional.empty();
     }
     if (process == null && worthStarting) {
-      process = WorkerProcess.start(setup, WorkerProcess.IDLE_LAUNCHER);
+      process = starter.get();
     }
     return Optional.ofNullable(process);
   }
 
   /** Call it often while the process has a task. */
   synchronized boolean keepsUp(WorkerProcess watched) {
-    long now = System.nanoTime();
+    long now = clock.getAsLong();
     long length = now - judgedFrom;
     boolean unbroken = now - lookedAt < NANOS_JUDGED / 4;
     lookedAt = now;

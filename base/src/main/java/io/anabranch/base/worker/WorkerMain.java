@@ -4,11 +4,13 @@ import com.google.common.util.concurrent.UncaughtExceptionHandlers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
+import io.anabranch.base.version.Release;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.zone.ZoneRulesProvider;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +19,9 @@ import java.util.concurrent.Executors;
 
 /** The worker's process. It runs whatever its node sends, at once, and ends with the pipe. */
 final class WorkerMain {
+  /** The variable in which the node gives its own {@link #versions}. */
+  static final String NODE_VERSIONS = "ANABRANCH_NODE_VERSIONS";
+
   private static final Duration BETWEEN_PULSES = Duration.ofMillis(100);
 
   private final Pipe pipe = new Pipe(System.in, new FileOutputStream(FileDescriptor.out));
@@ -30,11 +35,28 @@ final class WorkerMain {
   static void main() {
     System.setOut(System.err);
     Thread.setDefaultUncaughtExceptionHandler(UncaughtExceptionHandlers.systemExit());
+    String ofNode = System.getenv(NODE_VERSIONS);
+    if (!versions().equals(ofNode)) {
+      System.err.printf(
+          "This node has no worker until it is restarted: it runs %s, and %s is installed%n",
+          ofNode, versions());
+      return;
+    }
     try {
       new WorkerMain().serve();
     } catch (IOException _) {
       Runtime.getRuntime().halt(0);
     }
+  }
+
+  /**
+   * Names all that a computed value depends on. Any of it can be updated under a running node,
+   * which must compute the same values as its worker to keep a built tree up to date.
+   */
+  static String versions() {
+    return "Anabranch %s on JDK %s with the time zones of %s"
+        .formatted(
+            Release.NAME, Runtime.version(), ZoneRulesProvider.getVersions("Etc/UTC").lastKey());
   }
 
   private void serve() throws IOException {

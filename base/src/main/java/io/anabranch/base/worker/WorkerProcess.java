@@ -54,6 +54,7 @@ final class WorkerProcess implements AutoCloseable {
   private final AtomicLong ids = new AtomicLong();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private volatile long processorNanos;
+  private volatile boolean answered;
   private volatile long heardAt = System.nanoTime();
 
   private WorkerProcess(WorkerSetup setup) {
@@ -68,6 +69,10 @@ final class WorkerProcess implements AutoCloseable {
 
   boolean hasEnded() {
     return ended.isDone();
+  }
+
+  boolean hasAnswered() {
+    return answered;
   }
 
   long processorNanos() {
@@ -183,6 +188,7 @@ final class WorkerProcess implements AutoCloseable {
     command.add(WorkerMain.class.getName());
     var builder = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder.environment().put(WorkerMain.NODE_VERSIONS, WorkerMain.versions());
     return builder.start();
   }
 
@@ -199,6 +205,7 @@ final class WorkerProcess implements AutoCloseable {
 
   private void hear(Pipe.Reply reply) {
     heardAt = System.nanoTime();
+    answered = true;
     switch (reply) {
       case Pipe.Pulse pulse -> processorNanos = pulse.processorNanos();
       case Pipe.Reached(long id, long rows, long bytes) ->

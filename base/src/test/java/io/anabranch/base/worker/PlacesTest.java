@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.budget.Priority;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +45,31 @@ class PlacesTest {
     now += Duration.ofSeconds(11).toNanos();
     assertThat(first.tryTake()).isTrue();
     assertThat(second.tryTake()).isFalse();
+  }
+
+  @Test
+  void eachLesserPriorityGetsATurnAmongAwaitedTasks() {
+    Places.Place running = queue(Priority.AWAITED);
+    Places.Place ending = queue(Priority.AWAITED);
+    assertThat(running.tryTake() && ending.tryTake()).isTrue();
+    for (Priority priority : List.of(Priority.BEHIND, Priority.HOUSEKEEPING)) {
+      try (Places.Place lesser = queue(priority);
+          Places.Place awaited = queue(Priority.AWAITED)) {
+        now += Duration.ofSeconds(4).toNanos();
+        ending.close();
+        assertThat(awaited.tryTake()).isFalse();
+        assertThat(lesser.tryTake()).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void aStarvedWarmUpHoldsUpNoBuild() {
+    assertThat(queue(Priority.HOUSEKEEPING).tryTake()).isTrue();
+    room = false;
+    Places.Place build = queue(Priority.BEHIND);
+    now += Duration.ofSeconds(4).toNanos();
+    assertThat(build.tryTake()).isTrue();
   }
 
   @Test

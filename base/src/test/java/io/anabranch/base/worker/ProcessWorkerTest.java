@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -65,30 +66,38 @@ class ProcessWorkerTest {
     }
   }
 
-  private final Order order =
-      new Order() {
-        @Override
-        public Path folder() {
-          return folder;
-        }
+  private final Order order = new LongOrder();
 
-        @Override
-        public Priority priority() {
-          return Priority.AWAITED;
-        }
+  private class LongOrder implements Order {
+    @Override
+    public Path folder() {
+      return folder;
+    }
 
-        @Override
-        public boolean isShort() {
-          return false;
-        }
+    @Override
+    public Priority priority() {
+      return Priority.AWAITED;
+    }
 
-        @Override
-        public void requireWanted() {
-          if (!wanted) {
-            throw new CancellationException();
-          }
-        }
-      };
+    @Override
+    public boolean isShort() {
+      return false;
+    }
+
+    @Override
+    public void requireWanted() {
+      if (!wanted) {
+        throw new CancellationException();
+      }
+    }
+  }
+
+  private final class ShortOrder extends LongOrder {
+    @Override
+    public boolean isShort() {
+      return true;
+    }
+  }
 
   @AfterEach
   void stop() {
@@ -150,6 +159,54 @@ class ProcessWorkerTest {
   void aFailureReachesTheCallerAsItWasThrown() {
     try (Worker worker = worker()) {
       assertThatThrownBy(() -> worker.run(free(true), order)).isInstanceOf(SqlException.class);
+    }
+  }
+
+  @Test
+  void aLongTaskInTheNodeDoesNotWaitForAShortOneToEnd() {
+    var release = new CompletableFuture<Boolean>();
+    try (Worker worker = worker()) {
+      TaskContext.Progress hold =
+          (pid, _) -> {
+            firstRunner.complete(pid);
+            release.join();
+          };
+      var brief = scheduler.spawn("short", () -> worker.run(free(false), new ShortOrder(), hold));
+      assertThat(firstRunner.join()).isEqualTo(NODE);
+      var lengthy =
+          scheduler.spawn(
+              "long", () -> worker.run(held(), order, (pid, _) -> signalUnlessNode("KILL", pid)));
+      assertThat(lengthy).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(NODE);
+      release.complete(true);
+      brief.join();
+    }
+  }
+
+  @Test
+  void aProcessWithOtherTimeZonesThanItsNodeTakesNoTask() {
+    String older = WorkerMain.versions().replaceFirst("\\w+$", "1999a");
+    try (var process =
+        WorkerProcess.start(setup(), List.of("env", WorkerMain.NODE_VERSIONS + "=" + older))) {
+      assertThat(process.run(free(false), order, this::heard, () -> true)).isEmpty();
+    }
+  }
+
+  @Test
+  void aWorkerThatCannotStartIsTriedAgainWithoutAWarmUp() {
+    var later = new AtomicLong();
+    List<String> missing = List.of(signs.resolve("absent").toString());
+    try (var supervisor =
+        new Supervisor(
+            () -> WorkerProcess.start(setup(), missing),
+            () -> System.nanoTime() + later.get(),
+            () -> false)) {
+      assertThat(supervisor.claimWarmUp()).isTrue();
+      while (supervisor.usable(false).isPresent()) {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+      }
+      later.set(Duration.ofMinutes(1).toNanos());
+      assertThat(supervisor.claimWarmUp()).isFalse();
+      assertThat(supervisor.usable(true)).isPresent();
     }
   }
 
