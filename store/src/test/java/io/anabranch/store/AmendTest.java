@@ -1,14 +1,19 @@
 package io.anabranch.store;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Layout;
+import io.anabranch.model.type.Type;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes to a freeze, between writes to the live trees, against a model of both. */
 class AmendTest {
@@ -23,13 +28,20 @@ class AmendTest {
   private final SplittableRandom random = new SplittableRandom(1);
   @TempDir Path folder;
 
-  @Test
-  void aFreezeAndTheLiveTreesEachKeepTheirOwnWrites() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFreezeAndTheLiveTreesEachKeepTheirOwnWrites(boolean lostAColumn) {
     Map<TreeId, TreeDef> trees = new LinkedHashMap<>(Map.of(ROOT, Tables.ROOT));
     trees.putAll(DERIVED);
     Map<FreezeId, Set<TreeId>> freezes = Map.of(FREEZE, Set.copyOf(trees.keySet()));
     TreeMap<Bytes, Bytes> live = new TreeMap<>();
     try (var replica = new Replica(folder.resolve("store"))) {
+      if (lostAColumn) {
+        var fields = new ArrayList<>(Tables.LAYOUT.fields());
+        fields.add(2, new Layout.Field(new ColumnId(9), Type.INTEGER));
+        replica.reshape(Map.of(ROOT, new TreeDef.Root(new Layout(fields, Tables.LAYOUT.key()))));
+        trees.put(ROOT, new TreeDef.Root(Tables.LAYOUT, Map.of()));
+      }
       replica.reshape(trees);
       replica.apply(batch -> change(batch, live));
       replica.apply(batch -> batch.reshape(new Forest(trees, freezes)));

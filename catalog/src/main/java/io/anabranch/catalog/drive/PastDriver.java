@@ -13,6 +13,7 @@ import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.type.Type;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.BranchRequests.Rewinding;
 import io.anabranch.protocol.Moment;
@@ -89,11 +90,24 @@ final class PastDriver {
       throw unfit("table \"%s\" has been dropped since".formatted(before.name()));
     }
     if (table instanceof TableChange.Altered altered
-        && change.inverseOf(altered).filter(back -> back.lost().isEmpty()).isEmpty()) {
+        && (change.inverseOf(altered).filter(back -> back.lost().isEmpty()).isEmpty()
+            || respellsNumbers(altered))) {
       throw unfit(
           "values of table \"%s\" have been dropped or rewritten since"
               .formatted(altered.before().name()));
     }
+  }
+
+  /** A revert takes 2.0 for 2, and -0 for 0. They are equal, but do not read the same. */
+  private static boolean respellsNumbers(TableChange.Altered change) {
+    return change.before().columns().stream()
+        .filter(old -> Set.of(Type.NUMERIC, Type.DOUBLE).contains(old.type().scalar()))
+        .anyMatch(old ->
+            change
+                .after()
+                .findColumn(old.id())
+                .filter(now -> !now.type().equals(old.type()))
+                .isPresent());
   }
 
   /** Returns false if a shard was interrupted, so that the branch must start at a new cut. */

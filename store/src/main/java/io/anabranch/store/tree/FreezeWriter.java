@@ -48,7 +48,7 @@ final class FreezeWriter extends Writer implements RootWriter {
         all.add(Follower.compile(derived, layout, spaces(id), true, followersOf(id)));
       }
     });
-    return Follower.all(all);
+    return Follower.ofStored(held(source).slots(), Follower.all(all));
   }
 
   private Freeze.Held held(TreeId tree) {

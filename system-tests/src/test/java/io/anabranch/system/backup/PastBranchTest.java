@@ -105,7 +105,8 @@ class PastBranchTest {
         "CREATE TYPE mood AS ENUM ('low', 'high')",
         "CREATE TABLE items (id int PRIMARY KEY, code int, cents int, note text, mood mood)",
         "CREATE INDEX by_note ON items (note)",
-        "CREATE TABLE tags (id int PRIMARY KEY, gone text, tag text)",
+        "CREATE TABLE tags (id int PRIMARY KEY, gone text, tag text, rank int DEFAULT 3)",
+        "CREATE INDEX ON tags (rank)",
         "INSERT INTO tags SELECT n, 'gone', 'tag ' || n FROM generate_series(1, 50) n",
         "INSERT INTO items SELECT n, nullif(n % 5, 0), n, 'note ' || n % 9, 'low' FROM generate_series(1, 40000) n");
     migrate("ALTER TABLE tags DROP gone");
@@ -115,6 +116,7 @@ class PastBranchTest {
             "SELECT id FROM items WHERE note = 'note 3' ORDER BY id",
             "SELECT count(*) FROM items",
             "SELECT * FROM tags ORDER BY id",
+            "SELECT count(*) FROM tags WHERE rank = 3",
             "SELECT table_name, column_name, data_type, is_nullable FROM information_schema.columns"
                 + " WHERE table_schema = 'public' ORDER BY 1, 2");
     List<List<String>> then = answers(PRODUCTION, queries);
@@ -172,7 +174,7 @@ class PastBranchTest {
   void aTimeThatCannotBeShownExactlyIsRefused() throws Exception {
     CLUSTER.execute(
         PRODUCTION,
-        "CREATE TABLE a (id int PRIMARY KEY, v int NOT NULL, note text)",
+        "CREATE TABLE a (id int PRIMARY KEY, v int NOT NULL, note text, cents int)",
         "INSERT INTO a VALUES (1, 1)");
     assertRefused(Instant.parse("2001-01-01T00:00:00Z"), "no moment that early");
     assertThat(CLUSTER.run("branch", "create", PAST, "--at", "2999-01-01T00:00:00Z").toString())
@@ -185,6 +187,14 @@ class PastBranchTest {
     before = mark();
     migrate("ALTER TABLE a ALTER v TYPE int USING v / 10");
     assertRefused(before, "rewritten since");
+    CLUSTER.ok("branch", "create", "wider");
+    CLUSTER.execute("wider", "ALTER TABLE a ALTER cents TYPE numeric");
+    CLUSTER.merge("wider");
+    CLUSTER.execute(PRODUCTION, "UPDATE a SET cents = 2.0");
+    before = mark();
+    CLUSTER.ok("merge", "revert", "wider");
+    assertRefused(before, "rewritten since");
+
     before = mark();
     migrate("DROP TABLE a");
     assertRefused(before, "table \"a\" has been dropped");
