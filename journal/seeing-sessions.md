@@ -17,3 +17,13 @@ Gateways say which session runs which transaction.
 each message. So one watcher looks twice a second, and reads ahead only on connections whose statement has not changed since its last look. It must read past data, since drivers send Terminate before they close.
 
 `pg_terminate_backend` closes the socket after 5 s, because a session that is writing to a client which does not read heeds no cancel.
+
+## What a second reader found
+
+**One client could stop the watcher for all.** The look was taken to last a millisecond. But under TLS 1.2 a read that meets the client's `close_notify` answers it, and that write waits behind a session
+whose client does not read. Other clients' statements then ran on after they had gone, until that socket closed. Each look now has a virtual thread.
+
+**A wrong reason.** The gateway ends a connection by shutting its input, which the watcher took for a client that had gone. A revoked user was then sometimes told "connection to client lost". The first reason now stands.
+
+**What held,** over TLS 1.2 and 1.3: 3,000 statements sent behind a slow one while the watcher read ahead, and the timeout of an idle transaction after a look. So did a `COPY` that paused.
+`pg_terminate_backend(pid) ... ORDER BY ... LIMIT 1` ends one session. The console worked over HTTPS through a change of the catalog's leader, said so when there was none, and showed a move that waited for a frozen node.

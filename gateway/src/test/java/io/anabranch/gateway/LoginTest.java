@@ -23,6 +23,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -205,6 +206,45 @@ class LoginTest {
         "3D000",
         "serves production",
         () -> connect("some-branch?sslmode=require", "ada", "secret"));
+  }
+
+  /** The end of TLS 1.2 must be answered, and that waits for a session which is writing. */
+  @Test
+  void aClientThatLeavesWithoutReadingHidesNoOtherThatHasGone() throws Exception {
+    String database = "production?sslfactory=" + ExposedTls.class.getName();
+    try (var _ = connect(database, "ada", "secret")) {
+      askAndLeave(ExposedTls.last, "SELECT generate_series(1, 9999), repeat('x', 99999)");
+      try (Connection other = connect(database, "ada", "secret")) {
+        other.createStatement().execute("SELECT pg_sleep(1.5)");
+        askAndLeave(ExposedTls.last, "SELECT pg_sleep(600)");
+        ExposedTls.last.setSoTimeout(30_000);
+        assertThat(ExposedTls.last.getInputStream().read()).isEqualTo(-1);
+      }
+    }
+  }
+
+  /** Lets a test go on with a connection that the driver has logged in. */
+  public static final class ExposedTls extends NonValidatingFactory {
+    private static SSLSocket last;
+
+    public ExposedTls(String argument) throws GeneralSecurityException {
+      super(argument);
+    }
+
+    @Override
+    public Socket createSocket(Socket socket, String host, int port, boolean closes)
+        throws IOException {
+      last = (SSLSocket) super.createSocket(socket, host, port, closes);
+      last.setEnabledProtocols(new String[] {"TLSv1.2"});
+      return last;
+    }
+  }
+
+  private static void askAndLeave(Socket socket, String sql) throws IOException {
+    byte[] text = (sql + '\0').getBytes(StandardCharsets.UTF_8);
+    var query = ByteBuffer.allocate(5 + text.length).put((byte) 'Q').putInt(4 + text.length);
+    socket.getOutputStream().write(query.put(text).array());
+    socket.shutdownOutput();
   }
 
   @Test

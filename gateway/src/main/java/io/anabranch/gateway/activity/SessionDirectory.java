@@ -60,6 +60,7 @@ public final class SessionDirectory implements AutoCloseable {
   private final Map<NodeId, Long> greetedAtNanos = new ConcurrentHashMap<>();
   private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
   private final List<Transport.Registration> registrations = new ArrayList<>();
+  private final SlowLog slowLog = new SlowLog();
   private int lastNumber;
 
   /** Takes the cluster's gateways in the order of the cluster file. */
@@ -109,6 +110,10 @@ public final class SessionDirectory implements AutoCloseable {
   /** Returns the user of one of this gateway's sessions. */
   public Viewer viewer(int pid) {
     return Objects.requireNonNull(entries.get(pid)).viewer();
+  }
+
+  public SlowLog slowLog() {
+    return slowLog;
   }
 
   public void greet() {

@@ -2,6 +2,7 @@ package io.anabranch.gateway.activity;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.anabranch.sql.parse.StatementShape;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -11,16 +12,16 @@ import org.slf4j.LoggerFactory;
 public final class SlowLog {
   private static final Logger LOG = LoggerFactory.getLogger(SlowLog.class);
   private static final long SLOW_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final RateLimiter LINES = RateLimiter.create(20);
 
-  private SlowLog() {}
+  private final RateLimiter lines = RateLimiter.create(20);
+  private final Counter all = Metrics.counter("anabranch.gateway.slow.statements");
 
-  public static void note(int pid, String user, String database, String statement, long nanos) {
+  public void note(int pid, String user, String database, String statement, long nanos) {
     if (nanos < SLOW_NANOS) {
       return;
     }
-    Metrics.counter("anabranch.gateway.slow.statements").increment();
-    if (LINES.tryAcquire()) {
+    all.increment();
+    if (lines.tryAcquire()) {
       LOG.info(
           "Slow statement: {} ms, pid {}, user {}, database {}: {}",
           nanos / 1_000_000,

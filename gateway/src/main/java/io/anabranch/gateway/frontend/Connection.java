@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
@@ -156,13 +157,14 @@ final class Connection {
 
   /**
    * Ends the connection from another thread: the running statement is cancelled, and the next read
-   * fails.
+   * fails. The first reason stands, since a dismissal looks like a client that has gone.
    */
-  void dismiss(SqlException reason) {
-    dismissal = reason;
+  synchronized void dismiss(SqlException reason) {
+    SqlException first = Objects.requireNonNullElse(dismissal, reason);
+    dismissal = first;
     Login current = login;
     if (current != null) {
-      current.session().cancellation().dismiss(reason);
+      current.session().cancellation().dismiss(first);
     }
     try {
       socket.shutdownInput();
@@ -190,12 +192,17 @@ final class Connection {
         });
   }
 
-  /** Looks only if one statement has run since the last call, so short ones pay nothing. */
-  void dismissIfClientHasGone() {
+  /** Returns whether one statement has been running since the last call. */
+  boolean runsSameStatement() {
     Login current = login;
     Activity earlier = lastSeen;
     lastSeen = current == null ? Activity.NONE : current.session().activity();
-    if (lastSeen.state() == Activity.State.ACTIVE && lastSeen.equals(earlier) && bytes.hasEnded()) {
+    return lastSeen.state() == Activity.State.ACTIVE && lastSeen.equals(earlier);
+  }
+
+  /** Under TLS this may wait for as long as the client does not read. */
+  void dismissIfClientHasGone() {
+    if (bytes.hasEnded()) {
       dismiss(new SqlException(SqlState.CONNECTION_FAILURE, "connection to client lost"));
     }
   }

@@ -218,7 +218,11 @@ public final class Listener implements AutoCloseable {
 
   private void watchClients() {
     while (!server.isClosed()) {
-      connections.values().forEach(Connection::dismissIfClientHasGone);
+      for (Connection connection : connections.values()) {
+        if (connection.runsSameStatement()) {
+          background("sql-client", connection::dismissIfClientHasGone);
+        }
+      }
       scheduler.sleep(CLIENT_CHECK_GAP);
     }
   }

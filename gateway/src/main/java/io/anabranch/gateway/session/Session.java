@@ -3,7 +3,6 @@ package io.anabranch.gateway.session;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
-import io.anabranch.gateway.activity.SlowLog;
 import io.anabranch.gateway.wire.MessageWriter;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
@@ -105,7 +104,7 @@ public final class Session {
     try {
       run.run();
     } finally {
-      SlowLog.note(id, user, databaseName, statement, clock.nanos() - start);
+      services.sessions().slowLog().note(id, user, databaseName, statement, clock.nanos() - start);
     }
   }
 
