@@ -13,3 +13,12 @@ draining commits. After that no row changes. Refusing at apply would have needed
 The catalog refuses commands from the moment of the request. Those that were queued before run first.
 
 A merge is refused too, since it ends by changing its branch. A drop is not: only those who may unlock may drop.
+
+## What a second reader found
+
+Two changes are no commits, and so passed the lock.
+
+- `setval` moved a locked branch's counter to the end of its type. A counter never goes back, so it gave no value after the unlock either. Leases are now refused like writes.
+- `record-migrations` of another branch added a row to a locked branch's Flyway history. That now waits for the unlock.
+
+These were refused as they should be: `COPY`, upserts, writes in `WITH`, `UPDATE ... FROM`, cascades, a migration's `UPDATE`, comments, types, and the commits of DDL and of 200,000 rows that began before the lock.

@@ -92,6 +92,46 @@ class BranchLockTest {
     }
   }
 
+  @Test
+  void itsCountersStayToo() throws SQLException {
+    cluster.ok("branch", "create", "counted");
+    cluster.execute("counted", "CREATE TABLE s (id serial PRIMARY KEY)");
+    cluster.ok("branch", "lock", "counted");
+    assertLocked(() -> cluster.execute("counted", "SELECT setval('s_id_seq', 2147483647)"));
+    assertLocked(() -> cluster.execute("counted", "INSERT INTO s DEFAULT VALUES"));
+
+    cluster.ok("branch", "unlock", "counted");
+    assertThat(cluster.query("counted", "INSERT INTO s DEFAULT VALUES RETURNING id"))
+        .containsExactly("2000000001");
+  }
+
+  @Test
+  void aMigrationThatItsOwnRankHidesIsListedOnlyOnceItIsUnlocked() throws SQLException {
+    String table = "flyway_schema_history";
+    String scripts = "SELECT script FROM " + table + " ORDER BY installed_rank";
+    cluster.execute(
+        TestCluster.PRODUCTION,
+        "CREATE TABLE " + table + " (installed_rank int PRIMARY KEY, version text, script text)");
+    for (String name : List.of("mine", "theirs")) {
+      cluster.ok("branch", "create", name);
+      cluster.execute(
+          name,
+          "CREATE TABLE " + name + " (id int PRIMARY KEY)",
+          "INSERT INTO %s VALUES (1, '%s', '%s')".formatted(table, name, name));
+    }
+    cluster.merge("theirs");
+    cluster.ok("branch", "rebase", "mine");
+    cluster.ok("branch", "lock", "mine");
+    cluster.ok("record-migrations", "theirs");
+    // This waits for all that is queued on the branch.
+    cluster.ok("branch", "lock", "mine");
+    assertThat(cluster.query("mine", scripts)).containsExactly("mine");
+
+    cluster.ok("branch", "unlock", "mine");
+    cluster.ok("branch", "pause", "mine");
+    assertThat(cluster.query("mine", scripts)).containsExactly("mine", "theirs");
+  }
+
   private static long writeUntilLocked(int part, CountDownLatch writing) {
     String update = "UPDATE t SET n = n + 1 WHERE id / 10 = " + part;
     long rows = 0;

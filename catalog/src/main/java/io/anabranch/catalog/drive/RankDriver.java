@@ -91,6 +91,7 @@ public final class RankDriver {
     if (answers
         && !waitsAlready
         && !branch.isForgotten()
+        && !branch.isLocked()
         && history(draft.state(), branch.id()).isPresent()) {
       draft.put(
           new Task(

@@ -158,6 +158,7 @@ final class BranchCommands {
           draft.put(branch.withLock(locked ? new Act(caller.name(), draft.now()) : null));
           Guards.enqueue(
               draft, new Task(caller.taskId(), branch, caller.name(), new Task.SetLock(locked)));
+          RankDriver.enqueue(draft, draft.state().branch(branch.id()));
           draft.followMissedRewrites(branch.id());
         });
   }

@@ -54,6 +54,7 @@ final class Counters {
     return ready
         .thenCompose(_ -> {
           term.database(request.database());
+          term.shard().role().requireWritable(request.database());
           return term.propose(new ShardCommand.Lease(request));
         })
         .thenApply(first -> {
