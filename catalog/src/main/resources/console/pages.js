@@ -90,8 +90,16 @@ export async function branchPage(context, name) {
   ];
 }
 
+/** A refused request has no SQL to show, so it is listed only until its branch's next one. */
+function withoutRetries(newestFirst) {
+  const latest = new Map(newestFirst.toReversed().map((merge) => [merge.branch, merge]));
+  return newestFirst.filter(
+    (merge) => merge.state !== "refused" || merge.changes.length > 0 || latest.get(merge.branch) === merge,
+  );
+}
+
 export async function mergesPage(context) {
-  const { merges } = await get("merges");
+  const merges = withoutRetries((await get("merges")).merges);
   const columns = [
     ["Branch", (merge) => branchLink(merge.branch)],
     ["State", (merge) => [badge(merge.conflicts ? "conflicts" : merge.closing?.reverts ? "reverting" : merge.state), closingNote(merge)]],

@@ -43,6 +43,19 @@ class ConsoleOperationsTest {
   }
 
   @Test
+  void aRefusedRequestIsListedOnlyUntilTheNext() throws SQLException {
+    cluster.ok("branch", "create", "waived");
+    cluster.execute("waived", "ALTER TABLE t ADD fee int", "UPDATE t SET fee = 1");
+    assertThat(cluster.run("merge", "request", "waived").errors()).contains("--without-rows");
+    browser.click("Merges");
+    browser.see("#page", "refused");
+    cluster.ok("merge", "request", "waived", "--without-rows");
+    browser.see("#page", "ADD COLUMN fee");
+    assertThat(browser.text("#page")).doesNotContain("refused");
+    cluster.ok("branch", "drop", "waived");
+  }
+
+  @Test
   void theBackupIsShownOrItsLack() {
     browser.click("Backup");
     browser.see("#page", "Production has no backup");
