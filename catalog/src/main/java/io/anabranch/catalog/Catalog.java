@@ -67,6 +67,7 @@ public final class Catalog implements AutoCloseable {
   private final Scheduler scheduler;
   private final KnownLayout layout;
   private final Duration rebuildAfter;
+  private final long headStartRows;
   private final Topology topology;
   private final SchemaLimit schemaLimit;
   private final BranchRoom branchRoom;
@@ -113,6 +114,7 @@ public final class Catalog implements AutoCloseable {
     this.scheduler = scheduler;
     layout = settings.layout();
     rebuildAfter = settings.rebuildAfter();
+    headStartRows = settings.headStartRows();
     topology = layout.topology();
     this.schemaLimit = new SchemaLimit(settings.schemaHeapBytes());
     this.branchRoom = new BranchRoom(settings.branchHeapBytes());
@@ -245,7 +247,7 @@ public final class Catalog implements AutoCloseable {
     var healer = new Healer(layouts, scheduler, rebuildAfter);
     var staleness = new StalenessCheck(leader);
     ApiService.Leading leading = api.lead(leader, layouts, healer, staleness);
-    var dispatcher = new Dispatcher(leader, staleness);
+    var dispatcher = new Dispatcher(leader, staleness, headStartRows);
     office = new Office(term, leading, new DdlService(leader), staleness);
     during(term, "catalog-staleness", staleness::watchProduction);
     during(term, "catalog-branch-check", staleness::checkBranches);

@@ -15,6 +15,7 @@ import java.util.List;
  * @param schemaHeapBytes the least heap that a node has for each schema that it holds
  * @param branchHeapBytes the least heap that a branch node has for the tables of all branches on
  *     one shard
+ * @param headStartRows the least rows of a merge that is built during its review
  */
 public record CatalogSettings(
     Path folder,
@@ -23,4 +24,8 @@ public record CatalogSettings(
     List<Member> members,
     Token adminToken,
     long schemaHeapBytes,
-    long branchHeapBytes) {}
+    long branchHeapBytes,
+    long headStartRows) {
+  /** Fewer are built in about a second, which is not worth hiding. */
+  public static final long HEAD_START_ROWS = 1_000_000;
+}

@@ -7,6 +7,8 @@ import io.anabranch.api.Messages;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Large merges are built during their review. The fake shards note any switches that overlap. */
 class HeadStartTest extends CatalogFixture {
@@ -64,7 +66,42 @@ class HeadStartTest extends CatalogFixture {
 
   @Test
   void aCostlyExpressionReachesProductionOnlyOnceItIsApproved() {
-    request("costly", "CREATE INDEX ON t (md5(repeat(v, 100000)))");
+    assertWaitsForApproval("CREATE INDEX ON t (md5(repeat(v, 100000)))");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(CASE WHEN id > 0 THEN '1e99999' END)::numeric > 0",
+        "(CASE WHEN id > 0 THEN '[1e99999]' END)::jsonb::text <> v",
+        "(CASE WHEN id > 0 THEN 1e9999 END)::text <> v",
+        "v::char(1000000)[] <> '{}'"
+      })
+  void soDoesAShortTextThatStandsForALongValue(String condition) {
+    assertWaitsForApproval("ALTER TABLE t ADD CHECK (" + condition + ")");
+  }
+
+  @Test
+  void soDoesAColumnThatIsReadManyTimes() {
+    assertWaitsForApproval("ALTER TABLE t ADD CHECK (lower(v) IN (v" + ", v".repeat(999) + "))");
+  }
+
+  @Test
+  void itPausesWhileARevertBuilds() {
+    catalog.approved("bad", "ALTER TABLE t ADD a int");
+    catalog.merge("bad", false);
+    requestAndAwaitBuild("other", "CREATE INDEX ON u (v)");
+
+    catalog.production.building = true;
+    var revert = admin.revertMerge("bad", new Messages.Revert(null, false, null));
+    catalog.await(() -> catalog.production.pausedShards() > 0);
+    catalog.production.building = false;
+    admin.await(revert, _ -> {});
+    catalog.await(() -> catalog.production.pausedShards() == 0);
+  }
+
+  private void assertWaitsForApproval(String ddl) {
+    request("costly", ddl);
     requestAndAwaitBuild("cheap", "CREATE INDEX ON u (lower(v))");
     assertThat(admin.mergeStatus("costly").buildingAhead()).isFalse();
 

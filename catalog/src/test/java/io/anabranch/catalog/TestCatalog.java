@@ -118,7 +118,8 @@ final class TestCatalog implements AutoCloseable {
             members,
             new Token(ADMIN_TOKEN),
             16 << 20,
-            16 << 20);
+            16 << 20,
+            CatalogSettings.HEAD_START_ROWS);
     replicas.put(id, Catalog.start(settings, network.join(id, NodeKind.CATALOG), withClockError()));
   }
 

@@ -28,7 +28,8 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
             members,
             new Token(node.secret(ClusterCredentials.ADMIN_TOKEN)),
             Memory.schemaBytes(node.cluster(), node.topology()),
-            Memory.branchBytes(node.cluster(), node.topology()));
+            Memory.branchBytes(node.cluster(), node.topology()),
+            CatalogSettings.HEAD_START_ROWS);
     Catalog catalog = Catalog.start(settings, node.transport(), node.scheduler());
     return new CatalogService(
         catalog,

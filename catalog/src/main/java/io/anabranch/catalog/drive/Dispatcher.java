@@ -42,13 +42,15 @@ public final class Dispatcher {
   private final Expiry expiry;
   private final WindowExpiry windows;
   private final StalenessCheck staleness;
+  private final long headStartRows;
 
   private final Set<String> started = new HashSet<>();
 
   /** The tasks that earlier leaders left unfinished. */
   private Set<String> inherited = Set.of();
 
-  public Dispatcher(Leader leader, StalenessCheck staleness) {
+  public Dispatcher(Leader leader, StalenessCheck staleness, long headStartRows) {
+    this.headStartRows = headStartRows;
     this.staleness = staleness;
     this.leader = leader;
     this.term = leader.term();
@@ -72,7 +74,7 @@ public final class Dispatcher {
       // A finish would fail, and on its way end the switch of a shard that is catching up.
       if (!staleness.productionIsOlder()) {
         windows.check();
-        term.update(HeadStarts::startDue);
+        term.update(draft -> HeadStarts.startDue(draft, headStartRows));
       }
     }
   }

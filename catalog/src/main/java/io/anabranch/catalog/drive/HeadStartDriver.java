@@ -51,7 +51,7 @@ final class HeadStartDriver {
     }
     try {
       while (goesOn(term.state())) {
-        driver.tend(/* pause= */ anyMergeBuilds(term.state()));
+        driver.tend(/* pause= */ anyMergeOrRevertBuilds(term.state()));
         term.awaitUntil(state -> !goesOn(state), LOOK_GAP);
       }
       if (!term.decide(this::handOver)) {
@@ -70,16 +70,19 @@ final class HeadStartDriver {
         MergePlanner.plan(leader, state, state.branch(merge.branch()), SPARE_ROOM).diff();
     SchemaChange change = diff.forProduction();
     MergeDriver.requireWithinLimits(leader, state, change);
-    boolean covered = Approvals.uncovered(state, merge, diff).isEmpty();
+    boolean approved =
+        merge.state() == State.APPROVED && Approvals.uncovered(state, merge, diff).isEmpty();
+    // What nobody has approved runs beside production's writes only if it cannot hold them up.
+    if (change.isEmpty() || !(approved || CheapChanges.includes(change))) {
+      throw new Stopped(Failure.CANCELLED);
+    }
     long version = state.production().current().version();
     long seed = leader.scheduler().random().nextLong();
     term.update(draft -> {
       CatalogState now = draft.state();
       requireGoesOn(now);
       var queue = new ProductionQueue(now);
-      if (change.isEmpty()
-          || !HeadStarts.mayBuild(covered ? merge : merge.unapproved(), change)
-          || now.production().current().version() != version
+      if (now.production().current().version() != version
           || !queue.isUnwanted(task, change)) {
         throw new Stopped(Failure.CANCELLED);
       }
@@ -112,11 +115,12 @@ final class HeadStartDriver {
     return !state.isCancelled(task) && state.findSwitch(task).map(Switch::failure).isEmpty();
   }
 
-  private static boolean anyMergeBuilds(CatalogState state) {
+  private static boolean anyMergeOrRevertBuilds(CatalogState state) {
     var queue = new ProductionQueue(state);
     return state.queue(DatabaseId.PRODUCTION).stream()
-        .flatMap(other -> queue.mergeOf(other).stream())
-        .anyMatch(merge -> merge.state() == State.BUILDING);
+        .anyMatch(other ->
+            other.command() instanceof Task.RevertMerge
+                || queue.mergeOf(other).filter(merge -> merge.state() == State.BUILDING).isPresent());
   }
 
   /** Returns whether the merge has been applied, and has taken the switch. */

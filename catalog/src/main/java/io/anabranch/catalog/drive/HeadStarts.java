@@ -1,6 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.api.MergeStatus.State;
 import io.anabranch.catalog.state.Act;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
@@ -16,9 +15,6 @@ import java.util.Objects;
 
 /** Says which merges are built while they are reviewed. {@link HeadStartDriver} builds them. */
 final class HeadStarts {
-  /** Fewer are built in about a second, which is not worth hiding. */
-  private static final long LEAST_ROWS = 1_000_000;
-
   private static final int MOST_AT_ONCE = 2;
 
   /** Each write to a table also writes its shadow, so a forgotten request must not keep one. */
@@ -29,9 +25,9 @@ final class HeadStarts {
   /**
    * Queues those that are due. A merge gets one try for each step of its review and of production.
    */
-  static void startDue(Draft draft) {
+  static void startDue(Draft draft, long leastRows) {
     for (Merge merge : draft.state().merges().values()) {
-      if (isWanted(merge, draft.now())) {
+      if (isWanted(merge, draft.now()) && merge.proposal().estimate().rows() >= leastRows) {
         CatalogState state = draft.state();
         var task =
             new Task(
@@ -45,7 +41,6 @@ final class HeadStarts {
         SchemaChange edits = state.branch(merge.branch()).definition().edits();
         if (!state.knowsTask(task.id())
             && hasPlace(state, merge)
-            && mayBuild(merge, edits)
             && new ProductionQueue(state).isUnwanted(task, edits)) {
           draft.put(task);
         }
@@ -57,13 +52,7 @@ final class HeadStarts {
     Act last =
         Objects.requireNonNullElse(merge.signatures().approved(), merge.signatures().requested());
     return merge.isUnderReview()
-        && merge.proposal().estimate().rows() >= LEAST_ROWS
         && now.isBefore(last.time().plus(LIFE));
-  }
-
-  /** What nobody has approved runs beside production's writes only if it cannot hold them up. */
-  static boolean mayBuild(Merge merge, SchemaChange change) {
-    return merge.state() == State.APPROVED || CheapChanges.includes(change);
   }
 
   private static boolean hasPlace(CatalogState state, Merge merge) {

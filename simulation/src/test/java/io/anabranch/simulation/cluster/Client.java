@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.Json;
+import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Problem;
 import io.anabranch.base.Scheduler;
@@ -89,7 +90,21 @@ public final class Client {
   }
 
   public <Q, R> R call(Endpoint<Q, R> endpoint, String name, Q request) {
-    return callUntil(endpoint, name, request, _ -> true);
+    R answer = callUntil(endpoint, name, request, _ -> true);
+    if (cluster.buildsAhead && answer instanceof MergeStatus merge) {
+      review(merge);
+    }
+    return answer;
+  }
+
+  /** Takes so long over a review that a head start may be at any step when it ends. */
+  private void review(MergeStatus merge) {
+    if (merge.state() == MergeStatus.State.REQUESTED
+        || merge.state() == MergeStatus.State.APPROVED) {
+      director.sleep(world.between(Duration.ofMillis(100), Duration.ofSeconds(3)));
+    } else if (merge.buildingAhead()) {
+      world.count("head start");
+    }
   }
 
   /** Calls the API, under one request id, until it gives a final answer. Throws a refusal. */

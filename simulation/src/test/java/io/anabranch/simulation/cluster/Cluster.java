@@ -56,6 +56,7 @@ public final class Cluster implements AutoCloseable {
   record Api(SimulatedProcess process, Catalog catalog) {}
 
   public final SimulatedNetwork network;
+  final boolean buildsAhead;
   private final World world;
   private final Topology topology;
   private final LogRetention retention;
@@ -63,7 +64,17 @@ public final class Cluster implements AutoCloseable {
   private final Map<NodeId, Api> apis = new LinkedHashMap<>();
   private final Map<NodeId, Gateway> gateways = new LinkedHashMap<>();
 
+  /** In one seed of eight, every merge is built during its review, as a large one is. */
+  public static Cluster sometimesBuildingAhead(World world, LogRetention retention) {
+    return new Cluster(world, retention, world.seed() % 8 == 7);
+  }
+
   public Cluster(World world, LogRetention retention) {
+    this(world, retention, false);
+  }
+
+  private Cluster(World world, LogRetention retention, boolean buildsAhead) {
+    this.buildsAhead = buildsAhead;
     this.world = world;
     this.retention = retention;
     network = new SimulatedNetwork(world);
@@ -147,7 +158,8 @@ public final class Cluster implements AutoCloseable {
                 members,
                 ADMIN,
                 64 << 20,
-                64 << 20),
+                64 << 20,
+                buildsAhead ? 0 : CatalogSettings.HEAD_START_ROWS),
             transport,
             process,
             machine::openRaft);

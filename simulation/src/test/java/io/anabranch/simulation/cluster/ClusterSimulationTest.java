@@ -64,7 +64,7 @@ class ClusterSimulationTest {
   private static void play(World world) {
     // A small change log makes a mirror fall off its end and be seeded again.
     var retention = new LogRetention(world.chance(0.25) ? 8 << 10 : 1 << 30, Duration.ofDays(1));
-    try (var cluster = new Cluster(world, retention)) {
+    try (var cluster = Cluster.sometimesBuildingAhead(world, retention)) {
       world.run(
           Duration.ofMinutes(3),
           director -> {

@@ -27,7 +27,7 @@ class RevertSimulationTest {
     public void accept(World world) {
       // A small change log makes a mirror fall off its end, so that a seed must carry what is kept.
       var retention = new LogRetention(world.chance(0.3) ? 8 << 10 : 1 << 30, Duration.ofDays(1));
-      try (var cluster = new Cluster(world, retention)) {
+      try (var cluster = Cluster.sometimesBuildingAhead(world, retention)) {
         world.run(
             Duration.ofMinutes(3),
             director -> {
