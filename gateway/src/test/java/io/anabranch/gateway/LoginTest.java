@@ -212,15 +212,16 @@ class LoginTest {
   @Test
   void aClientThatLeavesWithoutReadingHidesNoOtherThatHasGone() throws Exception {
     String database = "production?sslfactory=" + ExposedTls.class.getName();
-    try (var _ = connect(database, "ada", "secret")) {
-      askAndLeave(ExposedTls.last, "SELECT generate_series(1, 9999), repeat('x', 99999)");
-      try (Connection other = connect(database, "ada", "secret")) {
-        other.createStatement().execute("SELECT pg_sleep(1.5)");
-        askAndLeave(ExposedTls.last, "SELECT pg_sleep(600)");
-        ExposedTls.last.setSoTimeout(30_000);
-        assertThat(ExposedTls.last.getInputStream().read()).isEqualTo(-1);
-      }
-    }
+    Connection deaf = connect(database, "ada", "secret");
+    askAndLeave(ExposedTls.last, "SELECT generate_series(1, 9999), repeat('x', 99999)");
+    Connection other = connect(database, "ada", "secret");
+    other.createStatement().execute("SELECT pg_sleep(1.5)");
+    askAndLeave(ExposedTls.last, "SELECT pg_sleep(600)");
+
+    ExposedTls.last.setSoTimeout(30_000);
+    assertThat(ExposedTls.last.getInputStream().read()).isEqualTo(-1);
+    other.abort(Runnable::run);
+    deaf.abort(Runnable::run);
   }
 
   /** Lets a test go on with a connection that the driver has logged in. */

@@ -82,8 +82,7 @@ final class HeadStartDriver {
       CatalogState now = draft.state();
       requireGoesOn(now);
       var queue = new ProductionQueue(now);
-      if (now.production().current().version() != version
-          || !queue.isUnwanted(task, change)) {
+      if (now.production().current().version() != version || !queue.isUnwanted(task, change)) {
         throw new Stopped(Failure.CANCELLED);
       }
       KeptMerge kept = KeptMerge.of(change, draft::nextNumber, Keeping.now(draft), seed);
@@ -120,7 +119,10 @@ final class HeadStartDriver {
     return state.queue(DatabaseId.PRODUCTION).stream()
         .anyMatch(other ->
             other.command() instanceof Task.RevertMerge
-                || queue.mergeOf(other).filter(merge -> merge.state() == State.BUILDING).isPresent());
+                || queue
+                    .mergeOf(other)
+                    .filter(merge -> merge.state() == State.BUILDING)
+                    .isPresent());
   }
 
   /** Returns whether the merge has been applied, and has taken the switch. */

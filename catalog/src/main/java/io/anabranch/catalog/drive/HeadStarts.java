@@ -51,8 +51,7 @@ final class HeadStarts {
   static boolean isWanted(Merge merge, Instant now) {
     Act last =
         Objects.requireNonNullElse(merge.signatures().approved(), merge.signatures().requested());
-    return merge.isUnderReview()
-        && now.isBefore(last.time().plus(LIFE));
+    return merge.isUnderReview() && now.isBefore(last.time().plus(LIFE));
   }
 
   private static boolean hasPlace(CatalogState state, Merge merge) {

@@ -34,7 +34,8 @@ class KeySimulationTest {
   private static final class Scenario implements Consumer<World> {
     @Override
     public void accept(World world) {
-      try (var cluster = Cluster.sometimesBuildingAhead(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
+      try (var cluster =
+          Cluster.sometimesBuildingAhead(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
         world.run(
             Duration.ofMinutes(3),
             director -> {

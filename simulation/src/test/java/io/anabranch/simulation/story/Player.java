@@ -58,7 +58,8 @@ final class Player {
 
   static Performance perform(World world, Consumer<Player> story) {
     var record = new Performance(new ArrayList<>(), new ArrayList<>(), Optional.empty());
-    try (var cluster = Cluster.sometimesBuildingAhead(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
+    try (var cluster =
+        Cluster.sometimesBuildingAhead(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
       // A merge can be reverted for longer, so the model needs no clock.
       world.run(
           Duration.ofMinutes(25),
