@@ -62,7 +62,11 @@ public final class ApiClient {
   }
 
   public BackfillPlan planBackfill(String sql) {
-    return call(Endpoint.BACKFILL, "", new BackfillPlan.Request(sql));
+    return call(Endpoint.BACKFILL, "", new BackfillPlan.Request(sql, false));
+  }
+
+  public BackfillPlan planBackfillAgain(String sql) {
+    return call(Endpoint.BACKFILL, "", new BackfillPlan.Request(sql, true));
   }
 
   public Messages.SchemaText schema(String database) {

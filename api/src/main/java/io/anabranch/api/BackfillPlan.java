@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param condition its WHERE, or {@code true}
  * @param table as an item of FROM
  * @param keyId changes if positions in the table's key would come to mean other rows
+ * @param schemaVersion of production. A later one needs a new plan
  * @param rows in the table
  */
 public record BackfillPlan(
@@ -19,10 +20,15 @@ public record BackfillPlan(
     String condition,
     String table,
     String keyId,
+    long schemaVersion,
     long rows,
     List<Part> parts) {
-  /** Asks for a plan. */
-  public record Request(@Nullable String sql) {}
+  /**
+   * Asks for a plan.
+   *
+   * @param again true if this run has had one, and so is in the audit log
+   */
+  public record Request(@Nullable String sql, @Nullable Boolean again) {}
 
   /**
    * Rows of one shard.

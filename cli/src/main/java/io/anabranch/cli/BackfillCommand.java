@@ -1,5 +1,7 @@
 package io.anabranch.cli;
 
+import java.util.function.LongConsumer;
+import java.time.Duration;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.BackfillPlan;
@@ -21,6 +23,9 @@ import picocli.CommandLine.Parameters;
       "It logs in as you, so it needs the role application. If it is stopped, the same command carries on, and no row is changed twice."
     })
 final class BackfillCommand extends Subcommand implements Callable<Integer> {
+  /** The catalog records a swap a little after the shards make it. */
+  private static final Duration CATALOG_LAG = Duration.ofMillis(100);
+
   @Parameters(paramLabel = "SQL")
   String sql = "";
 
@@ -38,10 +43,7 @@ final class BackfillCommand extends Subcommand implements Callable<Integer> {
     url = client.url("production").url();
     Backfill.Result result;
     try (var bar = tool.progress()) {
-      result =
-          new Backfill(plan, () -> connect(client))
-              .run(
-                  repeat,
+      result = run(client, plan,
                   rows -> bar.update("backfilling", rows, plan.rows(), Operation.Unit.ROWS));
     } catch (SQLException e) {
       throw new ApiException(
@@ -51,6 +53,19 @@ final class BackfillCommand extends Subcommand implements Callable<Integer> {
     }
     tool.print(result, BackfillCommand::words);
     return ExitCode.DONE;
+  }
+
+  private Backfill.Result run(ApiClient client, BackfillPlan first, LongConsumer progress)
+      throws SQLException, InterruptedException {
+    BackfillPlan plan = first;
+    for (boolean restart = repeat; ; restart = false) {
+      try {
+        return new Backfill(plan, () -> connect(client)).run(restart, progress);
+      } catch (Backfill.Outdated _) {
+        Thread.sleep(CATALOG_LAG);
+        plan = client.planBackfillAgain(sql);
+      }
+    }
   }
 
   /** After a failure, the next try goes to a gateway that the catalog knows to be up. */

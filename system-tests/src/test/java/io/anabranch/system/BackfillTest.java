@@ -140,6 +140,30 @@ class BackfillTest {
     assertThat(counts("failing")).containsExactly("1|3000");
   }
 
+  @ParameterizedTest
+  @CsvSource({"widened, bigint, 0", "renumbered, int USING id + 100, 3"})
+  void itOutlivesAMergeUnlessThatMovesItsRows(String table, String type, int exitCode) throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE " + table + " (k int, id int, n int, PRIMARY KEY (k, id))",
+        "INSERT INTO " + table + " SELECT 1, g, 0 FROM generate_series(1, 200) g");
+    cluster.ok("branch", "create", table);
+    cluster.execute(table, "ALTER TABLE " + table + " ALTER id TYPE " + type);
+    cluster.ok("merge", "request", table);
+    cluster.ok("merge", "approve", table);
+    Process backfill;
+    try (Connection holder = cluster.connect(PRODUCTION);
+        Statement statement = holder.createStatement()) {
+      statement.execute("BEGIN; SELECT n FROM " + table + " WHERE k = 1 AND id = 150 FOR UPDATE");
+      backfill = start("UPDATE " + table + " SET n = n + 1");
+      await().atMost(PATIENCE).until(() -> counts(table).contains("1|149"));
+      cluster.ok("merge", "apply", table);
+    }
+    assertThat(backfill.waitFor(PATIENCE)).isTrue();
+    assertThat(counts(table)).isEqualTo(exitCode == 0 ? List.of("1|200") : List.of("0|51", "1|149"));
+    assertThat(backfill.exitValue()).isEqualTo(exitCode);
+  }
+
   @Test
   void itRefusesWhatItCouldNotRunOnceForEachRowAndThoseWhoMayNotWrite() throws Exception {
     create("kept");

@@ -1,5 +1,10 @@
 package io.anabranch.catalog.service;
 
+import io.anabranch.catalog.state.Merge;
+import io.anabranch.api.MergeStatus;
+import java.util.stream.Stream;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.BackfillPlan;
 import io.anabranch.api.Problem;
@@ -45,12 +50,10 @@ final class BackfillPlanner {
       throw bad("a backfill is one UPDATE or DELETE, without WITH or RETURNING");
     }
     RelationName name = write.table().name();
+    CatalogState state = leader.term().state();
+    Schema schema = state.production().current();
     Table table =
-        leader
-            .term()
-            .state()
-            .production()
-            .current()
+        schema
             .findTable(name.name())
             .filter(name::standsFor)
             .orElseThrow(() -> bad("production has no table " + name));
@@ -66,9 +69,13 @@ final class BackfillPlanner {
             split.head(),
             split.condition(),
             SqlPrinter.name(table) + " AS " + alias,
-            keyId(table),
+            keyId(table) + rewritesOfKey(table, state),
+ schema.version(),
             rows(table),
             parts(table, alias));
+    if (Boolean.TRUE.equals(request.again())) {
+      return plan;
+    }
     caller.once(
         leader.term(),
         draft -> {
@@ -88,9 +95,7 @@ final class BackfillPlanner {
 
   private static void requireKeyKept(Write.Update update, Table table) {
     Set<String> key =
-        table.keyColumns().stream()
-            .map(column -> Objects.requireNonNullElse(column.generated(), column.reference()))
-            .flatMap(value -> Exprs.columns(value).stream())
+        keySources(table)
             .map(id -> table.column(id).name())
             .collect(Collectors.toSet());
     for (Write.Assignment assignment : update.assignments()) {
@@ -100,6 +105,26 @@ final class BackfillPlanner {
                 .formatted(assignment.column()));
       }
     }
+  }
+
+  private static Stream<ColumnId> keySources(Table table) {
+    return table.keyColumns().stream()
+        .map(column -> Objects.requireNonNullElse(column.generated(), column.reference()))
+        .flatMap(value -> Exprs.columns(value).stream());
+  }
+
+  /** Returns the merges that gave the rows other keys. */
+  private static List<Long> rewritesOfKey(Table table, CatalogState state) {
+    Set<ColumnId> key = keySources(table).collect(Collectors.toSet());
+    return state.merges().values().stream()
+        .filter(merge -> merge.state() == MergeStatus.State.MERGED)
+        .filter(merge ->
+            Stream.ofNullable(merge.proposal().rewrites())
+                .flatMap(List::stream)
+                .anyMatch(rewrite -> key.contains(rewrite.column())))
+        .map(Merge::id)
+        .sorted()
+        .toList();
   }
 
   /** Widening an integer or a limit keeps the order of the keys. */

@@ -31,6 +31,11 @@ public final class Backfill {
    */
   public record Result(long rowsChanged, boolean alreadyFinished) {}
 
+  /** Production's schema has changed, so the backfill needs a new plan to carry on. */
+  public static final class Outdated extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final BackfillPlan plan;
   private final Login login;
   private final Map<BackfillPlan.Part, Position> positions = new ConcurrentHashMap<>();

@@ -62,6 +62,7 @@ final class PartRunner {
       List<String> last = findEnd(statement, from.lastKey());
       long passed = from.passed() + (last.isEmpty() ? 0 : rows);
       long changed = write(statement, ranges.write(from.lastKey(), last));
+      requireSameSchema(statement);
       var to =
           new Position(from.step() + 1, last, last.isEmpty(), passed, from.changed() + changed);
       if (!progress.advance(part, from, to)) {
@@ -69,6 +70,15 @@ final class PartRunner {
       }
       connection.commit();
       return to;
+    }
+  }
+
+  /** A merge that rewrites the table after this fails the commit. */
+  private void requireSameSchema(Statement statement) throws SQLException {
+    try (ResultSet version = statement.executeQuery("SELECT anabranch_schema_version()")) {
+      if (version.next() && version.getLong(1) > plan.schemaVersion()) {
+        throw new Backfill.Outdated();
+      }
     }
   }
 
