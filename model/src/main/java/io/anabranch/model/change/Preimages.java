@@ -56,23 +56,40 @@ public final class Preimages {
         : Optional.empty();
   }
 
-  /** A value that cannot be worked out backwards stays, if the updates would not change it. */
+  /** A value that the updates would not change stays, even if they make it of another too. */
   private static Optional<Expr> beforeUpdates(Expr converted, Column old, Column present) {
     if (Exprs.volatility(converted) != Volatility.IMMUTABLE) {
       return Optional.empty();
     }
     Optional<Expr> solved = find(converted, old, present);
-    if (!readsOnly(converted, old) || !old.type().equals(present.type())) {
+    Expr unmatched =
+        Exprs.rewrite(
+            converted,
+            node -> switch (node) {
+ case Expr.Updated update -> update.inputs().getFirst();
+ case Expr.Bounded bounded -> bounded.operand();
+ default -> node;
+});
+    if (!readsOnly(converted, old) || !Updates.anyIn(converted)) {
       return solved;
     }
-    Expr same = checked(present.reference(), converted, old, present);
-    return Optional.of(solved.<Expr>map(back -> new Expr.OnError(back, same)).orElse(same));
+    return solve(unmatched, present.reference(), UnaryOperator.identity())
+        .map(candidate -> checked(candidate, converted, old, present))
+        .map(same -> solved.<Expr>map(back -> new Expr.OnError(same, back)).orElse(same))
+        .or(() -> solved);
   }
 
   /**
    * A column that is set from none of the rewritten ones keeps its meaning, so a later value stays.
    */
   private static Expr withoutOverwrites(Expr forward, Set<ColumnId> rewritten) {
+    // After 2 has become 3 and 1 has become 2, a later 2 is not the old 2.
+    boolean recodes =
+        Exprs.walk(forward)
+                .filter(node -> node instanceof Expr.Updated update && replacesValues(update))
+                .distinct()
+                .count()
+            > 1;
     return Exprs.rewrite(
         Exprs.unseeded(forward),
         node -> {
@@ -86,9 +103,18 @@ public final class Preimages {
           }
           return Collections.disjoint(
                   Exprs.columns(Updates.opened(update.value(), update.inputs())), rewritten)
+                  && !(recodes && replacesValues(update))
               ? update.inputs().getFirst()
               : unguarded(update);
         });
+  }
+
+  /** Returns whether an update picks rows by its column's value, and not just by the lack of one. */
+  private static boolean replacesValues(Expr.Updated update) {
+    var own = new Expr.Input(update.type(), 0);
+    var lack = new Expr.IsNull(own);
+    return Exprs.walk(update.condition()).filter(own::equals).count()
+        > Exprs.walk(update.condition()).filter(lack::equals).count();
   }
 
   /** The revert checks the old constraints itself, so what only the guards read does not count. */
