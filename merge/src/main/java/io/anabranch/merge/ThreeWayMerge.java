@@ -84,6 +84,7 @@ public final class ThreeWayMerge {
     Schema merged = toMerged.applyTo(ours);
     if (conflicts.count() == 0) {
       types.requireNoneDropped(merged);
+      new NewConstraints(base, ours, theirs, conflicts).findIn(ofTables);
     }
     new NameClashes(base, ours, theirs, conflicts).findIn(merged);
     Map<Long, String> comments = CommentMerge.merge(base, ours, theirs, merged, conflicts);
