@@ -25,12 +25,25 @@ A small expression can now double a text at each step, so an update that touches
 PostgreSQL checks each statement. A merge checks the last schema. So each fill carries the `NOT NULL`s and checks that read its column, for the row before and after, and every `NOT VALID` check for the row after.
 The check before is for `SET NOT NULL; UPDATE ... WHERE c IS NULL`: a NULL that production writes later fails the first statement in PostgreSQL, and would have been mended here.
 
-Three things stay different, all on the side of merging rows that satisfy the final schema:
+At first three things stayed different, all on the side of merging rows that satisfy the final schema:
 
 - Uniqueness is no function of one row, so it is checked at the end, as if deferred. PostgreSQL's own verdict there depends on the order of rows.
 - A check that is added and dropped with no update of the row in between is not run. The random comparison met this at its 66th seed, through a dropped generated column. It is the old rule that edits which cancel out leave no trace,
   and dropping a constraint is how a branch gets rid of its misfits, so the rule stayed and the generator no longer draws that pair.
 - An update of a column that is then dropped unread goes with it, for the same reason.
+
+A second reading rejected that. The failing seed had shown a real difference, and `ADD CHECK (cents = dollars * 100); DROP dollars` is how a careful migration makes sure of its data before it destroys them.
+
+| option | verdict |
+| --- | --- |
+| Hang each lost check on a column that survives | Not built. That column would count as rewritten, in conflicts, reverts and open transactions, and uniqueness cannot be held so |
+| Refuse every drop of something unmerged | It would refuse the usual `CHECK (x IS NOT NULL)`, `SET NOT NULL`, `DROP CONSTRAINT`, and leave no way to take an edit back |
+| In a migration session, compare the table before and after each statement, and refuse if a test is lost that production's constraints do not imply | Chosen (`MigrationStep`). An ordinary session keeps the old rule |
+
+Generated values and index expressions that fail half way were missed too. They are functions of one row, so they became guards.
+The generator draws the pair again, drops any column, and sends invalid statements, which must fail with PostgreSQL's code.
+
+Still different: uniqueness within one statement, an index entry that is too long only half way, and a parent's key that a `USING` changes and changes back.
 
 ## The diff
 
@@ -47,7 +60,7 @@ My first rule looked only for the column itself in the `SET`. That kept new valu
 
 ## What counts as listing keys
 
-Equality or `IN` on all parts of any unique key, in any alternative. A range is not refused, since `id < 1000` is a fair description of rows. A loop over ranges up to the highest id is therefore not caught, unless it is long enough to meet the limit on size.
+Equality or `IN` on all parts of any unique key, in any alternative. At first a range was not refused, since `id < 1000` is a fair description of rows. But [a loop over ranges loses data](bugs/migration-in-batches-misses-later-rows.md), so an upper bound now counts, unless it is a time.
 
 ## Speed
 

@@ -224,7 +224,7 @@ final class TestCatalog implements AutoCloseable {
         id(database),
         user,
         Stream.of(statements)
-            .map(text -> new DdlRequests.Statement(text, "UTC", TablePlacement.SHARDED))
+            .map(text -> new DdlRequests.Statement(text, "UTC", TablePlacement.SHARDED, false))
             .toList(),
         false,
         200);

@@ -1,7 +1,5 @@
 package io.anabranch.cli;
 
-import java.util.function.LongConsumer;
-import java.time.Duration;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.BackfillPlan;
@@ -10,7 +8,9 @@ import io.anabranch.api.Problem;
 import io.anabranch.cli.backfill.Backfill;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.function.LongConsumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -43,8 +43,11 @@ final class BackfillCommand extends Subcommand implements Callable<Integer> {
     url = client.url("production").url();
     Backfill.Result result;
     try (var bar = tool.progress()) {
-      result = run(client, plan,
-                  rows -> bar.update("backfilling", rows, plan.rows(), Operation.Unit.ROWS));
+      result =
+          run(
+              client,
+              plan,
+              rows -> bar.update("backfilling", rows, plan.rows(), Operation.Unit.ROWS));
     } catch (SQLException e) {
       throw new ApiException(
           Problem.Kind.FAILED,

@@ -38,7 +38,8 @@ record NewConstraints(Schema base, Schema production, Schema branch, Conflicts c
         Streams.concat(
                 table.checks().stream().filter(check -> !check.isValid()).map(Check::name),
                 table.indexes().stream()
-                    .filter(index -> index.unique() && index.columns().stream().anyMatch(updated::contains))
+                    .filter(index ->
+                        index.unique() && index.columns().stream().anyMatch(updated::contains))
                     .map(Index::name),
                 table.foreignKeys().stream()
                     .filter(key -> key.columns().stream().anyMatch(updated::contains))
@@ -47,14 +48,22 @@ record NewConstraints(Schema base, Schema production, Schema branch, Conflicts c
     List<Long> oldKeys = keys(base).map(ForeignKey::id).toList();
     Stream<String> referencing =
         keys(production)
-            .filter(key -> key.referenced().stream().anyMatch(updated::contains) && !oldKeys.contains(key.id()))
+            .filter(key ->
+                key.referenced().stream().anyMatch(updated::contains)
+                    && !oldKeys.contains(key.id()))
             .map(ForeignKey::name);
     for (String name : Stream.concat(own, referencing).distinct().toList()) {
       conflicts.attempt(
-          () -> new Conflicts.Subject("table " + table.name(), Conflicts.ABSENT, "CONSTRAINT " + name, Conflicts.ABSENT),
+          () ->
+              new Conflicts.Subject(
+                  "table " + table.name(),
+                  Conflicts.ABSENT,
+                  "CONSTRAINT " + name,
+                  Conflicts.ABSENT),
           () -> {
             throw new Clash(
-                "Production has added %s, which an UPDATE of the branch was not tested with.".formatted(name),
+                "Production has added %s, which an UPDATE of the branch was not tested with."
+                    .formatted(name),
                 Clash.START_AGAIN);
           });
     }

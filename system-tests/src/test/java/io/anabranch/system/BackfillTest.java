@@ -142,7 +142,8 @@ class BackfillTest {
 
   @ParameterizedTest
   @CsvSource({"widened, bigint, 0", "renumbered, int USING id + 100, 3"})
-  void itOutlivesAMergeUnlessThatMovesItsRows(String table, String type, int exitCode) throws Exception {
+  void itOutlivesAMergeUnlessThatMovesItsRows(String table, String type, int exitCode)
+      throws Exception {
     cluster.execute(
         PRODUCTION,
         "CREATE TABLE " + table + " (k int, id int, n int, PRIMARY KEY (k, id))",
@@ -160,7 +161,8 @@ class BackfillTest {
       cluster.ok("merge", "apply", table);
     }
     assertThat(backfill.waitFor(PATIENCE)).isTrue();
-    assertThat(counts(table)).isEqualTo(exitCode == 0 ? List.of("1|200") : List.of("0|51", "1|149"));
+    assertThat(counts(table))
+        .isEqualTo(exitCode == 0 ? List.of("1|200") : List.of("0|51", "1|149"));
     assertThat(backfill.exitValue()).isEqualTo(exitCode);
   }
 

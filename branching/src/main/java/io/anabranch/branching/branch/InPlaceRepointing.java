@@ -1,9 +1,9 @@
 package io.anabranch.branching.branch;
 
-import io.anabranch.branching.placement.Fallibility;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.Placer;
+import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Expr;

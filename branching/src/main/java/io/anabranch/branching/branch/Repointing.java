@@ -1,7 +1,7 @@
 package io.anabranch.branching.branch;
 
-import io.anabranch.branching.placement.Fallibility;
 import io.anabranch.branching.placement.Placement;
+import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;

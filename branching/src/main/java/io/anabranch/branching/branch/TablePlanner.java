@@ -1,8 +1,8 @@
 package io.anabranch.branching.branch;
 
-import io.anabranch.branching.placement.Fallibility;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.Placer;
+import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.change.InPlace;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.TableChange;

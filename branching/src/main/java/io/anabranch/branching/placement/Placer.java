@@ -2,6 +2,7 @@ package io.anabranch.branching.placement;
 
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.Conversions;
+import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.change.InPlace;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;

@@ -283,6 +283,9 @@ final class SchemaDriver implements SwitchDriver.Owner {
             schema,
             new EditContext(term::reserveNumber, term.now(), seed)
                 .onShards(leader.production().count()));
+    if (Boolean.TRUE.equals(ddl.migration()) && !database.equals(DatabaseId.PRODUCTION)) {
+      editor.migrateAfter(term.state().branch(database).definition().edits());
+    }
     var notices = new ArrayList<SqlNotice>();
     for (int i = 0; i < parsed.size(); i++) {
       for (Parsed statement : parsed.get(i)) {

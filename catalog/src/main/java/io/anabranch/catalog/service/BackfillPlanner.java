@@ -1,19 +1,18 @@
 package io.anabranch.catalog.service;
 
-import io.anabranch.catalog.state.Merge;
-import io.anabranch.api.MergeStatus;
-import java.util.stream.Stream;
-import io.anabranch.model.schema.ColumnId;
-import io.anabranch.model.schema.Schema;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.BackfillPlan;
+import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Merge;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.row.Sharding;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.DatabaseId;
@@ -31,6 +30,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The catalog's part of {@code backfill}, which does the rest as an SQL client. */
 final class BackfillPlanner {
@@ -70,7 +70,7 @@ final class BackfillPlanner {
             split.condition(),
             SqlPrinter.name(table) + " AS " + alias,
             keyId(table) + rewritesOfKey(table, state),
- schema.version(),
+            schema.version(),
             rows(table),
             parts(table, alias));
     if (Boolean.TRUE.equals(request.again())) {
@@ -95,9 +95,7 @@ final class BackfillPlanner {
 
   private static void requireKeyKept(Write.Update update, Table table) {
     Set<String> key =
-        keySources(table)
-            .map(id -> table.column(id).name())
-            .collect(Collectors.toSet());
+        keySources(table).map(id -> table.column(id).name()).collect(Collectors.toSet());
     for (Write.Assignment assignment : update.assignments()) {
       if (key.contains(assignment.column())) {
         throw bad(

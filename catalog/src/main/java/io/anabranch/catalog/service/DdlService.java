@@ -129,7 +129,8 @@ public final class DdlService {
                   Environment.DEFAULT.timeZone(),
                   zones,
                   request.rides(),
-                  request.statements().stream().map(Statement::placement).toList()),
+                  request.statements().stream().map(Statement::placement).toList(),
+                  request.statements().stream().anyMatch(Statement::migration)),
               false));
     } catch (ApiException refusal) {
       throw new SqlException(SqlState.OBJECT_IN_USE, refusal.problem().message());

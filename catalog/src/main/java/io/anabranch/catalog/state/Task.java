@@ -60,6 +60,7 @@ public record Task(
    * @param timeZone that of all statements, in a task that was stored without {@code timeZones}
    * @param timeZones that of each statement
    * @param rides true if rows of its transaction must commit with it
+   * @param migration true if a migration session sent it
    */
   @WireTag(0x4a2363)
   public record RunDdl(
@@ -67,7 +68,8 @@ public record Task(
       String timeZone,
       @Nullable List<String> timeZones,
       @Nullable Boolean rides,
-      @Nullable List<TablePlacement> placements)
+      @Nullable List<TablePlacement> placements,
+      @Nullable Boolean migration)
       implements SwitchCommand {
     public TablePlacement placementOf(int statement) {
       return placements == null ? TablePlacement.SHARDED : placements.get(statement);

@@ -102,7 +102,12 @@ public final class SystemFunctions {
                 call.arguments().contains(true)
                     ? List.of("pg_catalog", "public")
                     : List.of("public")));
-    define("anabranch_schema_version", Type.BIGINT, List.of(), 0, call -> call.session().schema().version());
+    define(
+        "anabranch_schema_version",
+        Type.BIGINT,
+        List.of(),
+        0,
+        call -> call.session().schema().version());
     define("pg_backend_pid", INTEGER, List.of(), 0, call -> (long) call.session().id());
     define(
         "pg_cancel_backend",

@@ -20,8 +20,7 @@ public final class Migration {
   private Migration() {}
 
   public static boolean isOn(Session session) {
-    return !session.databaseId().equals(DatabaseId.PRODUCTION)
-        && session.settings().get(Setting.MIGRATION).equals("on");
+    return !session.databaseId().equals(DatabaseId.PRODUCTION) && session.settings().migration();
   }
 
   /**

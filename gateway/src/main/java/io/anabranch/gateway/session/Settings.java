@@ -58,7 +58,11 @@ public final class Settings {
   /** Returns a DDL statement with the settings that decide its meaning. */
   DdlRequests.Statement ddl(String text) {
     return new DdlRequests.Statement(
-        text, get(Setting.TIME_ZONE), TablePlacement.named(get(Setting.PLACEMENT)));
+        text, get(Setting.TIME_ZONE), TablePlacement.named(get(Setting.PLACEMENT)), migration());
+  }
+
+  boolean migration() {
+    return get(Setting.MIGRATION).equals("on");
   }
 
   public Zone zone() {

@@ -65,11 +65,12 @@ public final class Preimages {
     Expr unmatched =
         Exprs.rewrite(
             converted,
-            node -> switch (node) {
- case Expr.Updated update -> update.inputs().getFirst();
- case Expr.Bounded bounded -> bounded.operand();
- default -> node;
-});
+            node ->
+                switch (node) {
+                  case Expr.Updated update -> update.inputs().getFirst();
+                  case Expr.Bounded bounded -> bounded.operand();
+                  default -> node;
+                });
     if (!readsOnly(converted, old) || !Updates.anyIn(converted)) {
       return solved;
     }
@@ -102,14 +103,16 @@ public final class Preimages {
             return node;
           }
           return Collections.disjoint(
-                  Exprs.columns(Updates.opened(update.value(), update.inputs())), rewritten)
+                      Exprs.columns(Updates.opened(update.value(), update.inputs())), rewritten)
                   && !(recodes && replacesValues(update))
               ? update.inputs().getFirst()
               : unguarded(update);
         });
   }
 
-  /** Returns whether an update picks rows by its column's value, and not just by the lack of one. */
+  /**
+   * Returns whether an update picks rows by its column's value, and not just by the lack of one.
+   */
   private static boolean replacesValues(Expr.Updated update) {
     var own = new Expr.Input(update.type(), 0);
     var lack = new Expr.IsNull(own);

@@ -77,10 +77,10 @@ public record RowMapping(Layout from, Layout to, List<Expr> values) {
 
   /** Returns the value, unless it has grown too large to keep. */
   public static Expr bounded(Expr value) {
-    Exprs.walk(value).forEach(node -> EnumVersions.requireStorable(node.type()));
     if (!isSmall(value)) {
       throw tooLarge();
     }
+    Exprs.walk(value).forEach(node -> EnumVersions.requireStorable(node.type()));
     return value;
   }
 

@@ -17,7 +17,8 @@ public final class DdlRequests {
   private DdlRequests() {}
 
   /** One DDL statement, and the settings that its session had when it ran. */
-  public record Statement(String text, String timeZone, TablePlacement placement) {}
+  public record Statement(
+      String text, String timeZone, TablePlacement placement, boolean migration) {}
 
   /**
    * Runs statements as one atomic change, and reports when it ends or after the wait. Repeat it,

@@ -1,6 +1,8 @@
 package io.anabranch.sql.edit;
 
+import com.google.common.collect.Streams;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.expr.CostlyExpressions;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -58,12 +61,12 @@ final class RowUpdate {
     }
     Expr condition =
         update.where() == null ? Exprs.TRUE : binder.condition(update.where(), "WHERE");
-    if (ListedKeys.areIn(condition, present)) {
-      throw UpdateRules.refusal(
-          "an UPDATE that lists its rows by key",
-          "It would miss what production writes before the merge. Use one UPDATE whose WHERE describes the rows, or run it on production after the merge.");
-    }
     update.assignments().forEach(this::bind);
+    if (ListedKeys.areIn(condition, values.values(), present)) {
+      throw UpdateRules.refusal(
+          "an UPDATE that picks its rows by keys or a range of keys",
+          "It would miss what production writes before the merge. Use one UPDATE whose WHERE describes the rows, or run it on production after the merge: anabranch backfill \"SQL\".");
+    }
     List<Column> generated =
         values.keySet().stream()
             .flatMap(id -> table.generatedFrom(id).stream())
@@ -123,9 +126,13 @@ final class RowUpdate {
   private List<Expr.Guard> guards(Column set) {
     Map<ColumnId, Expr> after = rowAfter(set);
     List<Expr.Guard> guards = new ArrayList<>();
-    Stream.concat(
+    Streams.concat(
             table.columns.stream().filter(Column::notNull).map(this::notNull),
-            table.checks.stream().filter(Check::isValid).map(this::check))
+            TableRules.checks(table.soFar()).map(this::check),
+            table.columns.stream()
+                .filter(
+                    column -> column.generated() != null && Fallibility.canFail(column.generated()))
+                .map(RowUpdate::computable))
         .forEach(before -> {
           Expr.Guard next = before.map(condition -> Exprs.substitute(condition, after));
           if (Exprs.columns(next.condition()).contains(NEW_VALUE)) {
@@ -162,6 +169,14 @@ final class RowUpdate {
         new Expr.Not(new Expr.IsNull(column.reference())),
         SqlState.NOT_NULL_VIOLATION,
         "null value in " + table.describe(column.name()) + " violates not-null constraint");
+  }
+
+  /** It fails with the expression's own error, and is never false. */
+  private static Expr.Guard computable(Column column) {
+    return new Expr.Guard(
+        Fallibility.evaluates(Objects.requireNonNull(column.generated())),
+        SqlState.CHECK_VIOLATION,
+        column.name());
   }
 
   private Expr.Guard check(Check check) {

@@ -120,7 +120,7 @@ final class SchemaDraft {
     return ownerOf(name).filter(table -> table.origin == null && table.name.equals(name.name()));
   }
 
-  private Optional<TableDraft> ownerOf(RelationName name) {
+  Optional<TableDraft> ownerOf(RelationName name) {
     return names
         .ownerOf(name.name())
         .filter(table -> Objects.equals(table.namespace, name.namespace()));

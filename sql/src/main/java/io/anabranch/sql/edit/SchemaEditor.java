@@ -18,11 +18,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** Works out what DDL does to a schema and its rows. It touches nothing. */
 public final class SchemaEditor {
   private final SchemaDraft schema;
   private final ConstantBudget constants = new ConstantBudget();
+  private BiConsumer<Ddl, Runnable> watch = (_, edit) -> edit.run();
 
   /** Starts a series of statements, which are given one by one. */
   public SchemaEditor(Schema base, EditContext context) {
@@ -49,6 +51,11 @@ public final class SchemaEditor {
     schema.useSettings(timeZone, placement);
     run(statement);
     return schema.takeNotices();
+  }
+
+  /** Takes the statements for a migration's, on a branch that has these edits already. */
+  public void migrateAfter(SchemaChange unmerged) {
+    watch = new MigrationWatch(schema, unmerged)::run;
   }
 
   /** Returns the net change so far. */
@@ -85,7 +92,7 @@ public final class SchemaEditor {
   }
 
   private void run(Ddl statement) {
-    constants.run(() -> edit(statement));
+    watch.accept(statement, () -> constants.run(() -> edit(statement)));
   }
 
   private void edit(Ddl statement) {

@@ -103,6 +103,7 @@ class MigrationSessionsTest {
   @ValueSource(
       strings = {
         "ALTER TABLE @ ADD x int; UPDATE @ SET x = n * 100; UPDATE @ SET n = x; ALTER TABLE @ DROP x",
+        "UPDATE @ SET n = 2 WHERE n = 950; UPDATE @ SET n = 950 WHERE n = 1",
         "UPDATE @ SET n = seq, seq = n"
       })
   void aRevertKeepsNoValueOfAColumnWhoseMeaningChanged(String migration) throws SQLException {
@@ -110,6 +111,75 @@ class MigrationSessionsTest {
     merge(name);
     onProduction("INSERT INTO @ VALUES (4, 950)");
     assertThatThrownBy(this::revert).hasMessageContaining("blocked");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"int", "numeric"})
+  void aRevertKeepsALaterValueThatTheUpdateWouldNotMatch(String type) throws SQLException {
+    migrate(name, "ALTER TABLE @ ALTER n TYPE " + type, "UPDATE @ SET n = n * -1 WHERE n < 0");
+    merge(name);
+    onProduction("INSERT INTO @ VALUES (4, 7)");
+    revert();
+    assertThat(rows(PRODUCTION, "n")).containsExactly("1", "2", "3", "7");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          UPDATE @ SET code = n                        | UPDATE @ SET code = id
+          UPDATE @ SET code = n                        | ALTER TABLE @ DROP CONSTRAINT @_code_key
+          ALTER TABLE @ ADD UNIQUE (n)                 | UPDATE @ SET n = id
+          ALTER TABLE @ ADD FOREIGN KEY (n) REFERENCES @ | UPDATE @ SET n = 1
+          UPDATE @ SET s = 6 / n                       | ALTER TABLE @ DROP s
+          UPDATE @ SET s = 6 / n                       | ALTER TABLE @ ALTER s TYPE text USING coalesce(code, s)
+          ALTER TABLE @ ADD CHECK (n = id)             | ALTER TABLE @ DROP n
+          ALTER TABLE @ ADD CHECK (n < 9)              | DROP TABLE @
+          ALTER TABLE @ ALTER n SET NOT NULL           | ALTER TABLE @ ALTER n TYPE int USING coalesce(n, 0)
+          CREATE INDEX @_i ON @ ((6 / n))              | DROP INDEX @_i
+          """)
+  void onlyAnOrdinarySessionMayHideARowThatFailsHalfWay(String first, String second)
+      throws SQLException {
+    assertThatThrownBy(() -> migrate(name, first + ";" + second)).hasMessageContaining("half way");
+    migrate(name, first);
+    assertThatThrownBy(() -> migrate(name, second)).hasMessageContaining("half way");
+    cluster.execute(name, second.replace("@", name));
+  }
+
+  @Test
+  void theUsualStepsOfAMigrationHideNothing() throws SQLException {
+    migrate(
+        name,
+        "ALTER TABLE @ ADD slug text UNIQUE, ADD up int REFERENCES @ INITIALLY DEFERRED",
+        "UPDATE @ SET slug = code WHERE n > 1",
+        "UPDATE @ SET slug = id WHERE slug IS NULL",
+        "ALTER TABLE @ ADD CONSTRAINT filled CHECK (slug IS NOT NULL) NOT VALID",
+        "ALTER TABLE @ VALIDATE CONSTRAINT filled",
+        "ALTER TABLE @ ALTER slug SET NOT NULL",
+        "ALTER TABLE @ DROP CONSTRAINT filled",
+        "ALTER TABLE @ ALTER slug TYPE varchar(9)",
+        "UPDATE @ SET up = 1 WHERE n = 2; UPDATE @ SET up = 2 WHERE n = 3",
+        "ALTER TABLE @ ADD at timestamptz NOT NULL DEFAULT now(), ADD z int DEFAULT 0 CHECK (z >= 0)",
+        "UPDATE @ SET n = n * 100",
+        "ALTER TABLE @ ADD cents int USING n + 1, ADD CHECK (cents > 0)",
+        "ALTER TABLE @ ALTER cents TYPE bigint",
+        "ALTER TABLE @ DROP at, DROP z, DROP n, DROP code");
+    merge(name);
+    assertThat(rows(PRODUCTION, "slug, cents")).containsExactly("1|101", "c2|201", "c3|301");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE @ ADD g int GENERATED ALWAYS AS (6 / n) STORED",
+        "CREATE INDEX ON @ ((6 / n))"
+      })
+  void aRowWithNoGeneratedValueOrIndexEntryHalfWayBlocksTheMerge(String ddl) throws SQLException {
+    migrate(name, ddl, "UPDATE @ SET n = seq", "UPDATE @ SET n = 1");
+    onProduction("UPDATE @ SET seq = 0 WHERE id = 1");
+    assertThat(apply(name)).isEqualTo(MergeStatus.State.BLOCKED);
   }
 
   @Test
@@ -130,6 +200,10 @@ class MigrationSessionsTest {
             "UPDATE @ SET n = 1 WHERE 'c1' = code",
             "UPDATE @ SET n = 1 WHERE (code, s) IN (('c1', 's0'), ('c2', 's0'))",
             "UPDATE @ SET n = 1 WHERE seq = 1",
+            "UPDATE @ SET n = 1 WHERE id BETWEEN 1 AND 1000",
+            "UPDATE @ SET n = 1 WHERE n > 0 AND 1000 > seq",
+            "UPDATE @ SET n = 1 WHERE id = ANY (string_to_array('1,2', ',')::int[])",
+            "UPDATE @ SET n = CASE id WHEN 1 THEN 5 WHEN 2 THEN 7 ELSE n END",
             "UPDATE @ SET id = id + 10",
             "UPDATE @ SET seq = DEFAULT",
             "UPDATE @ SET n = nextval('@_seq_seq')",
@@ -150,14 +224,12 @@ class MigrationSessionsTest {
 
   @Test
   void anUpdateMakesNoOrphanAndLeavesReferencedKeysAlone() throws SQLException {
-    migrate(
-        name,
-        "ALTER TABLE @ ADD parent text REFERENCES @ (code)",
-        "UPDATE @ SET parent = 'c' || n");
+    migrate(name, "ALTER TABLE @ ADD parent text REFERENCES @ (code)");
     assertThatThrownBy(() -> migrate(name, "UPDATE @ SET code = code"))
         .hasMessageContaining("referenced column");
     assertThatThrownBy(() -> migrate(name, "UPDATE @ SET parent = s"))
-        .hasMessageContaining("foreign key");
+        .hasMessageContaining("violates foreign key");
+    migrate(name, "UPDATE @ SET parent = 'c' || n");
     onProduction("UPDATE @ SET n = 9 WHERE id = 1");
     assertThat(apply(name)).isEqualTo(MergeStatus.State.BLOCKED);
     onProduction("UPDATE @ SET n = 2 WHERE id = 1");
@@ -244,6 +316,9 @@ class MigrationSessionsTest {
           ALTER TABLE @ DROP s                    | true
           ALTER TABLE @ ALTER s SET NOT NULL      | true
           ALTER TABLE @ ADD CHECK (s <> 'big')    | true
+          ALTER TABLE @ ADD UNIQUE (s, n)         | true
+          ALTER TABLE @ ADD CHECK (id < 2) NOT VALID | true
+          ALTER TABLE @ ADD FOREIGN KEY (s) REFERENCES @ (code) NOT VALID | true
           ALTER TABLE @ ADD x int, DROP seq       | false
           UPDATE @ SET code = upper(code)         | false
           UPDATE @ SET s = 'big' WHERE n > 1      | false
@@ -258,6 +333,15 @@ class MigrationSessionsTest {
       merge(name);
       assertThat(rows(PRODUCTION, "s")).containsExactly("s0", "big", "big");
     }
+  }
+
+  @Test
+  void itConflictsWithANewKeyThatWouldCascade() throws SQLException {
+    create(name + "-other");
+    migrate(name + "-other", "ALTER TABLE @ ADD parent text REFERENCES @ (code) ON UPDATE CASCADE");
+    migrate(name, "UPDATE @ SET code = 'c' || (n - 1)");
+    merge(name + "-other");
+    assertThat(api.diff(name).conflicts()).hasSize(1);
   }
 
   @Test

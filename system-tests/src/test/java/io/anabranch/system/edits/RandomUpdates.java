@@ -15,14 +15,8 @@ final class RandomUpdates {
 
   private final Random random;
 
-  /**
-   * A check that is added and dropped again is never run, so a migration does only one of the two.
-   */
-  private final boolean dropsGenerated;
-
   RandomUpdates(Random random) {
     this.random = random;
-    this.dropsGenerated = random.nextBoolean();
   }
 
   /**
@@ -48,7 +42,7 @@ final class RandomUpdates {
     return switch (random.nextInt(24)) {
       case 0 ->
           alter("ADD " + pick("d", "f") + " int " + pick("", "DEFAULT 3", "NOT NULL DEFAULT 0"));
-      case 1 -> alter(dropsGenerated ? "DROP g" : "ALTER g DROP EXPRESSION");
+      case 1 -> alter(pick("DROP g", "ALTER g DROP EXPRESSION", "DROP " + column + " CASCADE"));
       case 2 -> alter("RENAME " + column + " TO " + number());
       case 3 ->
           alter(
@@ -59,8 +53,7 @@ final class RandomUpdates {
       case 4 -> alter("ALTER " + column + pick(" SET DEFAULT 6", " DROP DEFAULT"));
       case 5 -> List.of("CREATE INDEX ON @ (" + column + ")");
       case 6 -> alter("ADD CHECK (%s < 400) NOT VALID".formatted(column));
-      case 7 ->
-          alter("ADD CHECK (%s + %s > -3)".formatted(column, dropsGenerated ? number() : "g"));
+      case 7 -> alter("ADD CHECK (%s + %s > -3)".formatted(column, pick(number(), "g")));
       case 8 ->
           List.of(
               "ALTER TABLE @ ALTER " + column + " SET NOT NULL",
@@ -91,6 +84,11 @@ final class RandomUpdates {
       case 15 -> List.of("UPDATE @ SET e = " + pick("'x'", "'y'", "NULL") + where());
       case 16 -> List.of("ALTER TYPE @_kind ADD VALUE 'z'");
       case 17 -> List.of("UPDATE @ SET " + column + " = DEFAULT" + where());
+      case 20 ->
+          List.of(
+              "ALTER TABLE @ ADD CONSTRAINT %s CHECK (%s <> 0)".formatted(check, column),
+              "UPDATE @ SET " + number() + " = " + value() + where(),
+              "ALTER TABLE @ DROP CONSTRAINT " + check);
       case 18, 19 ->
           List.of(
               "UPDATE @ AS t SET %s = t.%s, %s = %s%s"

@@ -2,6 +2,7 @@ package io.anabranch.system.edits;
 
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.anabranch.api.ApiClient;
@@ -104,10 +105,19 @@ class RandomUpdatesTest {
         List<String> statements = new ArrayList<>(migration);
         for (int left = 1 + random.nextInt(2); left > 0; ) {
           List<String> next = sql.next();
-          if (inPostgres(Iterables.concat(List.of("DELETE FROM @"), statements, next))
-              .equals("[]")) {
+          String verdict = inPostgres(Iterables.concat(List.of("DELETE FROM @"), statements, next));
+          if (verdict.equals("[]")) {
             statements.addAll(next);
             left--;
+          } else if (verdict.startsWith("42")) {
+            String invalid =
+                String.join(
+                    "; ", Iterables.concat(Iterables.skip(statements, migration.size()), next));
+            assertThatThrownBy(() -> run(branch, "BEGIN; " + invalid), "%s", invalid)
+                .isInstanceOfSatisfying(
+                    SQLException.class,
+                    e -> assertThat(e.getSQLState()).as(invalid).isEqualTo(verdict));
+            run(branch, "ROLLBACK");
           }
         }
         List<String> added = statements.subList(migration.size(), statements.size());
@@ -119,6 +129,13 @@ class RandomUpdatesTest {
           outcome = rows(branch);
         } catch (SQLException e) {
           control.note("failed", e.getMessage());
+          if (e.getMessage().contains("half way")) {
+            assertThat(added)
+                .as(control::story)
+                .anyMatch(each -> each.matches("ALTER TABLE.* (DROP|TYPE) .*"));
+            assertThat(rows(branch)).as(control::story).isEqualTo(inPostgres(migration));
+            continue;
+          }
           outcome = failure(e);
         }
         assertThat(outcome).as(control::story).isEqualTo(expected);

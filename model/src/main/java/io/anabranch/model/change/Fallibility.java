@@ -1,7 +1,5 @@
-package io.anabranch.branching.placement;
+package io.anabranch.model.change;
 
-import io.anabranch.model.change.Conversions;
-import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.type.Type;
@@ -40,7 +38,7 @@ public final class Fallibility {
   }
 
   /** Returns a condition that fails where the expression does, and is true elsewhere. */
-  static Expr evaluates(Expr expr) {
+  public static Expr evaluates(Expr expr) {
     return new Expr.Or(List.of(new Expr.IsNull(expr), Exprs.TRUE));
   }
 

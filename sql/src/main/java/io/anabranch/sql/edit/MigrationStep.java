@@ -1,0 +1,163 @@
+package io.anabranch.sql.edit;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.change.Conversions;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Updates;
+import io.anabranch.model.schema.Check;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.ForeignKey;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * Refuses a migration's statement after which the merge would pass a row that PostgreSQL fails on
+ * before it. A merge tests only the last schema, and what each {@link RowUpdate} carries.
+ *
+ * @param committed the table as the transaction found it
+ * @param after has no values if the table is dropped
+ */
+record MigrationStep(MigrationStage committed, MigrationStage before, MigrationStage after) {
+  /** An update carries whatever depends on one row alone. */
+  void requireUpdateHidesNothing() {
+    requireKeys(true);
+  }
+
+  void requireDdlHidesNothing() {
+    for (Column column : before.table().columns()) {
+      require(
+          isComputed(column.id()) || before.surelyComputes(column),
+          "the new values of column",
+          column.name());
+      require(
+          !column.notNull() || staysNotNull(column.id()) || before.surelyFills(column),
+          "the NOT NULL of column",
+          column.name());
+    }
+    TableRules.checks(before.table())
+        .forEach(check ->
+            require(stays(check) || before.surelyMeets(check), "the expression of", check.name()));
+    requireKeys(false);
+  }
+
+  private void requireKeys(boolean mayDefer) {
+    TableRules.keys(before.table())
+        .forEach(key -> require(stays(key) || before.surelyMeets(key), "unique key", key.name()));
+    for (ForeignKey key : before.table().foreignKeys()) {
+      require(
+          !key.valid()
+              || stays(key)
+              || before.surelyMeets(key)
+              || (mayDefer && waitsForCommit(key)),
+          "foreign key",
+          key.name());
+    }
+  }
+
+  private boolean waitsForCommit(ForeignKey key) {
+    return key.isInitiallyDeferred()
+        && TableRules.enforces(committed.table(), key)
+        && committed.surelyMeets(key);
+  }
+
+  private boolean isComputed(ColumnId id) {
+    return isSame(id)
+        || after.values().values().stream()
+            .anyMatch(value -> reaches(value, id, MigrationStep::alwaysComputed));
+  }
+
+  private static List<Expr> alwaysComputed(Expr value) {
+    return switch (value) {
+      case Expr.Updated update -> update.inputs();
+      case Expr.Seeded seeded -> List.of(seeded.operand());
+      default ->
+          Exprs.children(value).stream()
+              .dropWhile(Expr.Constant.class::isInstance)
+              .limit(1)
+              .toList();
+    };
+  }
+
+  private boolean staysNotNull(ColumnId id) {
+    return after.values().containsKey(id)
+        && after.table().column(id).notNull()
+        && reaches(after.value(id), id, MigrationStage::nullableBy);
+  }
+
+  private boolean stays(Check check) {
+    return (Exprs.columns(check.condition()).stream().allMatch(this::isSame)
+            && TableRules.checks(after.table())
+                .anyMatch(
+                    next -> next.id() == check.id() || next.condition().equals(check.condition())))
+        || (check.condition() instanceof Expr.Not(Expr.IsNull(Expr.ColumnRef filled))
+            && staysNotNull(filled.column()));
+  }
+
+  private boolean stays(TableRules.Key key) {
+    boolean plain =
+        key.predicate() == null && key.parts().stream().allMatch(Expr.ColumnRef.class::isInstance);
+    return TableRules.keys(after.table())
+        .anyMatch(next ->
+            next.implies(key)
+                && next.columns()
+                    .allMatch(
+                        id -> isSame(id) || fillsGaps(id, key.parts()) || (plain && isCast(id))));
+  }
+
+  private boolean stays(ForeignKey key) {
+    List<Expr> parts =
+        key.columns().stream().<Expr>map(id -> before.table().column(id).reference()).toList();
+    return TableRules.enforces(after.table(), key)
+        && key.columns().stream().allMatch(id -> isSame(id) || fillsGaps(id, parts));
+  }
+
+  /** Returns whether a column is updated only in rows that a NULL exempts from the key. */
+  private boolean fillsGaps(ColumnId id, List<Expr> key) {
+    return after.values().containsKey(id)
+        && Updates.find(after.value(id)).stream()
+            .filter(update -> update.inputs().getFirst().equals(before.value(id)))
+            .flatMap(update ->
+                Exprs.conjuncts(Updates.opened(update.condition(), update.inputs())).stream())
+            .anyMatch(condition ->
+                key.stream()
+                    .anyMatch(part ->
+                        condition.equals(
+                            new Expr.IsNull(Exprs.substitute(part, before.values())))));
+  }
+
+  private boolean isSame(ColumnId id) {
+    return after.values().containsKey(id)
+        && Conversions.unwidened(after.value(id)).equals(Conversions.unwidened(before.value(id)));
+  }
+
+  private boolean isCast(ColumnId id) {
+    return after.values().containsKey(id)
+        && reaches(
+            after.value(id),
+            id,
+            value ->
+                value instanceof Expr.Cast || value instanceof Expr.Pinned
+                    ? Exprs.children(value)
+                    : List.of());
+  }
+
+  /** Returns whether a column's earlier value is found in a later one, by way of some operands. */
+  private boolean reaches(Expr value, ColumnId id, Function<Expr, List<Expr>> operands) {
+    return value.equals(before.value(id))
+        || operands.apply(value).stream().anyMatch(operand -> reaches(operand, id, operands));
+  }
+
+  private static void require(boolean stillTested, String kind, String name) {
+    if (!stillTested) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a statement that keeps the merge from checking %s \"%s\" half way is not supported in a migration"
+              .formatted(kind, name),
+          "A row that production writes later could fail the statements so far, and pass after this one.",
+          "Merge the statements so far first, join the updates into one, or add the constraint last. To take an edit back, use the branch's ordinary URL.");
+    }
+  }
+}
