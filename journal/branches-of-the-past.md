@@ -40,6 +40,19 @@ That way back must be exact, so dropped and rewritten values are refused. A merg
 
 Values that are only hidden for a revert could be served too. We left that out: whoever wants them back can revert.
 
+## A second look
+
+Model-run testing dumped production, wrote and merged, and compared a branch of the dump's time with the dump, in about 55 cases. It found [missing index entries](bugs/past-branch-misses-rows-in-an-index.md) and [respelled numbers](bugs/past-branch-respells-numbers-after-a-revert.md). These held:
+
+| | tried |
+| --- | --- |
+| Merges since | Foreign keys, `NOT VALID`, arrays, enums, unique indexes, generated columns, new keys, a migration's `UPDATE`, reverts, and data of 0.3.0 |
+| One instant | Transfers among four accounts beside commits of 149,000 rows, with eight branches made at once; shards' clocks 100 s off |
+| Faults | Killing a leader of the branch shards or the catalog, or every node, just after the command; an emptied replica; a new seed afterwards |
+| Restores | A base taken amid a backfill and a head start. The backfill then finished there, and changed each row once |
+
+A first version of the test for sweeps' turns, after moments delayed them, checked only the deletion. It checks the flush again too.
+
 ## Speed
 
 The aim was a branch of ten minutes ago within 10 s, at peak load. We have not run ten minutes of it.

@@ -13,9 +13,10 @@ import shutil
 import signal
 import time
 
-from lib import CONTROL, Cluster, expect, run
+from lib import CONTROL, Cluster, expect, run, until
 
 NODE = "production-1"
+REASON = "older than the catalog"
 
 
 def main():
@@ -35,11 +36,17 @@ def main():
         shutil.copytree(f"{cluster.dir}/copy", cluster.data(NODE))
     cluster.must("start-node", NODE, "--accept-data-loss=0", "--accept-data-loss=1")
     time.sleep(8)
+    if CONTROL:
+        cluster.all_up()
+    else:
+        until(lambda: REASON in str(cluster.nodes()), 120, "the loss was not noticed")
     code, merge = cluster.cli("merge", "revert", "cents")
     if code == 0:
         expect(
             cluster.sql("production", "SELECT n FROM t"), [(7,)], f"the value after a revert that said {merge['state']}"
         )
+    else:
+        expect((CONTROL, code, REASON in str(merge)), (False, 3, True), f"the refusal: {merge}")
 
 
 run(main)

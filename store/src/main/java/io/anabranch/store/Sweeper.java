@@ -160,6 +160,7 @@ final class Sweeper {
   private void delete(Unused unused, List<View> views) {
     // A restart must not come back to a shape that uses what is deleted.
     runInTurn(flush);
+    Failpoints.reach("store.sweep-flushed");
     for (Path folder : unused.folders()) {
       GentleDeletion.delete(workers.scheduler(), workers.chore(() -> moveAside(folder)));
     }

@@ -95,6 +95,11 @@ class TurnsSimulationTest {
       List<Boolean> early =
           play(PRODUCTION_SHARD, "switch.armed", "switch.swapped", () -> createTable("third"));
       world.check(!early.contains(false), "production's swap waits for no turn", early);
+
+      edit("CREATE INDEX by_body ON notes (body)");
+      mergeAndOutlastVersions();
+      edit("DROP INDEX by_body");
+      waits(PRODUCTION_SHARD, "switch.armed", "store.sweep-flushed", this::merge);
     }
 
     private void waits(NodeKind kind, String from, String step, Runnable action) {
