@@ -25,6 +25,16 @@ Unpacking alone is 9%, so the floor is about a tenth of today's cost. The next s
 
 Files are not pinned. If a compaction takes one away, or a block is large, or over 256 deletions lie in a row, the scan goes on with RocksDB's iterator from its last key, on the same snapshot, and tries again later.
 
+## Scattered deletions
+
+Independent model-run testing found what that halving costs. With 5% of 600,000 rows freshly deleted and 0.5% updated, a scan went from 0.14 s to 1.9 s, the best of eight each on a busy machine.
+Each deletion took several seeks, and each seek stepped over the next deletions again. The limit of 256 in a row bounded one look, but not their number.
+
+A scan now counts what its looks cost against the entries that it reads directly, and goes back to the iterator when it is behind. The same trial then gave 0.21 s and 0.24 s.
+
+No answer was wrong. 300,000 rows were compared with PostgreSQL over 44 rounds of deletes, updates and inserts, beside rewriting merges, old snapshots, open cursors, and paused branches with writes and edits of their own.
+A damaged block gives an error, after only right rows.
+
 ## More slices at once: lost
 
 A database runs slices on a quarter of a node's processors for each shard, so two shards leave half of eight cores idle. That, more than the cost of a row, keeps the rate of eight clients under half of PostgreSQL's.

@@ -25,6 +25,12 @@ final class LayeredScan implements Scan {
   /** Each look at where the deletions lie steps over all of them again. */
   private static final int MOST_DELETIONS_IN_A_ROW = 256;
 
+  /** A look at the deletions costs about what reading so many entries directly saves. */
+  private static final int ENTRIES_PER_LOOK = 8;
+
+  private static final int DELETIONS_PER_ENTRY = 4;
+  private static final int MOST_SAVED = 2048;
+
   private final View view;
   private final Space space;
   private final MemtableScan memory;
@@ -37,6 +43,10 @@ final class LayeredScan implements Scan {
   private int at;
 
   private int clear;
+
+  /** What it has lately gained on RocksDB's iterator, in entries. */
+  private long saved = MOST_SAVED;
+
   private boolean filesEnded;
   private boolean memoryHasEntry;
   private boolean memoryMustStep = true;
@@ -99,12 +109,13 @@ final class LayeredScan implements Scan {
       if (end == at) {
         return memoryHasEntry && takeFromMemory();
       }
-      if (memory.deletionsPassed() > MOST_DELETIONS_IN_A_ROW) {
+      if (saved < 0 || memory.deletionsPassed() > MOST_DELETIONS_IN_A_ROW) {
         gaveUp = true;
         return false;
       }
       clearUpTo(end);
       if (at < clear) {
+        saved = Math.min(MOST_SAVED, saved + clear - at);
         return takeFromFile();
       }
     }
@@ -167,6 +178,7 @@ final class LayeredScan implements Scan {
 
   private long deletionsAfter(int entry) {
     memoryHasEntry = memory.nextAfter(chunk.copyKey(entry));
+    saved -= ENTRIES_PER_LOOK + memory.deletionsPassed() / DELETIONS_PER_ENTRY;
     return memory.deletionsPassed();
   }
 

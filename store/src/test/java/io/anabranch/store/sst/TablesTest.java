@@ -20,6 +20,7 @@ import io.anabranch.store.rocks.Tuning;
 import io.anabranch.store.rocks.View;
 import io.anabranch.store.rocks.Writes;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -281,6 +282,54 @@ class TablesTest {
       }
     }
     assertThat(direct).isGreaterThan(all / 3);
+  }
+
+  @Test
+  void aLongScanLeavesDenseDeletionsToRocksDb() {
+    RandomGenerator random = new SplittableRandom(1);
+    changeNumbered(random, 20_000, 0);
+    rocks.families().flush();
+    changeNumbered(random, 10_000, 1);
+    try (View view = rocks.view();
+        Scan expected = view.scan(space);
+        var actual = new LongScan(view, space, KeyRange.ALL)) {
+      int direct = 0;
+      while (expected.next()) {
+        assertThat(actual.next()).isTrue();
+        assertThat(actual.key()).isEqualByComparingTo(expected.key());
+        direct += actual.readsFiles() ? 1 : 0;
+      }
+      assertThat(actual.next()).isFalse();
+      assertThat(direct).isBetween(1, 1000);
+    }
+  }
+
+  @Test
+  void aLongScanReportsADamagedBlock() throws IOException {
+    NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
+    for (int i = 0; i < 50_000; i++) {
+      entries.put(Keys.of(i), Keys.of(i));
+    }
+    rocks.families().ingest(space.family(), List.of(write(entries, false)));
+    try (var file =
+        FileChannel.open(folder.resolve(link().getFirst().name()), StandardOpenOption.WRITE)) {
+      file.write(ByteBuffer.allocate(64), file.size() / 2);
+    }
+    try (View view = rocks.view();
+        var scan = new LongScan(view, space, KeyRange.ALL)) {
+      for (int i = 0; i < 3000; i++) {
+        assertThat(scan.next()).isTrue();
+      }
+      assertThat(scan.readsFiles()).isTrue();
+      assertThatThrownBy(() -> {
+            for (long i = 3000; scan.next(); i++) {
+              assertThat(Keys.number(scan.value())).isEqualTo(i);
+            }
+          })
+          .isInstanceOfSatisfying(
+              StoreException.class,
+              e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.DAMAGED));
+    }
   }
 
   private void changeNumbered(RandomGenerator random, int count, int halvesDeleted) {
