@@ -71,3 +71,6 @@ SELECT ARRAY[1.0] = ARRAY[1.00], ARRAY[10] > ARRAY[9], ARRAY[1, 2] || 3
 CREATE TABLE defaulted (id int PRIMARY KEY DEFAULT 1, a varchar(5)[] DEFAULT '{}', b text DEFAULT 'it''s', c varchar(3) DEFAULT 'x', d jsonb DEFAULT '{}', e date DEFAULT '2024-01-02', f bool DEFAULT true, g char(2) DEFAULT 'ab')
 SELECT column_name::text, column_default::text FROM information_schema.columns WHERE table_name = 'defaulted'
 SELECT ARRAY['a'] COLLATE "C"
+SELECT j #> ARRAY[k], j ?& ARRAY[chr(8195) || 'a'], j #- ARRAY[k], jsonb_set(j, ARRAY[k], '3') FROM (SELECT 'a' || chr(12288) AS k, jsonb_build_object('a' || chr(12288), 1, 'a', 2) AS j) s
+SELECT jsonb_set('{"a": 1}', E'{a\u3000}', '2'), '{"a,b": 1}'::jsonb #> '{a\,b}'
+SELECT array_position('{3,1}', 1), array_positions('{b,a}', 'a'), array_append(NULL, 1), array_prepend(1.5, '{2}'), array_remove('{a,b}', 'a'::text), array_replace('{1}', 1, 2)

@@ -31,8 +31,8 @@ final class Arguments {
     return call.revision() != null;
   }
 
-  boolean revisedAgain() {
-    return call.revision() != null && call.revision() >= Revisions.SECOND;
+  boolean hasRevision(int revision) {
+    return call.revision() != null && call.revision() >= revision;
   }
 
   /**

@@ -37,6 +37,10 @@ public final class ArrayTyping {
   /** These take a path or a list of keys as the text of an array, which stored expressions hold. */
   private static final Set<String> WITH_PATH = Set.of("?|", "?&", "#>", "#>>", "#-", "jsonb_set");
 
+  /** In these, a bare literal or a parameter is an array of the other arguments' type. */
+  private static final Set<String> WITH_ELEMENT =
+      Set.of("array_append", "array_prepend", "array_position", "array_positions", "array_remove", "array_replace");
+
   private ArrayTyping() {}
 
   /** Builds an array of values that have this type. Constants make a constant. */
@@ -67,7 +71,7 @@ public final class ArrayTyping {
     if ((name.equals(ANY) || name.equals(ALL)) && arguments.size() == 3) {
       return quantified(name, arguments);
     }
-    if (arguments.stream().noneMatch(argument -> argument.type().isArray())) {
+    if (!WITH_ELEMENT.contains(name) && arguments.stream().noneMatch(argument -> argument.type().isArray())) {
       if ((name.equals(ELEMENT) || name.equals(SLICE)) && !arguments.isEmpty()) {
         throw notSubscriptable(arguments.getFirst().type());
       }
@@ -92,7 +96,7 @@ public final class ArrayTyping {
     return value.type().isArray() && value.type().scalar().isText();
   }
 
-  private static SqlException notSubscriptable(Type type) {
+  public static SqlException notSubscriptable(Type type) {
     return type.equals(Type.JSONB) || type.equals(Type.NAME)
         ? SqlException.unsupported("a subscript of " + type)
         : new SqlException(

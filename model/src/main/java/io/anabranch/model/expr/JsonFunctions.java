@@ -52,35 +52,25 @@ final class JsonFunctions {
                 ? null
                 : child(new Array(elements(a.json(0))), a.printed(1), Ints::tryParse));
     defineGetter(
-        library
-            .define("#>", JSONB, JSONB, TEXT)
-            .revised(JsonPaths.REVISED)
-            .revisedAgain(JsonPaths.MAY_PAD_AN_INDEX),
-        library
-            .define("#>>", TEXT, JSONB, TEXT)
-            .revised(JsonPaths.REVISED)
-            .revisedAgain(JsonPaths.MAY_PAD_AN_INDEX),
+        JsonPaths.takingPath(library.define("#>", JSONB, JSONB, TEXT)),
+        JsonPaths.takingPath(library.define("#>>", TEXT, JSONB, TEXT)),
         a -> follow(a.json(0), JsonPaths.of(a), JsonPaths.indexes(a)));
     defineGetter(
         library
             .define("jsonb_extract_path", JSONB, JSONB, TEXT, TEXT)
             .variadic()
-            .revisedAgain(JsonPaths.MAY_PAD_AN_INDEX),
+            .revised(Revisions.SECOND, JsonPaths.MAY_PAD_AN_INDEX),
         library
             .define("jsonb_extract_path_text", TEXT, JSONB, TEXT, TEXT)
             .variadic()
-            .revisedAgain(JsonPaths.MAY_PAD_AN_INDEX),
+            .revised(Revisions.SECOND, JsonPaths.MAY_PAD_AN_INDEX),
         a -> follow(a.json(0), a.notNull(1).mapToObj(a::text).toList(), JsonPaths.indexes(a)));
     library.define("@>", BOOLEAN, JSONB, JSONB).as(a -> containsAtTop(a, a.json(0), a.json(1)));
     library.define("<@", BOOLEAN, JSONB, JSONB).as(a -> containsAtTop(a, a.json(1), a.json(0)));
     library.define("? jsonb_exists", BOOLEAN, JSONB, TEXT).as(a -> has(a.json(0), a.text(1)));
-    library
-        .define("?|", BOOLEAN, JSONB, TEXT)
-        .revised(JsonPaths.REVISED)
+    JsonPaths.takingKeys(library.define("?|", BOOLEAN, JSONB, TEXT))
         .as(a -> keys(a).anyMatch(key -> has(a.json(0), key)));
-    library
-        .define("?&", BOOLEAN, JSONB, TEXT)
-        .revised(JsonPaths.REVISED)
+    JsonPaths.takingKeys(library.define("?&", BOOLEAN, JSONB, TEXT))
         .as(a -> keys(a).allMatch(key -> has(a.json(0), key)));
     library.define("||", JSONB, JSONB, JSONB).as(a -> concatenate(a.json(0), a.json(1)));
     library.define("-", JSONB, JSONB, TEXT).as(a -> withoutKey(container(a.json(0)), a.text(1)));
@@ -94,20 +84,11 @@ final class JsonFunctions {
                 Ints::tryParse,
                 null,
                 false));
-    library
-        .define("#-", JSONB, JSONB, TEXT)
-        .revised(JsonPaths.REVISED)
-        .revisedAgain(JsonPaths.MAY_PAD_AN_INDEX)
+    JsonPaths.takingPath(library.define("#-", JSONB, JSONB, TEXT))
         .as(a -> editAtPath(a, null, false));
-    library
-        .define("jsonb_set", JSONB, JSONB, TEXT, JSONB)
-        .revised(JsonPaths.REVISED)
-        .revisedAgain(JsonPaths.MAY_PAD_AN_INDEX)
+    JsonPaths.takingPath(library.define("jsonb_set", JSONB, JSONB, TEXT, JSONB))
         .as(a -> editAtPath(a, a.json(2), true));
-    library
-        .define("jsonb_set", JSONB, JSONB, TEXT, JSONB, BOOLEAN)
-        .revised(JsonPaths.REVISED)
-        .revisedAgain(JsonPaths.MAY_PAD_AN_INDEX)
+    JsonPaths.takingPath(library.define("jsonb_set", JSONB, JSONB, TEXT, JSONB, BOOLEAN))
         .as(a -> editAtPath(a, a.json(2), a.bool(3)));
     library.define("jsonb_typeof", TEXT, JSONB).as(a -> a.json(0).typeName());
     library

@@ -4,6 +4,7 @@ import com.google.common.primitives.Ints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.type.ArrayLiterals;
+import io.anabranch.model.type.ArrayText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -12,11 +13,15 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the path or the list of keys that is a jsonb function's second argument. There are no array
- * types, so it is text in the form of an array literal, such as '{a,0}'.
+ * Reads the path or the list of keys that is a jsonb function's second argument. Stored
+ * expressions hold it as the text of an array, such as '{a,0}'.
  */
 final class JsonPaths {
-  static final Predicate<List<Expr>> REVISED =
+  private static final Predicate<List<Expr>> READ_AS_ARRAY =
+      Revisions.whenArgument(
+          1, String.class, text -> Revisions.differ(() -> revised(text), () -> asArray(text)));
+
+  private static final Predicate<List<Expr>> REVISED =
       Revisions.whenArgument(
           1, String.class, text -> Revisions.differ(() -> original(text), () -> revised(text)));
 
@@ -42,18 +47,35 @@ final class JsonPaths {
 
   private JsonPaths() {}
 
+  static Library.Definition takingKeys(Library.Definition function) {
+    return function.revised(REVISED).revised(Revisions.THIRD, READ_AS_ARRAY);
+  }
+
+  static Library.Definition takingPath(Library.Definition function) {
+    return takingKeys(function).revised(Revisions.SECOND, MAY_PAD_AN_INDEX);
+  }
+
   static Indexes indexes(Arguments a) {
-    return a.revisedAgain()
+    return a.hasRevision(Revisions.SECOND)
         ? step -> Ints.tryParse(PADDING.matcher(step).replaceFirst(""))
         : Ints::tryParse;
   }
 
   static List<@Nullable String> of(Arguments a) {
+    if (a.hasRevision(Revisions.THIRD)) {
+      return asArray(a.text(1));
+    }
     return a.revised() ? revised(a.text(1)) : original(a.text(1));
   }
 
+  private static List<@Nullable String> asArray(String literal) {
+    List<@Nullable String> steps = new ArrayList<>();
+    ArrayText.parse(literal).elements().forEach(step -> steps.add((String) step));
+    return steps;
+  }
+
   private static List<@Nullable String> revised(String literal) {
-    return ArrayLiterals.elements(literal, Integer.MAX_VALUE);
+    return ArrayLiterals.elements(literal);
   }
 
   /** Takes NULL for a key of that name, and allows a last comma. */

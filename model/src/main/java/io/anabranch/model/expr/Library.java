@@ -2,6 +2,8 @@ package io.anabranch.model.expr;
 
 import com.google.common.collect.ImmutableListMultimap;
 import io.anabranch.model.type.Type.Kind;
+import java.util.Map;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
@@ -24,8 +26,7 @@ final class Library {
     private Volatility volatility = Volatility.IMMUTABLE;
     private boolean variadic;
     private boolean strict = true;
-    private Predicate<List<Expr>> revised = _ -> false;
-    private Predicate<List<Expr>> revisedAgain = _ -> false;
+    private final Map<Integer, Predicate<List<Expr>>> corrections = new HashMap<>();
 
     private Definition(String names, Kind result, List<Kind> parameters) {
       this.names = names;
@@ -54,21 +55,21 @@ final class Library {
 
     /** Says for which arguments the code asks {@link Arguments#revised}. */
     Definition revised(Predicate<List<Expr>> when) {
-      revised = when;
-      return this;
+      return revised(Revisions.CURRENT, when);
     }
 
-    /** Says for which arguments the code asks {@link Arguments#revisedAgain}. */
-    Definition revisedAgain(Predicate<List<Expr>> when) {
-      revisedAgain = when;
+    /** Says for which arguments the code asks {@link Arguments#hasRevision}. */
+    Definition revised(int revision, Predicate<List<Expr>> when) {
+      corrections.put(revision, when);
       return this;
     }
 
     private @Nullable Integer revision(List<Expr> arguments) {
-      if (revisedAgain.test(arguments)) {
-        return Revisions.SECOND;
-      }
-      return revised.test(arguments) ? Revisions.CURRENT : null;
+      return corrections.entrySet().stream()
+          .filter(correction -> correction.getValue().test(arguments))
+          .map(Map.Entry::getKey)
+          .max(Integer::compare)
+          .orElse(null);
     }
 
     void as(Signature.Body body) {

@@ -25,6 +25,8 @@ final class Revisions {
   /** For a call of a function that has had two corrections. It includes the first. */
   static final int SECOND = 2;
 
+  static final int THIRD = 3;
+
   private Revisions() {}
 
   /** A correction matters unless an argument is a constant for which it is known not to. */

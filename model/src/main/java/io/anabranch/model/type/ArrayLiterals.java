@@ -10,8 +10,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a path into jsonb, such as {@code {1,"a b",NULL}}. Stored expressions depend on which texts
- * it takes, so it cannot give way to {@link ArrayText}.
+ * Reads a path into jsonb, such as {@code {1,"a b",NULL}}. Unlike {@link ArrayText} it strips
+ * Unicode's spaces, which expressions that were stored before 0.4.0 depend on.
  */
 public final class ArrayLiterals {
   private static final Pattern ELEMENT =
@@ -26,15 +26,15 @@ public final class ArrayLiterals {
 
   private ArrayLiterals() {}
 
-  public static List<@Nullable String> elements(String literal, int most) {
+  public static List<@Nullable String> elements(String literal) {
     Matcher bounds = BOUNDS.matcher(literal);
     if (!bounds.lookingAt()) {
-      return elementsOf(literal.strip(), most);
+      return elementsOf(literal.strip());
     }
     if (!bounds.group("further").isEmpty()) {
       throw SqlException.unsupported("an array of several dimensions");
     }
-    List<@Nullable String> elements = elementsOf(literal.substring(bounds.end()).strip(), most);
+    List<@Nullable String> elements = elementsOf(literal.substring(bounds.end()).strip());
     long first = Long.parseLong(Objects.requireNonNullElse(bounds.group("first"), "1"));
     if (elements.isEmpty() || Long.parseLong(bounds.group("last")) - first + 1 != elements.size()) {
       throw malformed();
@@ -42,7 +42,7 @@ public final class ArrayLiterals {
     return elements;
   }
 
-  private static List<@Nullable String> elementsOf(String text, int most) {
+  private static List<@Nullable String> elementsOf(String text) {
     if (!text.startsWith("{") || !text.endsWith("}")) {
       throw malformed();
     }
@@ -55,10 +55,6 @@ public final class ArrayLiterals {
     for (boolean more = !inside.isEmpty(); more; more = element.group("end").equals(",")) {
       if (!element.find()) {
         throw malformed();
-      }
-      if (elements.size() >= most) {
-        throw new SqlException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED, "an array has more than " + most + " elements");
       }
       String bare = element.group("bare");
       elements.add(

@@ -245,10 +245,14 @@ public final class Binder {
   }
 
   private Expr subscripted(String function, List<Term> terms) {
+    Expr array = bind(terms.getFirst());
+    if (!array.type().isArray()) {
+      throw ArrayTyping.notSubscriptable(array.type());
+    }
     return Typing.function(
         function,
         Stream.concat(
-                Stream.of(bind(terms.getFirst())),
+                Stream.of(array),
                 terms.stream().skip(1).map(term -> bindAs(term, Type.INTEGER, "a subscript")))
             .toList());
   }
