@@ -17,3 +17,6 @@ The keys are not known when the shard decides which prepared transactions to wai
 
 The change is b953bb13; [performance.md](../docs/performance.md#joins-and-scans) has its figures. The join went from 1.6 to 2.5 times a read by key, for one client, to 1.1 to 1.6.
 The generated comparison with PostgreSQL found one mistake before it landed: `OFFSET` was not applied to the answer's rows.
+
+Independent model-run testing compared 6,620 more generated joins with PostgreSQL, over keys of mixed types and a transaction's own writes, on production and on a branch. 1,857 went in one request.
+None was wrong, and [two failed at a merge](bugs/query-of-own-writes-failed-at-a-merge.md). 17,350 joins beside commits across shards, merges, reverts and three killed nodes saw no half of a transaction.

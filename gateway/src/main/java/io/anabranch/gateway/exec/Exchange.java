@@ -129,7 +129,7 @@ public final class Exchange implements Execution.Host {
   }
 
   /** Returns whether it has its first row, and an instant for the reads that are still to come. */
-  boolean isSchemaSure() {
+  public boolean isSchemaSure() {
     return schemaIsSure;
   }
 
