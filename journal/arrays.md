@@ -24,3 +24,11 @@ Elements are stored as rows store them, so `int[]` to `bigint[]` and `varchar(3)
 
 `= ANY($1)` still plans a slot for each element, because keys and shards are found that way. Other operators now loop over the array.
 Paths into `jsonb` stay texts and keep their old reader, since stored indexes depend on it. That reader strips Unicode spaces, which would lose data in a column, so arrays have their own.
+Keeping it for new expressions too [was a mistake](bugs/jsonb-path-lost-unicode-spaces.md).
+
+## Independent testing
+
+Model-run tests compared arrays of 19 element types with PostgreSQL: as keys and indexes, in joins, groups and casts, and across 25 changes of type with their merge and revert. 231 uses of array parameters and of the catalogs lost nothing that 0.3.0 answered.
+Beside the paths, they found that [long arrays could end nodes](bugs/long-arrays-ended-nodes.md), that `array_position('{3,1}', id)` needed a cast, and that `j['a']` gave `22P02` and not `0A000`.
+
+Lago's `structure.sql` now makes 180 of its 185 tables, on a single shard.

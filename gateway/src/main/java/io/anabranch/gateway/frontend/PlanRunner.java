@@ -158,7 +158,9 @@ final class PlanRunner {
       // After a swap, no shard can show the transaction's writes in the schema of a later read.
       boolean late = LateRows.mayComeFrom(statement.statement(), plan);
       boolean readsOwnWritesLate =
-          (cursor || Exchange.of(execution).isSchemaSure()) && late && plan.tables().read().stream().anyMatch(work::hasWritten);
+          (cursor || Exchange.of(execution).isSchemaSure())
+              && late
+              && plan.tables().read().stream().anyMatch(work::hasWritten);
       // Whatever can fail must fail before the commit, and the commit before any row is sent. A
       // query locks all its rows before it sends one, since it may have to start again for any.
       if ((locks && !skips)

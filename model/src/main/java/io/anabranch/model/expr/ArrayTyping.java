@@ -39,7 +39,13 @@ public final class ArrayTyping {
 
   /** In these, a bare literal or a parameter is an array of the other arguments' type. */
   private static final Set<String> WITH_ELEMENT =
-      Set.of("array_append", "array_prepend", "array_position", "array_positions", "array_remove", "array_replace");
+      Set.of(
+          "array_append",
+          "array_prepend",
+          "array_position",
+          "array_positions",
+          "array_remove",
+          "array_replace");
 
   private ArrayTyping() {}
 
@@ -71,7 +77,8 @@ public final class ArrayTyping {
     if ((name.equals(ANY) || name.equals(ALL)) && arguments.size() == 3) {
       return quantified(name, arguments);
     }
-    if (!WITH_ELEMENT.contains(name) && arguments.stream().noneMatch(argument -> argument.type().isArray())) {
+    if (!WITH_ELEMENT.contains(name)
+        && arguments.stream().noneMatch(argument -> argument.type().isArray())) {
       if ((name.equals(ELEMENT) || name.equals(SLICE)) && !arguments.isEmpty()) {
         throw notSubscriptable(arguments.getFirst().type());
       }

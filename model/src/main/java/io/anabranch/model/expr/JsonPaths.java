@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the path or the list of keys that is a jsonb function's second argument. Stored
- * expressions hold it as the text of an array, such as '{a,0}'.
+ * Reads the path or the list of keys that is a jsonb function's second argument. Stored expressions
+ * hold it as the text of an array, such as '{a,0}'.
  */
 final class JsonPaths {
   private static final Predicate<List<Expr>> READ_AS_ARRAY =

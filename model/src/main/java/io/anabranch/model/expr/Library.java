@@ -2,9 +2,9 @@ package io.anabranch.model.expr;
 
 import com.google.common.collect.ImmutableListMultimap;
 import io.anabranch.model.type.Type.Kind;
-import java.util.Map;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;

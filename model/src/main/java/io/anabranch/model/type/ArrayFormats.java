@@ -2,13 +2,17 @@ package io.anabranch.model.type;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import com.google.common.primitives.ImmutableIntArray;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.RandomAccess;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +22,7 @@ final class ArrayFormats {
   /** A short literal can stand for long elements, as of char(1000000) or 1e100000. */
   private static final int MAX_BYTES = 32 << 20;
 
+  private static final int MOST_DECODED = 512;
   private static final int MORE = 0x80;
 
   private ArrayFormats() {}
@@ -49,16 +54,46 @@ final class ArrayFormats {
     return out.toByteArray();
   }
 
+  /** Short elements take thirty times their bytes as objects, so many are read only on demand. */
   static ArrayValue decode(Type element, byte[] bytes, int from, int length) {
-    ByteBuffer in = ByteBuffer.wrap(bytes, from, length);
+    byte[] stored = Arrays.copyOfRange(bytes, from, from + length);
+    ByteBuffer in = ByteBuffer.wrap(stored);
     int first = readVarint(in);
-    List<@Nullable Object> elements = new ArrayList<>();
+    ImmutableIntArray.Builder starts = ImmutableIntArray.builder();
     while (in.hasRemaining()) {
+      starts.add(in.position());
       int size = readVarint(in) - 1;
-      elements.add(size < 0 ? null : Values.decode(element, bytes, in.position(), size));
       in.position(in.position() + Math.max(size, 0));
     }
-    return new ArrayValue(elements, first);
+    List<@Nullable Object> elements = new StoredElements(element, stored, starts.build().trimmed());
+    return new ArrayValue(
+        elements.size() > MOST_DECODED ? elements : new ArrayList<@Nullable Object>(elements),
+        first);
+  }
+
+  private static final class StoredElements extends AbstractList<@Nullable Object>
+      implements RandomAccess {
+    private final Type type;
+    private final byte[] stored;
+    private final ImmutableIntArray starts;
+
+    StoredElements(Type type, byte[] stored, ImmutableIntArray starts) {
+      this.type = type;
+      this.stored = stored;
+      this.starts = starts;
+    }
+
+    @Override
+    public @Nullable Object get(int index) {
+      ByteBuffer in = ByteBuffer.wrap(stored).position(starts.get(index));
+      int size = readVarint(in) - 1;
+      return size < 0 ? null : Values.decode(type, stored, in.position(), size);
+    }
+
+    @Override
+    public int size() {
+      return starts.length();
+    }
   }
 
   private static void writeVarint(int number, ByteArrayOutputStream out) {

@@ -15,6 +15,7 @@ import io.anabranch.model.row.RowFormat;
 import io.anabranch.model.row.RowLimits;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Values;
 import io.anabranch.protocol.sql.Arguments;
@@ -260,13 +261,18 @@ public final class CompiledPlan {
       Object value = keys[i].evaluate(frame);
       long weight = Values.weight(value);
       bytes += weight;
-      heap += Heap.ofArray(weight);
+      heap += heapOf(value, weight);
       LargeWork.expect(bytes);
       RowLimits.require(bytes, mostComputed(frame));
       frame.makeRoomForRow(heap + 2 * bytes);
       values[i] = value;
     }
     return values;
+  }
+
+  /** Returns the heap of a value that has this {@link Values#weight}. */
+  static long heapOf(@Nullable Object value, long weight) {
+    return Heap.ofArray(weight) + (value instanceof ArrayValue array ? array.heapBytes() : 0);
   }
 
   List<Evaluator> aggregated() {

@@ -3,7 +3,6 @@ package io.anabranch.shard.query;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Booleans;
 import io.anabranch.base.Bytes;
-import io.anabranch.base.Heap;
 import io.anabranch.model.expr.Accumulator;
 import io.anabranch.model.expr.Aggregate;
 import io.anabranch.model.expr.Evaluator;
@@ -11,6 +10,7 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.RowLimits;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Values;
 import io.anabranch.protocol.sql.Operation;
@@ -75,7 +75,7 @@ final class GroupingSink implements Sink {
         long weight = VALUE_BYTES + Values.weight(value);
         kept += weight;
         RowLimits.require(kept, CompiledPlan.mostComputed(frame));
-        count(Heap.ofArray(weight));
+        count(CompiledPlan.heapOf(value, weight));
       }
       group.accumulators[i].add(value);
     }
@@ -96,6 +96,9 @@ final class GroupingSink implements Sink {
               groupCodec.encode(Arrays.asList(values)),
               key -> {
                 count(2L * key.length() + GROUP_BYTES * (1L + aggregates.size()));
+                for (Object value : values) {
+                  count(value instanceof ArrayValue array ? array.heapBytes() : 0);
+                }
                 return new Group(
                     values,
                     aggregates.stream().map(Aggregate::newAccumulator).toArray(Accumulator[]::new));

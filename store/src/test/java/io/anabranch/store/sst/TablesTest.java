@@ -321,11 +321,12 @@ class TablesTest {
         assertThat(scan.next()).isTrue();
       }
       assertThat(scan.readsFiles()).isTrue();
-      assertThatThrownBy(() -> {
-            for (long i = 3000; scan.next(); i++) {
-              assertThat(Keys.number(scan.value())).isEqualTo(i);
-            }
-          })
+      assertThatThrownBy(
+              () -> {
+                for (long i = 3000; scan.next(); i++) {
+                  assertThat(Keys.number(scan.value())).isEqualTo(i);
+                }
+              })
           .isInstanceOfSatisfying(
               StoreException.class,
               e -> assertThat(e.kind()).isEqualTo(StoreException.Kind.DAMAGED));

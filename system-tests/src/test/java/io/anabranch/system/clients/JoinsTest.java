@@ -196,6 +196,24 @@ FROM (SELECT min(g) AS low, array_agg(g) AS members, sum(g) FILTER (WHERE g >= 4
     assertFails("53200", "out of memory", () -> cluster.query(PRODUCTION, sql));
   }
 
+  /** As objects, the elements of either row would take 750 MB. */
+  @Test
+  void manyLongArraysInOneRowEndNoNode() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE letters (id int PRIMARY KEY, a text[])",
+        "INSERT INTO letters VALUES (1, string_to_array(repeat('x', 50000), NULL))");
+    List<String> slices = IntStream.rangeClosed(1, 300).mapToObj("a[%d:]"::formatted).toList();
+    String all = String.join(", ", slices);
+    assertThat(cluster.query(PRODUCTION, "SELECT " + all + " FROM letters").size()).isOne();
+    for (String sql :
+        List.of(
+            "SELECT 1 FROM letters GROUP BY " + all,
+            "SELECT max(" + String.join("), max(", slices) + ") FROM letters")) {
+      assertFails("53200", "out of memory", () -> cluster.query(PRODUCTION, sql));
+    }
+  }
+
   @Test
   void aJoinedDeleteWaitsAtOnceForAKeyThatIsShared() throws Exception {
     cluster.execute(
@@ -272,6 +290,34 @@ FROM (SELECT min(g) AS low, array_agg(g) AS members, sum(g) FILTER (WHERE g >= 4
     }
   }
 
+  /** An advisory lock holds the query at its second row. */
+  @Test
+  void aQueryOfItsTransactionsWritesOutlivesAMerge() throws Exception {
+    cluster.execute(PRODUCTION, "CREATE TABLE drafts (id int PRIMARY KEY, v int)");
+    cluster.ok("branch", "create", "noted");
+    cluster.execute("noted", "ALTER TABLE drafts ADD note text");
+    String sql =
+        """
+        SELECT CASE WHEN id = 2 THEN pg_advisory_xact_lock(7)::text ELSE '' END
+          || (SELECT v FROM drafts d WHERE d.id = s.id)
+        FROM (SELECT id FROM drafts ORDER BY id) s
+        """;
+    try (Connection writer = cluster.connect(PRODUCTION);
+        var threads = Executors.newVirtualThreadPerTaskExecutor();
+        Connection holder = cluster.connect(PRODUCTION)) {
+      query(holder, "SELECT pg_advisory_lock(7)");
+      execute(writer, "BEGIN", "INSERT INTO drafts VALUES (1, 10), (2, 20), (3, 30)");
+      Future<List<String>> rows = threads.submit(() -> query(writer, sql));
+      await()
+          .until(() ->
+              !cluster.query(PRODUCTION, "SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty());
+      cluster.merge("noted");
+      query(holder, "SELECT pg_advisory_unlock(7)");
+      assertThat(rows.get()).containsExactly("10", "20", "30");
+      execute(writer, "COMMIT");
+    }
+  }
+
   @Test
   void aJoinedWriteOnABranchStaysThere() throws SQLException {
     cluster.ok("branch", "create", "own");
@@ -293,6 +339,7 @@ FROM (SELECT min(g) AS low, array_agg(g) AS members, sum(g) FILTER (WHERE g >= 4
         "WITH i AS (INSERT INTO heads VALUES (9, 9)) DELETE FROM heads",
         "INSERT INTO heads VALUES (9, 9) RETURNING (SELECT max(n) FROM lines WHERE lines.k = heads.k)",
         "SELECT (jsonb_build_array(k, id))[1] FROM heads",
+        "SELECT (jsonb_build_object('a', id))['a'] FROM heads",
         "SELECT (ARRAY[id])[1][1] FROM big",
         "EXPLAIN ANALYZE DELETE FROM heads"
       })
