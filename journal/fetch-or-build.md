@@ -51,3 +51,8 @@ On a small shard, nothing. These are the runs of [the worker](worker.md#what-it-
 No lead moved in any run. We see two likely causes. So few bytes are not streamed by the worker, and go through the node at 0.9 µs a row and on its budget. And a replica starts four ranges at once, which is a third of these, before any can be fetched.
 
 So only a source of 1.5 GB or more is shared. There the gain is still arithmetic: it has not been measured, and the mechanism should go if a run on large shards does not show it.
+
+## On real processes
+
+Independent model-run testing lowered the sizes for sharing and streaming, and merged 9 to 13 ranges under writes. A file damaged on arrival was refused. Every replica finished after the leader and a fetcher's worker were killed in mid-fetch.
+With five replicas, the leader was drained to a new node in mid-build. After both merges, rows and index were right on each of the two replicas that we read from.

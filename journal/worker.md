@@ -52,3 +52,17 @@ So a merge takes half as long. The p99s of 31 and 45 came on all three clusters 
 At 1.4 µs a row, two wholly free cores would need 2.8 s. A worker with a share of 256 MB stayed under 160 MB resident.
 
 The next bottleneck is the flush with which a build and its read-back begin. It still pays the budget, and took up to 4 s just after a load.
+
+## What a second reader found
+
+Model-run testing used nodes of 1GB on four overloaded cores, so tasks often changed between worker and node.
+
+- [A worker could compute by newer zone rules than its node.](bugs/worker-computes-by-newer-zone-rules.md)
+- A short task in the node stayed at the head of the queue for long ones while it ran, so none of those could start.
+- On a full machine all lesser priorities shared one place. A warm-up in a starved worker could hold it, and a lagging replica's build waited. Each priority now has one.
+- Where no worker can start, each new try was followed by a whole warm-up in the node.
+
+These held, mostly under writes: generated columns and eleven trees over arrays, enums, `jsonb` and zones, and their revert; a new key across a killed node; a migration's `UPDATE` with a frozen worker and a pause; misfits; a paused branch;
+30 indexes; a cancel and a drop in mid-build; a build that 0.3.0 began; the tarball in a path with a space. No worker outlived its node. Rows of 7 MB overflowed the worker's heap, and were built in the node.
+
+A worker peaked at 172 MB against its share of 160. Its peak and its node's added up to at most 939 MB. A disk that fills in mid-build still refuses a merge of one replica, and the next one builds from the start.
