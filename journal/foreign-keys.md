@@ -71,3 +71,33 @@ On a branch with the placement `single`, 485 of the 491 keys of Lago's `db/struc
 
 The feed takes no locks, so a branch cannot keep a key: production may delete the parent of any own row. If orphans stopped a rebase, a branch could be stuck through no fault of its own, so only DDL minds them.
 Keeping a count current would need the suspects of every fed commit, for each branch. `branch misfits` reads a bounded part of the table instead, and the merge is the judge.
+
+## A search that never ends
+
+With 1.2 million children and no index for the key, a merge swapped under 5 deletes of parents a second. With a pause of 10 ms between deletes it was still `verifying` after 15 s: each delete needs a pass over the table, and the next comes sooner.
+
+| option | why not |
+| --- | --- |
+| One pass for all the values of a round | The attempt still needs a pause in the deletes as long as a pass |
+| A filter of the values that children want | It cannot forget one, and applications delete the children just before their parent |
+| Count the children of each value | That is the missing index, in memory and without a bound |
+| **Count each new start as a missed moment** | Chosen. After ten minutes the merge is `blocked` and names the remedy, as under large transactions. A single long search never is |
+
+## NOT VALID on a new table
+
+A commit sees a new table's rows without their order, so it can check all or none. It used to check all, which refused rows that came before a `NOT VALID` key: the order of a dump.
+Now it checks none, and the rarer write after such a key is refused.
+
+## What a second look found
+
+Two wrong answers: [DDL beside a parent's delete](bugs/a-parents-delete-ignored-its-transactions-ddl.md), and [equal values](bugs/an-equal-key-set-off-no-action.md).
+A backfill could also reach its own primary key through a cascade, and is now refused. These held, on two shards of three replicas:
+
+- A TPC-C-like schema of four warehouses kept nine consistency conditions under eight writers, while a merge rebuilt 324,000 order lines and gave them a new key. It swapped at the first attempt.
+  Of 4,197 transactions, 6 got `40001`, because the merge gave the table new values.
+- Ten writers sent 75,000 statements to a dozen parents, with savepoints, deferral and large transactions, through two stopped leaders and two rebuilds. 1,752 searches found no orphan.
+- Of 64 random interleavings of three connections, 63 gave PostgreSQL's waits, errors and rows. In the other a duplicate was refused at once, where PostgreSQL first waits.
+- Orphans failed their `COPY` on either side of the swap, and their transaction when a savepoint brought one back. They blocked a head start, and the reverts of a migration's `UPDATE` and of dropped columns and tables.
+- Locks on parents outlived a handover, and keys a restore.
+
+A cascade down a chain with no index scans once for each level: 1,000 levels took 7 s on an overloaded machine.

@@ -192,3 +192,18 @@ ANALYZE bills;
 VACUUM;
 ROLLBACK;
 DROP TABLE tenants, bills, items;
+
+-- An equal value that is written in another way sets off actions too.
+SET anabranch.placement = 'single';
+CREATE TABLE rates (k int, n numeric, span interval, v int, UNIQUE (k, n), UNIQUE (k, span));
+CREATE TABLE rated (k int, n numeric, span interval, FOREIGN KEY (k, n) REFERENCES rates (k, n) ON UPDATE CASCADE, FOREIGN KEY (k, span) REFERENCES rates (k, span) ON UPDATE SET NULL);
+INSERT INTO rates VALUES (1, 1.5, '1 mon');
+INSERT INTO rated VALUES (1, 1.50, '30 days');
+UPDATE rates SET n = n, span = span, v = 1;
+SELECT * FROM rated;
+UPDATE rates SET n = 1.500;
+SELECT * FROM rated;
+UPDATE rates SET span = '30 days';
+SELECT * FROM rated;
+TRUNCATE rated, rates;
+DROP TABLE rated, rates;

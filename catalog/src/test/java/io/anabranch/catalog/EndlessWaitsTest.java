@@ -28,6 +28,19 @@ class EndlessWaitsTest extends CatalogFixture {
   }
 
   @Test
+  void aMergeWhoseSearchForOrphansKeepsStartingAgainIsBlocked() {
+    catalog.approved("b", "ALTER TABLE t ADD a int");
+    catalog.production.searchingAnew = true;
+
+    MergeStatus merge = asTimePasses(() -> catalog.merge("b", false));
+
+    assertThat(merge.state()).isEqualTo(State.BLOCKED);
+    assertThat(merge.problem().message()).contains("shard 2", "no index");
+    catalog.production.searchingAnew = false;
+    assertThat(catalog.merge("b", false).state()).isEqualTo(State.MERGED);
+  }
+
+  @Test
   void aMergeWhoseAttemptsAreAllAbortedIsBlocked() {
     catalog.approved("b", "ALTER TABLE t ADD a int");
     catalog.production.armsToRefuse.set(Integer.MAX_VALUE);
@@ -124,6 +137,7 @@ class EndlessWaitsTest extends CatalogFixture {
   private long misses() {
     return catalog.production.askedToMakeWay.longValue()
         + catalog.branches.askedToMakeWay.get()
+        + catalog.production.newSearches.get()
         - catalog.production.armsToRefuse.get();
   }
 }

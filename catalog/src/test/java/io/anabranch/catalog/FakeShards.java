@@ -55,6 +55,11 @@ final class FakeShards {
   volatile boolean building;
   volatile boolean hasMisfit;
   volatile boolean draining;
+
+  /** Makes shard 2 start its search for orphans again and again. */
+  volatile boolean searchingAnew;
+
+  final AtomicInteger newSearches = new AtomicInteger();
   volatile boolean silent;
   final AtomicInteger askedToMakeWay = new AtomicInteger();
   volatile long rowsPerTable;
@@ -503,7 +508,10 @@ final class FakeShards {
     }
 
     private Progress progress(Change change) {
-      if (draining && number == 2 && change.phase == Phase.READY) {
+      if ((draining || searchingAnew) && number == 2 && change.phase == Phase.READY) {
+        if (searchingAnew) {
+          newSearches.incrementAndGet();
+        }
         return new Progress(
             Phase.VERIFYING,
             0,
@@ -513,7 +521,7 @@ final class FakeShards {
             0,
             0,
             null,
-            SwitchRequests.Wait.LARGE_COMMIT);
+            draining ? SwitchRequests.Wait.LARGE_COMMIT : SwitchRequests.Wait.NEW_SEARCH);
       }
       if (change.phase == Phase.READY
           && change.plan.anchor() != null

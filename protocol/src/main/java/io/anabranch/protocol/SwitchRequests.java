@@ -61,6 +61,9 @@ public final class SwitchRequests {
   public record Wait(double done, String what) {
     /** The shadows are ready, and no swap may come before a large commit has drained. */
     public static final Wait LARGE_COMMIT = new Wait(1, "a large transaction to end");
+
+    /** Said once each time that writes have made the search for orphans start again. */
+    public static final Wait NEW_SEARCH = new Wait(1, "a new search for orphans");
   }
 
   /**

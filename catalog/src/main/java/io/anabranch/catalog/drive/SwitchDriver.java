@@ -196,6 +196,16 @@ final class SwitchDriver {
         int shard = Iterables.indexOf(reports, SwitchDriver::isPutOff);
         missed(owner, "shard " + shard + " was committing a large transaction");
       }
+      int setBack =
+          Iterables.indexOf(
+              reports, shard -> SwitchRequests.Wait.NEW_SEARCH.equals(shard.awaited()));
+      if (setBack >= 0) {
+        missed(
+            owner,
+            "shard "
+                + setBack
+                + " had to search for orphans anew, after a large transaction or the delete of a parent whose children have no index for the foreign key");
+      }
     }
   }
 

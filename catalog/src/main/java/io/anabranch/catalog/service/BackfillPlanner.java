@@ -10,6 +10,7 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.row.Sharding;
+import io.anabranch.model.schema.Cascades;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
@@ -58,7 +59,7 @@ final class BackfillPlanner {
             .filter(name::standsFor)
             .orElseThrow(() -> bad("production has no table " + name));
     if (write instanceof Write.Update update) {
-      requireKeyKept(update, table);
+      requireKeyKept(update, table, schema);
     }
     String text = statements.getFirst().text();
     StatementText.Split split = StatementText.atWhere(text);
@@ -93,11 +94,14 @@ final class BackfillPlanner {
     }
   }
 
-  private static void requireKeyKept(Write.Update update, Table table) {
-    Set<String> key =
-        keySources(table).map(id -> table.column(id).name()).collect(Collectors.toSet());
+  private static void requireKeyKept(Write.Update update, Table table, Schema schema) {
     for (Write.Assignment assignment : update.assignments()) {
-      if (key.contains(assignment.column())) {
+      Cascades cascades =
+          Cascades.ofUpdate(
+              schema,
+              table,
+              table.findColumn(assignment.column()).map(Column::id).stream().toList());
+      if (table.keyColumns().stream().map(Column::id).anyMatch(cascades::maySet)) {
         throw bad(
             "a backfill cannot set %s, since a row with a new key could be reached twice"
                 .formatted(assignment.column()));

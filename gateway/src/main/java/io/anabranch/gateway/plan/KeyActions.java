@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.graph.Traverser;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.session.Work;
 import io.anabranch.model.schema.Cascades;
 import io.anabranch.model.schema.Column;
@@ -23,14 +24,39 @@ final class KeyActions {
 
   /** Returns the tables that actions may write because of a statement. */
   static Set<TableId> writtenAfter(Write.OfTable write, Table table, Schema schema) {
+    return cascadesOf(write, table, schema).written();
+  }
+
+  /** Has a write refused if it meets a key that its transaction's DDL is yet to change. */
+  static WritePlan besideDdl(WritePlan plan, Write.OfTable write, Schema schema) {
+    Table table = Planner.table(schema, write.table().name());
+    return new WritePlan(
+        plan.verb(),
+        plan.returning(),
+        plan.atOnce(),
+        plan.label(),
+        plan.inputs(),
+        execution -> {
+          Work work = Exchange.of(execution).session().work();
+          if (work.hasDdl()) {
+            work.requireSettledKeys(cascadesOf(write, table, schema));
+          }
+          return plan.command().run(execution);
+        });
+  }
+
+  private static Cascades cascadesOf(Write.OfTable write, Table table, Schema schema) {
     return switch (write) {
       case Write.Delete _ -> Cascades.ofDelete(schema, table.id());
       case Write.Update update ->
           Cascades.ofUpdate(schema, table, ids(table, update.assignments()));
       case Write.Insert insert ->
-          insert.onConflict() == null
-              ? Set.of()
-              : Cascades.ofUpdate(schema, table, ids(table, insert.onConflict().assignments()));
+          Cascades.ofUpdate(
+              schema,
+              table,
+              insert.onConflict() == null
+                  ? List.of()
+                  : ids(table, insert.onConflict().assignments()));
     };
   }
 

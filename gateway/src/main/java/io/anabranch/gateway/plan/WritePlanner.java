@@ -39,13 +39,15 @@ final class WritePlanner {
 
   static WritePlan plan(Planning planning, Write.OfTable write, Names names) {
     planning.requireUnwritten(write);
-    return switch (write) {
-      case Write.Insert insert -> new InsertPlanner(planning, insert, names).plan();
-      case Write.Update update ->
-          update(planning, update, new WriteTarget(planning, update, update.from(), names));
-      case Write.Delete delete ->
-          delete(planning, delete, new WriteTarget(planning, delete, delete.using(), names));
-    };
+    WritePlan plan =
+        switch (write) {
+          case Write.Insert insert -> new InsertPlanner(planning, insert, names).plan();
+          case Write.Update update ->
+              update(planning, update, new WriteTarget(planning, update, update.from(), names));
+          case Write.Delete delete ->
+              delete(planning, delete, new WriteTarget(planning, delete, delete.using(), names));
+        };
+    return KeyActions.besideDdl(plan, write, planning.schema());
   }
 
   static String label(String verb, Table table) {

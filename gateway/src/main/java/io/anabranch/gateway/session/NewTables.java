@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Table;
 import io.anabranch.query.run.RowSizes;
 import java.util.ArrayList;
@@ -95,6 +96,11 @@ public final class NewTables {
   }
 
   public Change change(Table table) {
+    // The commit checks all of a table's rows or none, and could not tell these from earlier ones.
+    if (!table.foreignKeys().stream().allMatch(ForeignKey::valid)) {
+      throw PendingDdl.mixed(
+          "writing a new table after giving it a NOT VALID foreign key in the same transaction");
+    }
     return new Change(table);
   }
 

@@ -5,6 +5,8 @@ import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.ForeignKey;
+import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -20,6 +22,7 @@ import io.anabranch.sql.syntax.TableAction;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -175,6 +178,30 @@ final class PendingDdl {
       preview = new Preview(base, editor);
     }
     return preview;
+  }
+
+  /**
+   * Returns the foreign keys that the DDL drops, changes or puts over rows, and those that act on a
+   * table which it alters.
+   */
+  List<ForeignKey> unsettledKeys() {
+    Schema base = session.database().schema();
+    Map<ForeignKey, TableId> added = previewOn(base).editor().childrenByKey();
+    List<ForeignKey> unsettled = new ArrayList<>();
+    for (Reference old : Reference.allOf(base)) {
+      ForeignKey.Options options = old.key().options();
+      boolean acts = options.onDelete().writes() || options.onUpdate().writes();
+      if (added.remove(old.key()) == null || (acts && changes(old.child().id()))) {
+        unsettled.add(old.key());
+      }
+    }
+    added.forEach((key, child) -> {
+      if (base.findTable(child).isPresent()
+          || newTables.written().stream().anyMatch(table -> table.id().equals(child))) {
+        unsettled.add(key);
+      }
+    });
+    return unsettled;
   }
 
   /** Returns whether the DDL alters or drops a table. */

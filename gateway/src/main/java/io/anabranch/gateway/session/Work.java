@@ -6,6 +6,7 @@ import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.model.expr.Environment;
+import io.anabranch.model.schema.Cascades;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -293,6 +294,14 @@ public final class Work {
   public void requireUnchanged(@Nullable TableId table) {
     if (table != null && ddl.changes(table)) {
       throw afterDdl();
+    }
+  }
+
+  /** Refuses a write that needs a foreign key, if the shards would not do what the DDL means. */
+  public void requireSettledKeys(Cascades write) {
+    if (ddl.unsettledKeys().stream().anyMatch(write::mayVacate)) {
+      throw PendingDdl.mixed(
+          "deleting or changing a referenced key after DDL on the referencing table in the same transaction");
     }
   }
 

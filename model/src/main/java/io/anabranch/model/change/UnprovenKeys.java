@@ -25,7 +25,7 @@ public final class UnprovenKeys {
         .filter(reference -> {
           ForeignKey key = reference.key();
           TableChange child = changes.get(reference.child().id());
-          return child instanceof TableChange.Created
+          return (child instanceof TableChange.Created && key.valid())
               || (child instanceof TableChange.Altered altered && isUnproven(key, altered))
               || (key.valid()
                   && changes.get(key.parent()) instanceof TableChange.Altered parent

@@ -8,7 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Finds the tables that the actions of foreign keys may write, after a write of one table. */
+/** What a write of one table may come to, with the actions of foreign keys. */
 public final class Cascades {
   private final List<Reference> references;
   private final Set<TableId> deletedFrom = new HashSet<>();
@@ -19,13 +19,13 @@ public final class Cascades {
     this.references = Reference.allOf(schema);
   }
 
-  public static Set<TableId> ofDelete(Schema schema, TableId table) {
+  public static Cascades ofDelete(Schema schema, TableId table) {
     var cascades = new Cascades(schema);
     cascades.deletedFrom.add(table);
     return cascades.spread();
   }
 
-  public static Set<TableId> ofUpdate(Schema schema, Table table, List<ColumnId> assigned) {
+  public static Cascades ofUpdate(Schema schema, Table table, List<ColumnId> assigned) {
     var cascades = new Cascades(schema);
     cascades.update(table, assigned);
     return cascades.spread();
@@ -34,16 +34,30 @@ public final class Cascades {
   public static Set<TableId> ofAnyWrite(Schema schema, TableId id) {
     Table table = schema.table(id);
     return Sets.union(
-        ofDelete(schema, id),
-        ofUpdate(schema, table, Lists.transform(table.columns(), Column::id)));
+        ofDelete(schema, id).written,
+        ofUpdate(schema, table, Lists.transform(table.columns(), Column::id)).written);
   }
 
-  private Set<TableId> spread() {
+  /** Returns the tables that the actions may write. */
+  public Set<TableId> written() {
+    return written;
+  }
+
+  public boolean maySet(ColumnId column) {
+    return updated.contains(column);
+  }
+
+  /** Returns whether a key's parent may lose a value that children could reference. */
+  public boolean mayVacate(ForeignKey key) {
+    return deletedFrom.contains(key.parent()) || !Collections.disjoint(updated, key.referenced());
+  }
+
+  private Cascades spread() {
     for (int known = 0; known < deletedFrom.size() + updated.size(); ) {
       known = deletedFrom.size() + updated.size();
       references.forEach(this::follow);
     }
-    return written;
+    return this;
   }
 
   private void follow(Reference reference) {

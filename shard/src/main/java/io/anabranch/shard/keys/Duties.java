@@ -80,8 +80,11 @@ public final class Duties {
     Bytes after = change.after();
     for (Link link : links.all()) {
       Bytes value = link.vacated(change);
+      ForeignKey.Options options = link.key().options();
+      if (value == null && options.onUpdate() != ForeignKey.Action.NO_ACTION) {
+        value = link.respelled(change);
+      }
       if (value != null) {
-        ForeignKey.Options options = link.key().options();
         add(
             new Duty.Vacated(
                 step,

@@ -46,6 +46,7 @@ public final class Link {
   private final EntryEncoder ofChild;
   private final EntryEncoder ofParent;
   private final List<Type> types;
+  private final boolean hasSpellings;
   private final KeyCodec codec;
   private final IndexId parentKey;
   private final UnaryOperator<Bytes> toParentKey;
@@ -62,6 +63,9 @@ public final class Link {
             .map(Column::type)
             .map(type -> type.isInteger() ? Type.BIGINT : type.unlimited())
             .toList();
+    this.hasSpellings =
+        !types.stream()
+            .allMatch(type -> type.isInteger() || type.isText() || type.kind() == Type.Kind.UUID);
     this.codec = KeyCodec.forTypes(types);
     this.parentKey = reference.parentKey();
     this.toParentKey =
@@ -122,6 +126,24 @@ public final class Link {
   public @Nullable Bytes vacated(RowChange change) {
     Bytes value = change.table().equals(parent()) ? offeredBy(change.before()) : null;
     return value == null || value.equals(offeredBy(change.after())) ? null : value;
+  }
+
+  /**
+   * Returns the value that an update of a parent writes in another way, as 1.0 for 1.00, or null if
+   * it is no such change.
+   */
+  public @Nullable Bytes respelled(RowChange change) {
+    Bytes before = change.before();
+    Bytes after = change.after();
+    if (!hasSpellings || before == null || after == null || !change.table().equals(parent())) {
+      return null;
+    }
+    Bytes value = offeredBy(before);
+    return value != null
+            && value.equals(offeredBy(after))
+            && !texts(columnsOf(before)).equals(texts(columnsOf(after)))
+        ? value
+        : null;
   }
 
   /** Returns the referenced columns of a parent, just as it holds them. */
@@ -236,12 +258,17 @@ public final class Link {
     return "Key (%s)=(%s)"
         .formatted(
             columns.stream().map(Column::name).collect(Collectors.joining(", ")),
-            Streams.zip(
-                    types.stream(),
-                    codec.decode(value).stream(),
-                    (type, part) -> TextFormat.format(type, part, ZoneOffset.UTC))
+            texts(codec.decode(value)).stream()
                 .map(Texts::abridge)
                 .collect(Collectors.joining(", ")));
+  }
+
+  private List<String> texts(List<@Nullable Object> parts) {
+    return Streams.zip(
+            types.stream(),
+            parts.stream(),
+            (type, part) -> TextFormat.format(type, part, ZoneOffset.UTC))
+        .toList();
   }
 
   /** Returns what turns a value into the start of an index whose parts are among these columns. */

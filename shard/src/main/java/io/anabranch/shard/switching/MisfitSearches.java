@@ -115,7 +115,7 @@ final class MisfitSearches {
   }
 
   void forget(Predicate<SwitchKey> gone) {
-    gates.orphans().dropSpoiled();
+    gates.orphans().forget(gone);
     for (SwitchKey key : searches.keySet().stream().filter(gone).toList()) {
       Search search = searches.remove(key);
       if (search != null && search.trial != null) {

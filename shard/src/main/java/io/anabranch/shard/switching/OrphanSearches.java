@@ -1,5 +1,6 @@
 package io.anabranch.shard.switching;
 
+import com.google.common.collect.Maps;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.row.RowChange;
@@ -10,11 +11,14 @@ import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** The searches for orphans, one for each switch that is ready and brings foreign keys. */
 final class OrphanSearches {
@@ -25,6 +29,7 @@ final class OrphanSearches {
   private final Term term;
   private final Transactions transactions;
   private final Map<SwitchKey, OrphanSearch> searches = new LinkedHashMap<>();
+  private final Set<SwitchKey> setbacks = new HashSet<>();
 
   OrphanSearches(Term term, Transactions transactions) {
     this.term = term;
@@ -43,8 +48,23 @@ final class OrphanSearches {
     }
   }
 
-  void dropSpoiled() {
-    searches.values().removeIf(search -> !search.holds());
+  private void dropSpoiled() {
+    for (SwitchKey key :
+        List.copyOf(Maps.filterValues(searches, search -> !search.holds()).keySet())) {
+      searches.remove(key);
+      setbacks.add(key);
+    }
+  }
+
+  /** Returns whether a search has come to nothing since the last call. */
+  boolean takeSetback(SwitchKey key) {
+    dropSpoiled();
+    return setbacks.remove(key);
+  }
+
+  void forget(Predicate<SwitchKey> gone) {
+    dropSpoiled();
+    setbacks.removeIf(gone);
   }
 
   /**

@@ -446,10 +446,10 @@ public final class Switches {
     }
     return searches
         .report(key)
-        .thenApply(found -> found.map(built::with).orElseGet(() -> searching(built)));
+        .thenApply(found -> found.map(built::with).orElseGet(() -> searching(key, built)));
   }
 
-  private static Progress searching(Progress built) {
+  private Progress searching(SwitchKey key, Progress built) {
     return new Progress(
         Phase.VERIFYING,
         built.rowsCopied(),
@@ -459,7 +459,9 @@ public final class Switches {
         0,
         built.longestBlockMicros(),
         null,
-        new Wait(1, "a search for rows that do not fit"));
+        gates.orphans().takeSetback(key)
+            ? Wait.NEW_SEARCH
+            : new Wait(1, "a search for rows that do not fit"));
   }
 
   private long longestBlockMicros(SwitchKey key) {

@@ -5,6 +5,7 @@ import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.expr.ConstantBudget;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -15,7 +16,9 @@ import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.RelationName;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -66,6 +69,15 @@ public final class SchemaEditor {
   /** Returns whether the statements so far alter or drop a table of the first schema. */
   public boolean changes(TableId table) {
     return schema.changes(table);
+  }
+
+  /** Returns a new map of the foreign keys as they now stand, each to the table that has it. */
+  public Map<ForeignKey, TableId> childrenByKey() {
+    Map<ForeignKey, TableId> children = new LinkedHashMap<>();
+    for (TableDraft table : schema.tables()) {
+      table.foreignKeys.forEach(key -> children.put(key, table.id()));
+    }
+    return children;
   }
 
   /**

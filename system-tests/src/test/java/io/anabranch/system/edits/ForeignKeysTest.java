@@ -67,6 +67,53 @@ class ForeignKeysTest {
   }
 
   @Test
+  void aParentCannotGoWhileItsKeyWaitsForTheCommit() throws SQLException {
+    String refusal = "after DDL on the referencing table";
+    String create =
+        "CREATE TABLE @_n (k int, c int, FOREIGN KEY (k, c) REFERENCES @_c ON DELETE CASCADE);";
+    t.run(PRODUCTION, "INSERT INTO @_c VALUES (1, 1, 1)");
+    String branch = t.branch("mixed");
+    t.fails(branch, ADD + " ON DELETE CASCADE NOT VALID; DELETE FROM @_p", "0A000", refusal);
+    t.fails(
+        branch,
+        ADD + " NOT VALID; INSERT INTO @_p VALUES (1, 1) ON CONFLICT (k, id) DO UPDATE SET id = 9",
+        "0A000",
+        refusal);
+    t.run(branch, ADD + " ON DELETE CASCADE; UPDATE @_p SET v = 1");
+    for (String ddl :
+        List.of(
+            DROP,
+            "DROP TABLE @_c",
+            "ALTER TABLE @_c ADD n int",
+            create + "INSERT INTO @_n VALUES (1, 1)")) {
+      t.fails(branch, ddl + "; DELETE FROM @_p", "0A000", refusal);
+    }
+    t.run(branch, create + "DELETE FROM @_p");
+    assertThat(t.read(branch, "SELECT * FROM @_c")).isEmpty();
+  }
+
+  @Test
+  void aKeyThatIsNotValidSparesOnlyTheEarlierRowsOfANewTable() throws SQLException {
+    String create = "CREATE TABLE @_n (k int, p int);";
+    String orphan = "INSERT INTO @_n VALUES (1, 9);";
+    String key = "ALTER TABLE @_n ADD FOREIGN KEY (k, p) REFERENCES @_p";
+    t.fails(PRODUCTION, create + orphan + key, "23503", "(1, 9)");
+    t.fails(PRODUCTION, create + key + " NOT VALID;" + orphan, "0A000", "NOT VALID");
+    t.run(PRODUCTION, create + orphan + key + " NOT VALID");
+    t.fails(PRODUCTION, orphan, "23503", "(1, 9)");
+    assertThat(t.read(PRODUCTION, "SELECT p FROM @_n")).containsExactly("9");
+  }
+
+  @Test
+  void aBackfillMayNotCascadeToItsOwnPrimaryKey() throws SQLException {
+    t.run(
+        PRODUCTION,
+        "CREATE TABLE @_s (k int, u int, r int, PRIMARY KEY (k, r), UNIQUE (k, u), FOREIGN KEY (k, r) REFERENCES @_s (k, u) ON UPDATE CASCADE)");
+    assertThat(cluster.run("backfill", t.named("UPDATE @_s SET u = u + 1000")).output())
+        .contains("could be reached twice");
+  }
+
+  @Test
   void aChildKeepsItsParentButNotItsOtherColumns() throws Exception {
     t.run(PRODUCTION, ADD + " ON DELETE CASCADE");
     run(first, "BEGIN; INSERT INTO @_c VALUES (1, 1, 1)");

@@ -7,11 +7,14 @@ import io.anabranch.base.SqlState;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
+import io.anabranch.protocol.SwitchRequests.Wait;
 import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.CommitRequests;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +50,19 @@ class KeySwitchTest extends ShardsFixture {
     t.insert(0, 9, 0).count(session);
     c.delete(1, 1).count(session);
     shards.swap(2);
+  }
+
+  @Test
+  void aShardSaysWhenDeletedParentsMakeItSearchAnew() {
+    t.insertAll(0, LongStream.range(100, 400).mapToObj(id -> List.<Object>of(id, 0L)).toList())
+        .count(session);
+    c.insertAll(0, LongStream.range(0, 1000).mapToObj(id -> List.<Object>of(id, 100L)).toList())
+        .count(session);
+    shards.build(KEY);
+    t.deleteAll(0).count(session);
+    shards.until(() -> Wait.NEW_SEARCH.equals(shards.progress().get(0).awaited()));
+    shards.awaitReady();
+    assertThat(shards.progress().get(0).misfits().count()).isEqualTo(1000);
   }
 
   @Test
