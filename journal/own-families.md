@@ -45,3 +45,19 @@ We expected that to remove the rest, and it gained nothing that this benchmark s
 and a mirror inherits the debt with its seed. Only a unit test shows the gain for a table at rest. Still open: a table that is about to be dropped goes on being compacted until the last old read ends.
 
 RocksDB also rewrites a last-level file once the views that were open at its making have closed, which doubles such a compaction. We left that on, since it is what frees a range that was dropped under a view.
+
+## What a second reader found
+
+A move and a purge's drafts were new background work, and lacked two guards that a build has.
+
+| Find | Fix |
+| --- | --- |
+| [Purging large rows killed the node](bugs/purging-large-rows-kills-the-node.md) | Moves and purges take turns at large rows |
+| A move looked at no disk. After an upgrade from 0.3.0 with 640 MB free, the first writes to a table of 1.5 million rows had both shards copy it. The disk fell to 229 MB, and 101 writes were refused | A move needs room for every shard of the node to do the same, and stops when under 1 GB is left. A check for each store alone would let all start together, stop together and start again |
+| [A move's old copy kept dropped values](bugs/moved-table-keeps-dropped-values.md) | A sweep compacts from 128 KB on |
+
+A move was also held before its last step, on three replicas under `COPY`, updates, deletes and large commits, and rows and index were compared with a model. All of these held: a first seed, a paused and a past branch,
+an open cursor, killing every shard node, an emptied replica, a rewriting merge, a dropped column, crashes in the sweep, and a backup with its restore.
+
+Two suspicions were wrong. A sweep can stop a join of flushed files, but RocksDB takes that for no background error. And a deletion in steps can shorten a file that a direct scan has open,
+but so can RocksDB's own, and the scan then goes on through the iterator. That second one we only read.

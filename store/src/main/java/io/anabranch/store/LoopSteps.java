@@ -1,5 +1,6 @@
 package io.anabranch.store;
 
+import io.anabranch.base.LargeWork;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import java.util.concurrent.CompletableFuture;
@@ -7,6 +8,9 @@ import java.util.function.Supplier;
 
 /** Lets one background task at a time run steps on a store's loop, and wait for them. */
 final class LoopSteps {
+  /** Steps have turns of their own, so that no loop waits for a long chore. */
+  private static final LargeWork LARGE_ROWS = new LargeWork(1 << 20, 256 << 20);
+
   private final Loop loop;
   private final Scheduler scheduler;
   private volatile CompletableFuture<?> awaited = new CompletableFuture<>();
@@ -18,7 +22,7 @@ final class LoopSteps {
   }
 
   <T> T call(Supplier<T> step) {
-    CompletableFuture<T> result = CompletableFuture.supplyAsync(step, loop);
+    CompletableFuture<T> result = CompletableFuture.supplyAsync(() -> LARGE_ROWS.run(step), loop);
     awaited = result;
     if (stopped) {
       result.cancel(false);

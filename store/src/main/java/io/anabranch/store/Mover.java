@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +43,10 @@ final class Mover {
 
   private static final long LONGEST_SLICE_NANOS = 10_000_000;
 
-  private record Candidate(TreeId tree, Space space) {}
+  /** The copy, and the compactions that it sets off. */
+  private static final int ROOM_TIMES_BYTES = 2;
+
+  private record Candidate(TreeId tree, Space space, long bytes) {}
 
   private final Rocks rocks;
   private final Ledger ledger;
@@ -50,11 +54,19 @@ final class Mover {
   private final Workers workers;
   private final Largeness largeness;
   private final LoopSteps steps;
+  private final LongSupplier spareDiskBytes;
   private final Runnable sweep;
   private volatile boolean busy;
   private long unseenBytes;
 
-  Mover(Rocks rocks, Ledger ledger, Loop loop, Workers workers, Runnable sweep) {
+  Mover(
+      Rocks rocks,
+      Ledger ledger,
+      Loop loop,
+      Workers workers,
+      LongSupplier spareDiskBytes,
+      Runnable sweep) {
+    this.spareDiskBytes = spareDiskBytes;
     this.rocks = rocks;
     this.ledger = ledger;
     this.loop = loop;
@@ -132,10 +144,12 @@ final class Mover {
           .forEach((tree, space) -> {
             long entries = Tally.read(view, space).count();
             long bytes = rocks.size(space, KeyRange.ALL);
+            long together = bytes + large.stream().mapToLong(Candidate::bytes).sum();
             if (large.size() < MOST_TREES_AT_ONCE
                 && largeness.deservesFamily(entries, bytes, rocks.families().count() + large.size())
-                && !largeness.isTooLargeToMove(entries, bytes)) {
-              large.add(new Candidate(tree, space));
+                && !largeness.isTooLargeToMove(entries, bytes)
+                && ROOM_TIMES_BYTES * together < spareDiskBytes.getAsLong()) {
+              large.add(new Candidate(tree, space, bytes));
             }
           });
       return large;
@@ -147,14 +161,17 @@ final class Mover {
     return rocks.view();
   }
 
-  /** A move is given up once its tree is dropped, frozen or being built from. */
+  /**
+   * A move is given up once its tree is dropped, frozen or being built from, or the disk runs
+   * short.
+   */
   private void carryOut(Move move, View before) {
-    for (Bytes from = Bytes.EMPTY; steps.call(() -> ledger.shape().allows(move)); ) {
+    for (Bytes from = Bytes.EMPTY; mayGoOn(move); ) {
       KeyRange rest = new KeyRange(from, null);
-      List<Bytes> keys = workers.chore(() -> firstKeys(before, move.from(), rest));
+      List<Bytes> keys = workers.rowChore(() -> firstKeys(before, move.from(), rest));
       if (keys.isEmpty()) {
         Failpoints.reach("store.move-copied");
-        if (workers.chore(() -> isWhole(move))) {
+        if (workers.rowChore(() -> isWhole(move))) {
           steps.run(() -> ledger.finish(move));
         }
         return;
@@ -162,6 +179,11 @@ final class Mover {
       copy(move, keys.iterator());
       from = Keys.after(keys.getLast());
     }
+  }
+
+  private boolean mayGoOn(Move move) {
+    return workers.chore(spareDiskBytes::getAsLong) > 0
+        && steps.call(() -> ledger.shape().allows(move));
   }
 
   /** This also brings the rows into the cache, so that the loop does not wait for the disk. */

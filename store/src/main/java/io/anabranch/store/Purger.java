@@ -211,7 +211,7 @@ final class Purger {
   /** The view is opened while the tree is wanted, so no sweep takes its files before it closes. */
   private <T> T reading(Piece piece, Read<T> read) {
     try (View view = onLoop(piece, rocks::view)) {
-      return workers.chore(() -> read.from(view));
+      return workers.rowChore(() -> read.from(view));
     }
   }
 

@@ -82,7 +82,14 @@ final class RocksStore implements Store, Ledger.Listener {
     sweeper =
         new Sweeper(rocks, ledger, builder, loop, storage.workers(), builds, this::flushGently);
     purger = new Purger(rocks, ledger, loop, storage.workers());
-    mover = new Mover(rocks, ledger, loop, storage.workers(), this::requestSweep);
+    mover =
+        new Mover(
+            rocks,
+            ledger,
+            loop,
+            storage.workers(),
+            () -> storage.spareDiskShare(folder),
+            this::requestSweep);
     if (!storage.tuning().repeatable()) {
       rocks.families().afterFlush(this::joinFlushedFiles);
     }

@@ -47,6 +47,9 @@ public final class Storage implements AutoCloseable {
   /** Above what a commit that is not staged writes, since a write that spills costs three. */
   private static final long BATCH_BYTES = 16 * MIB;
 
+  /** Work that can be left undone keeps this much disk for writes and compactions. */
+  private static final long DISK_RESERVE_BYTES = 1024 * MIB;
+
   private final Tuning tuning;
   private final long batchBytes;
   private final Workers workers;
@@ -215,6 +218,15 @@ public final class Storage implements AutoCloseable {
    */
   long writeBufferShare() {
     return Math.min(MOST_BUFFERED_BYTES, writeBufferBytes / Math.max(1, stores.size()));
+  }
+
+  /**
+   * Returns the disk that one store may take for work that can be left undone. Shards grow alike,
+   * so all of a node's stores may want it at once. Blocks.
+   */
+  long spareDiskShare(Path folder) {
+    return (workers.freeBytes().applyAsLong(folder) - DISK_RESERVE_BYTES)
+        / Math.max(1, stores.size());
   }
 
   void closed(RocksStore store) {

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -111,6 +112,21 @@ class OwnFamiliesTest {
     }
     assertThat(familyOf(ROOT)).isEqualTo(Space.SHARED_FAMILY);
     replica.reshape(TREES);
+    writeUntilApart();
+    check();
+  }
+
+  @Test
+  void noTreeMovesWhileTheDiskIsShort() {
+    var free = new AtomicLong(600 << 20);
+    replica.close();
+    replica = new Replica(replica.folder, Storage.tiny(Replica.SCHEDULER, false, _ -> free.get()));
+    for (int i = 0; i < 100; i++) {
+      write(20);
+    }
+    Replica.until(replica.store::settled);
+    assertThat(familyOf(ROOT)).isEqualTo(Space.SHARED_FAMILY);
+    free.set(2L << 30);
     writeUntilApart();
     check();
   }

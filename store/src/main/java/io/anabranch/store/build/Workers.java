@@ -1,5 +1,6 @@
 package io.anabranch.store.build;
 
+import io.anabranch.base.LargeWork;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.base.worker.Worker;
@@ -32,6 +33,8 @@ public record Workers(
     long leastRangeBytes,
     long leastSharedBytes,
     ToLongFunction<Path> freeBytes) {
+  private static final LargeWork LARGE_ROWS = new LargeWork(1 << 20, 256 << 20);
+
   /** Returns the sizes from which a tree is kept apart from the others. */
   public Largeness largeness() {
     return new Largeness(5 * smallRows, leastRangeBytes);
@@ -50,6 +53,11 @@ public record Workers(
   /** Does as {@link #chore} in its turn, for one that all of a node's stores may have at once. */
   public <T> T chore(Supplier<Priority> priority, Supplier<T> chore) {
     return scheduler.budget().turns().run(priority, () -> chore(chore));
+  }
+
+  /** Does as {@link #chore} for one that reads rows, which waits for its turn at a large row. */
+  public <T> T rowChore(Supplier<T> chore) {
+    return chore(() -> LARGE_ROWS.run(chore));
   }
 
   public void runChore(Runnable chore) {

@@ -1,6 +1,8 @@
 package io.anabranch.store.rocks;
 
+import io.anabranch.base.Bytes;
 import io.anabranch.base.LargeWork;
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -23,6 +25,9 @@ public final class SpaceScan implements Scan {
   /** A sync of the Raft log waits behind the reads that the disk already has, so they are small. */
   private static final int READ_AHEAD_BYTES = 64 << 10;
 
+  /** A scan that rests between two slices has no turn, so it keeps no longer value on the heap. */
+  private static final int MOST_KEPT_BYTES = 1 << 20;
+
   private final Slice lower;
   private final Slice upper;
   private final ReadOptions options;
@@ -33,6 +38,7 @@ public final class SpaceScan implements Scan {
   private final Span value = new Span();
   private byte[] keyArray = new byte[64];
   private byte[] valueArray = new byte[256];
+  private @Nullable WeakReference<Span> largeValue;
   private byte @Nullable [] target;
   private Consumer<Runnable> stepping = Runnable::run;
   private boolean started;
@@ -60,10 +66,14 @@ public final class SpaceScan implements Scan {
   @Override
   public boolean next() {
     int valueLength = advance();
+    largeValue = valueLength > MOST_KEPT_BYTES ? new WeakReference<>(null) : null;
     if (valueLength > valueArray.length) {
       // Closing must not have to wait for this thread's turn.
       LargeWork.expect(valueLength);
-      readLongValue();
+      if (largeValue != null) {
+        return true;
+      }
+      valueArray = readLongValue();
     }
     if (valueLength >= 0) {
       value.set(valueArray, 0, valueLength);
@@ -71,11 +81,11 @@ public final class SpaceScan implements Scan {
     return valueLength >= 0;
   }
 
-  private synchronized void readLongValue() {
+  private synchronized byte[] readLongValue() {
     if (closed) {
       throw Failures.closed();
     }
-    valueArray = iterator.value();
+    return iterator.value();
   }
 
   /** Returns the length of the next value, which it reads if there is room, or -1 at the end. */
@@ -136,7 +146,16 @@ public final class SpaceScan implements Scan {
 
   @Override
   public Span value() {
-    return value;
+    if (largeValue == null) {
+      return value;
+    }
+    Span large = largeValue.get();
+    if (large == null) {
+      LargeWork.expect(MOST_KEPT_BYTES);
+      large = Span.of(Bytes.wrap(readLongValue()));
+      largeValue = new WeakReference<>(large);
+    }
+    return large;
   }
 
   @Override

@@ -69,6 +69,21 @@ class GarbageTest {
     }
   }
 
+  @Test
+  void whatASmallMoveLeavesBehindIsCompactedAway() {
+    try (var tuning = new Tuning(8 * MIB, 128 * MIB, false);
+        var rocks = new Rocks(folder, tuning, Rocks.Use.SERVE)) {
+      write(rocks, DEAD, ROWS_IN_A_MIB / 2, 1);
+      write(rocks, LIVE, 6 * ROWS_IN_A_MIB, 1);
+      rocks.families().flushGently();
+      long before = rocks.fileBytes();
+      var garbage = new Garbage(rocks);
+      garbage.addSlots(DEAD.family(), DEAD.slot(), LIVE.slot());
+      garbage.delete();
+      assertThat(rocks.fileBytes()).isLessThan(before - MIB / 4);
+    }
+  }
+
   /** Flushes files that span the space, and are too large to be joined among themselves. */
   private static void startCompaction(Rocks rocks, Space space) {
     for (int file = 0; file < 4; file++) {
