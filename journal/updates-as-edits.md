@@ -62,6 +62,14 @@ My first rule looked only for the column itself in the `SET`. That kept new valu
 
 Equality or `IN` on all parts of any unique key, in any alternative. At first a range was not refused, since `id < 1000` is a fair description of rows. But [a loop over ranges loses data](bugs/migration-in-batches-misses-later-rows.md), so an upper bound now counts, unless it is a time.
 
+## What held under a second reading
+
+Beside PostgreSQL: time zones that change within a transaction, savepoints, arrays, enums that are renamed or replaced, random values, a new primary key after an update, and 70 seeds of the restored generator.
+Array, enum and NULL parameters were written in rightly. Two branches with the same update apply it once.
+A leader was killed during such a merge of 100,000 rows, beside two commands that shared a backfill of the table. Each row was changed once by each, and the revert was right.
+
+A stacked branch conflicts if it updates or drops a column that its merged parent updated. That is safe, but it must be made again.
+
 ## Speed
 
 The goal of ten times PostgreSQL's batches is missed; [the manual](../docs/backfills.md#measured-times) has the pairs, from a busy machine. I had expected the builder's millions of rows a second.

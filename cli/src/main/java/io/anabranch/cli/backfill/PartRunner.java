@@ -73,7 +73,7 @@ final class PartRunner {
     }
   }
 
-  /** A merge that rewrites the table after this fails the commit. */
+  /** A swap after this translates the batch with the other rows, and the next batch sees it. */
   private void requireSameSchema(Statement statement) throws SQLException {
     try (ResultSet version = statement.executeQuery("SELECT anabranch_schema_version()")) {
       if (version.next() && version.getLong(1) > plan.schemaVersion()) {
