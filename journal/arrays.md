@@ -30,5 +30,6 @@ Keeping it for new expressions too [was a mistake](bugs/jsonb-path-lost-unicode-
 
 Model-run tests compared arrays of 19 element types with PostgreSQL: as keys and indexes, in joins, groups and casts, and across 25 changes of type with their merge and revert. 231 uses of array parameters and of the catalogs lost nothing that 0.3.0 answered.
 Beside the paths, they found that [long arrays could end nodes](bugs/long-arrays-ended-nodes.md), that `array_position('{3,1}', id)` needed a cast, and that `j['a']` gave `22P02` and not `0A000`.
+`FROM t, unnest(a)` took quadratic time, 2.5 s for 5,000 elements, since each joined row measured the whole array again. An array now remembers its size.
 
 Lago's `structure.sql` now makes 180 of its 185 tables, on a single shard.

@@ -8,21 +8,24 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An array of one dimension.
- *
- * @param elements values of one type, or nulls. Nobody may change the list
- * @param first the subscript of the first element
- */
-public record ArrayValue(List<@Nullable Object> elements, int first) {
+/** An array of one dimension. */
+public final class ArrayValue {
   public static final int MAX_ELEMENTS = 500_000;
   public static final ArrayValue EMPTY = new ArrayValue(Collections.emptyList(), 1);
 
   private static final int HEAP_PER_ELEMENT = 32;
 
-  public ArrayValue {
+  private final List<@Nullable Object> elements;
+  private final int first;
+
+  /** Kept once known, since a join with the array's own elements asks for it at each of them. */
+  private volatile long heapBytes;
+
+  /** Takes values of one type, or nulls, in a list that nobody may change. */
+  public ArrayValue(List<@Nullable Object> elements, int first) {
     requireRoom(elements.size());
-    first = elements.isEmpty() ? 1 : first;
+    this.elements = elements;
+    this.first = elements.isEmpty() ? 1 : first;
     if ((long) first + elements.size() > Integer.MAX_VALUE) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED, "array lower bound is too large: " + first);
@@ -45,6 +48,15 @@ public record ArrayValue(List<@Nullable Object> elements, int first) {
     return SqlException.unsupported("an array of several dimensions");
   }
 
+  public List<@Nullable Object> elements() {
+    return elements;
+  }
+
+  /** Returns the subscript of the first element. */
+  public int first() {
+    return first;
+  }
+
   public int size() {
     return elements.size();
   }
@@ -61,12 +73,16 @@ public record ArrayValue(List<@Nullable Object> elements, int first) {
 
   /** Returns about how much of the heap it takes. */
   public long heapBytes() {
+    if (heapBytes > 0) {
+      return heapBytes;
+    }
     long bytes = 0;
     for (Object element : elements) {
       bytes +=
           HEAP_PER_ELEMENT
               + (element instanceof Json json ? json.heapBytes() : Values.weight(element));
     }
+    heapBytes = bytes;
     return bytes;
   }
 
@@ -81,5 +97,22 @@ public record ArrayValue(List<@Nullable Object> elements, int first) {
       changed.add(result);
     }
     return new ArrayValue(changed, first);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ArrayValue array
+        && first == array.first
+        && elements.equals(array.elements);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * elements.hashCode() + first;
+  }
+
+  @Override
+  public String toString() {
+    return first + ":" + elements;
   }
 }
