@@ -19,6 +19,6 @@ They served the old rows for good, with `status` all well, while the added node 
 Otherwise it names the move in its answers, and that shard refuses statements with `55000`. `config apply` refuses too, since taking the stranger in would adopt its layout. It all ends when the stranger stops.
 
 **What is left.** Old rows are served until the stranger has reached the catalog, and the shard has asked it: about 2 s after a start. Epochs are counts, so a cluster that has since made more moves of its own than it forgot
-takes the stranger for a drained node with an old disk.
+takes the stranger for a drained node with an old disk, which [then sets its replicas aside](node-of-a-forgotten-move-deletes-its-rows.md).
 
 **Test.** The script.

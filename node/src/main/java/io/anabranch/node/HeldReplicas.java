@@ -146,11 +146,14 @@ final class HeldReplicas implements AutoCloseable {
     if (!Files.exists(folder)) {
       return true;
     }
-    if (scheduler
-        .await(router.call(shard, new LayoutRequests.ReadMembership(), RETRY))
-        .all()
-        .contains(node.transport().self())) {
+    var question = new LayoutRequests.ReadMembership(ShardServer.committedIn(folder));
+    LayoutRequests.Members group = scheduler.await(router.call(shard, question, RETRY));
+    if (group.membership().all().contains(node.transport().self())) {
       return false;
+    }
+    if (!group.hasEntry()) {
+      setAside(shard, folder);
+      return true;
     }
     Failpoints.reach("move.deleting");
     LOG.info("Shard {} has moved, and its files here are deleted", shard);
@@ -159,5 +162,17 @@ final class HeldReplicas implements AutoCloseable {
     DurableFiles.move(folder, trash);
     DurableFiles.delete(trash);
     return true;
+  }
+
+  /** Left in its place, the folder would be opened if the shard ever came back here. */
+  private void setAside(int shard, Path folder) throws IOException {
+    Path aside = node.folder().resolve("set-aside");
+    Path kept = aside.resolve(ShardService.folderName(shard) + "-" + scheduler.epochMillis());
+    DurableFiles.createFolder(aside);
+    DurableFiles.move(folder, kept);
+    LOG.error(
+        "Shard {} has moved, but lacks commits that its files here hold. They are kept in {}",
+        shard,
+        kept);
   }
 }

@@ -1,5 +1,8 @@
 package io.anabranch.raft;
 
+import io.anabranch.raft.log.Position;
+import java.nio.file.Path;
+import io.anabranch.net.Mark;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Loop;
@@ -36,6 +39,7 @@ public final class Raft<R> implements RaftGroup<R> {
   private static final int HANDOVER_TRIES = 3;
 
   private static final Duration WARM_SUCCESSOR_PATIENCE = Duration.ofSeconds(20);
+  private static final String LOG_FOLDER = "log";
 
   private final RaftConfig config;
   private final Scheduler scheduler;
@@ -67,11 +71,18 @@ public final class Raft<R> implements RaftGroup<R> {
           scheduler,
           loop,
           machine,
-          new FolderDisk(config.folder().resolve("log")));
+          new FolderDisk(config.folder().resolve(LOG_FOLDER)));
     } catch (IOException e) {
       throw new UncheckedIOException(
           "cannot open the log in " + config.folder() + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Returns the last entry that a closed replica had saved as committed. Blocks. */
+  public static Mark committedIn(Path folder) throws IOException {
+    Position last =
+        RaftLog.ballotOn(new FolderDisk(folder.resolve(LOG_FOLDER))).savedLandmarks().last();
+    return new Mark(last.term(), last.index());
   }
 
   /** Opens a replica whose log lies on the given disk, as a simulation does. */

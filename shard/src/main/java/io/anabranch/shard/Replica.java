@@ -56,6 +56,7 @@ import org.slf4j.LoggerFactory;
 
 /** One replica's parts, as its role and its leader reach them. */
 final class Replica implements ShardHost, LocalShard {
+  static final String RAFT_FOLDER = "raft";
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final int SHORT_COMMAND_BYTES = 256;
   private static final Duration DISK_WATCH_INTERVAL = Duration.ofMillis(500);
@@ -141,7 +142,7 @@ final class Replica implements ShardHost, LocalShard {
     expireVersions();
     var raftConfig =
         new RaftConfig(
-            config.folder().resolve("raft"),
+            config.folder().resolve(RAFT_FOLDER),
             config.shard(),
             transport.self(),
             config.membership(),

@@ -1,5 +1,8 @@
 package io.anabranch.shard;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import io.anabranch.net.Mark;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.CallException;
@@ -157,9 +160,29 @@ public final class ShardServer implements AutoCloseable {
             shard(),
             LayoutRequests.ReadMembership.class,
             Set.of(kind),
-            (_, _) ->
+            (_, request) ->
                 ifLeading(raft().readBarrier(status().term()))
-                    .thenApply(_ -> raft().membership())));
+                    .thenCompose(_ -> hasEntry(request.committed()))
+                    .thenApply(has -> new LayoutRequests.Members(raft().membership(), has))));
+  }
+
+  private CompletableFuture<Boolean> hasEntry(Mark committed) {
+    return raft()
+        .history()
+        .objection(committed)
+        .map(objection ->
+            objection.thenApply(reason -> {
+              if (reason instanceof CallException.HistoryLost) {
+                return false;
+              }
+              throw reason;
+            }))
+        .orElse(CompletableFuture.completedFuture(true));
+  }
+
+  /** Returns the last entry that a closed replica had saved as committed. Blocks. */
+  public static Mark committedIn(Path folder) throws IOException {
+    return Raft.committedIn(folder.resolve(Replica.RAFT_FOLDER));
   }
 
   private <T> CompletableFuture<T> ifLeading(CompletableFuture<T> answer) {

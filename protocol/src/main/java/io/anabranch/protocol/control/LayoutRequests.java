@@ -1,5 +1,6 @@
 package io.anabranch.protocol.control;
 
+import io.anabranch.net.Mark;
 import io.anabranch.net.Done;
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
@@ -29,8 +30,11 @@ public final class LayoutRequests {
   /** Null until the voters have settled. */
   public record Reconfigured(@Nullable Membership settled) {}
 
-  /** Asks a shard's leader for its members. */
-  public record ReadMembership() implements Request<Membership> {}
+  /** Asks a shard's leader for its members, and whether it has an entry that was committed. */
+  public record ReadMembership(Mark committed) implements Request<Members> {}
+
+  /** A group lacks the entry only if it was put back, or an operator has accepted a loss. */
+  public record Members(Membership membership, boolean hasEntry) {}
 
   /** Asks a shard node how full it is. */
   public record ReadRoom() implements Request<Room> {}

@@ -112,6 +112,13 @@ public final class RaftLog {
     diskLoop = scheduler.loop("raft-disk-" + config.group());
   }
 
+  /** Reads the ballot of a log that is not open. */
+  public static Ballot ballotOn(Disk disk) throws IOException {
+    try (var file = new BallotFile(disk)) {
+      return file.ballot();
+    }
+  }
+
   /** Sets what runs after each batch becomes durable. */
   public void onSynced(Runnable listener) {
     onSynced = listener;
