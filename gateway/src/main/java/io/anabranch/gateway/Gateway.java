@@ -1,5 +1,7 @@
 package io.anabranch.gateway;
 
+import io.anabranch.gateway.limits.MessageRoom;
+import io.anabranch.gateway.limits.Limits;
 import static io.anabranch.gateway.session.Settings.INITIAL;
 
 import io.anabranch.base.Scheduler;
@@ -79,12 +81,15 @@ public final class Gateway implements AutoCloseable {
     }
     WriteLatency latency = new WriteLatency(scheduler);
     var memory = new MemoryBudget(Runtime.getRuntime().maxMemory() / 3);
+    var messages =
+        new MessageRoom(
+            Runtime.getRuntime().maxMemory() / 5, Limits.MESSAGE_WAIT, scheduler::nanos);
     var shards = settings.branches() ? topology.branch() : topology.production();
     var sessions = new SessionDirectory(transport, scheduler, settings.gateways());
     Supplier<Services> services =
         () -> {
           var cluster =
-              new ClusterClient(Router.witnessing(transport, scheduler, shards), scheduler);
+              new ClusterClient(Router.witnessing(transport, scheduler, shards), scheduler, () -> messages.isShort() || memory.isShort());
           return new Services(
               scheduler,
               cluster,
@@ -97,7 +102,7 @@ public final class Gateway implements AutoCloseable {
               settings.scratch(),
               INITIAL.with(Setting.PLACEMENT, settings.placement().label()));
         };
-    Listener listener = new Listener(settings.listen(), settings.tls(), scheduler, services);
+    Listener listener = new Listener(settings.listen(), settings.tls(), scheduler, messages, services);
     sessions.start();
     listener.start();
     return new Gateway(

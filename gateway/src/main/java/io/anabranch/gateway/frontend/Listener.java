@@ -61,13 +61,12 @@ public final class Listener implements AutoCloseable {
       InetSocketAddress address,
       @Nullable SSLContext tls,
       Scheduler scheduler,
+      MessageRoom messageRoom,
       Supplier<Services> freshServices) {
     this.scheduler = scheduler;
     this.freshServices = freshServices;
     this.tls = tls;
-    this.messageRoom =
-        new MessageRoom(
-            Runtime.getRuntime().maxMemory() / 5, Limits.MESSAGE_WAIT, scheduler::nanos);
+    this.messageRoom = messageRoom;
     knowledge = freshKnowledge();
     sessions = knowledge.services().sessions();
     try {

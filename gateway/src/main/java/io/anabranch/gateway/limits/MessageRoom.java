@@ -38,6 +38,11 @@ public final class MessageRoom {
     return new Place();
   }
 
+  /** Returns whether a message is waiting for room. */
+  public boolean isShort() {
+    return free.hasQueuedThreads();
+  }
+
   private boolean acquire(int wanted) {
     if (free.availablePermits() < wanted) {
       evictSilent();

@@ -1,5 +1,6 @@
 package io.anabranch.protocol.client;
 
+import java.util.function.BooleanSupplier;
 import com.google.common.cache.CacheBuilder;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
@@ -60,12 +61,17 @@ public final class ClusterClient {
           .asMap();
 
   public ClusterClient(Router router, Scheduler scheduler) {
+    this(router, scheduler, () -> false);
+  }
+
+  /** While memory is short, large statements wait less long for a silent shard. */
+  public ClusterClient(Router router, Scheduler scheduler, BooleanSupplier shortOfMemory) {
     this.router = router;
     this.scheduler = scheduler;
     this.slots = new Slots(TransactionId.drawClient(router.transport().self(), scheduler.random()));
     this.throttles =
         IntStream.range(0, router.shardCount())
-            .mapToObj(shard -> new Throttle(router, scheduler, shard, Throttle.SHARE_BYTES))
+            .mapToObj(shard -> new Throttle(router, scheduler, shard, Throttle.SHARE_BYTES, shortOfMemory))
             .toList();
     this.keepAlives = new KeepAlives(router, scheduler);
     this.logIndexes = new AtomicLongArray(router.shardCount());

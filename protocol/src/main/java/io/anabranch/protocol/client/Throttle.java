@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A refusal costs a shard time too. So while it refuses, this sends it only a little more than
  * it takes, and refuses the rest itself. And a silent shard may tie up only a share of the memory
- * for large statements. The calls beyond it are given up early.
+ * for large statements. The calls beyond it are given up early if that memory runs short.
  */
 final class Throttle {
   private static final long REFUSAL_NANOS = Duration.ofMillis(500).toNanos();
@@ -48,6 +48,7 @@ final class Throttle {
   private final Scheduler scheduler;
   private final int shard;
   private final long shareBytes;
+  private final BooleanSupplier shortOfMemory;
   private int inFlight;
   private long largeBytes;
   private double window;
@@ -55,7 +56,8 @@ final class Throttle {
   private long silentSince;
   private long endedAt;
 
-  Throttle(Router router, Scheduler scheduler, int shard, long shareBytes) {
+  Throttle(Router router, Scheduler scheduler, int shard, long shareBytes, BooleanSupplier shortOfMemory) {
+    this.shortOfMemory = shortOfMemory;
     this.shareBytes = shareBytes;
     this.router = router;
     this.scheduler = scheduler;
@@ -126,7 +128,7 @@ final class Throttle {
     CompletableFuture<Void> timer = scheduler.after(LOOK);
     call.whenComplete((_, _) -> timer.cancel(false));
     timer.thenRun(() -> {
-      if (givenUp.getAndSet(isSilent())) {
+      if (givenUp.getAndSet(isSilent() && shortOfMemory.getAsBoolean())) {
         call.completeExceptionally(
             new CallException.OutcomeUnknown(
                 "shard " + shard + " does not answer, and others need the statement's memory"));

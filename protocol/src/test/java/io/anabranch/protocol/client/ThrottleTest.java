@@ -1,5 +1,7 @@
 package io.anabranch.protocol.client;
 
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +32,7 @@ class ThrottleTest {
 
   private final Scheduler scheduler = new SystemScheduler();
   private final MemoryNetwork network = new MemoryNetwork(scheduler);
+  private final AtomicBoolean shortOfMemory = new AtomicBoolean();
   private final Throttle throttle =
       new Throttle(
           new Router(
@@ -38,7 +41,8 @@ class ThrottleTest {
               List.of(List.of(SHARD), List.of(SHARD))),
           scheduler,
           0,
-          250_000);
+          250_000,
+ shortOfMemory::get);
 
   @AfterEach
   void stopNetwork() {
@@ -62,10 +66,15 @@ class ThrottleTest {
   }
 
   @Test
-  void onlyTheLargeStatementsBeyondASilentShardsShareAreGivenUp() {
+  void onlyTheLargeStatementsBeyondASilentShardsShareAreGivenUpAndOnlyForWantOfMemory() {
     List<CompletableFuture<Stake>> kept = List.of(send(100_000), send(100_000), send(60_000));
+    CompletableFuture<Stake> beyond = send(100_000);
 
-    assertThatThrownBy(() -> scheduler.await(send(100_000))).isInstanceOf(CallException.class);
+    scheduler.sleep(Duration.ofSeconds(6));
+    assertThat(beyond).isNotDone();
+
+    shortOfMemory.set(true);
+    assertThatThrownBy(() -> scheduler.await(beyond)).isInstanceOf(CallException.class);
     assertThat(kept).noneMatch(CompletableFuture::isDone);
   }
 

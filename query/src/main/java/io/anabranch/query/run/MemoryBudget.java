@@ -10,6 +10,7 @@ public final class MemoryBudget {
 
   private final long totalBytes;
   private final AtomicLong free;
+  private volatile boolean ranOut;
 
   public MemoryBudget(long bytes) {
     this.totalBytes = bytes;
@@ -18,6 +19,15 @@ public final class MemoryBudget {
 
   public Account open() {
     return new Account();
+  }
+
+  /** Returns whether it has run out since it was last half free. */
+  public boolean isShort() {
+    return ranOut && !isHalfFree();
+  }
+
+  private boolean isHalfFree() {
+    return free.get() >= totalBytes / 2;
   }
 
   /** One user's share, for one thread. It draws on the budget in grains, to touch it rarely. */
@@ -36,8 +46,12 @@ public final class MemoryBudget {
       long missing = used + bytes - drawn - GRAIN_BYTES;
       if (missing > 0) {
         long draw = missing + GRAIN_BYTES;
+        if (ranOut && isHalfFree()) {
+          ranOut = false;
+        }
         if (free.addAndGet(-draw) < 0) {
           free.addAndGet(draw);
+          ranOut = true;
           return false;
         }
         drawn += draw;
