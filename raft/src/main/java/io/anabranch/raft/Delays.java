@@ -79,6 +79,7 @@ final class Delays {
   private final Queue<Stall> stalls = EvictingQueue.create(STALLS_THAT_COUNT);
   private long ticks;
   private volatile int measuredMicros;
+  private volatile int majorityMicros;
   private int peakMicros;
   private int rememberedMicros;
   private long rememberedUntilTick;
@@ -140,6 +141,16 @@ final class Delays {
 
   int leaderMicros() {
     return measuredMicros;
+  }
+
+  /** Hears, on a leader, what the slowest follower that it needs has measured. */
+  void majorityReports(int micros) {
+    majorityMicros = micros;
+  }
+
+  /** Returns what a write waits for the leader or for those followers. Any thread. */
+  int commitMicros() {
+    return Math.max(measuredMicros, majorityMicros);
   }
 
   /** Returns a measure that a lucky second does not lower, for a leader to be compared with. */

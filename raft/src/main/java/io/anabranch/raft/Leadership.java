@@ -272,6 +272,14 @@ final class Leadership {
     long needed = peerAway ? commitAtLastTick : 0;
     peerAway = !voters.stream().allMatch(voter -> voter.flowing() && voter.match() >= needed);
     commitAtLastTick = replica.commitIndex();
+    replica.delays.majorityReports(
+        voters.stream()
+            .filter(Pipeline::flowing)
+            .mapToInt(voter -> voter.describe().condition().delayMicros())
+            .sorted()
+            .limit(members.majority() - 1)
+            .max()
+            .orElse(0));
     handover.tick();
     spares.choose(voters, members.majority());
     reconfiguration.tick();

@@ -287,7 +287,7 @@ public final class Raft<R> implements RaftGroup<R> {
 
   @Override
   public Duration delay() {
-    return Duration.ofNanos(1000L * replica.delays.leaderMicros());
+    return Duration.ofNanos(1000L * replica.delays.commitMicros());
   }
 
   @Override

@@ -183,13 +183,17 @@ public final class Term {
 
   /** Completes once it is certain that no other replica led at the call. */
   public CompletableFuture<Void> confirm() {
-    intake.waits();
-    return shard.raft().readBarrier(number).whenComplete((_, _) -> intake.answered());
+    return counted(shard.raft().readBarrier(number));
   }
 
   /** Like {@link #confirm}, if what waits for it is {@linkplain Loop#executeBrief brief}. */
   public CompletableFuture<Void> confirmBrief() {
-    return shard.raft().readBarrierBrief(number);
+    return counted(shard.raft().readBarrierBrief(number));
+  }
+
+  private CompletableFuture<Void> counted(CompletableFuture<Void> barrier) {
+    intake.waits();
+    return barrier.whenComplete((_, _) -> intake.answered());
   }
 
   /** Runs a task after the present one, so that it never sees a step half done. */

@@ -24,12 +24,40 @@ class OverloadSimulationTest {
     Seeds.runInForks(SEEDS, Scenario.class);
   }
 
+  @Test
+  void waitingForTheFollowersDisksIsNoOverload() {
+    Seeds.runInForks(SEEDS, SlowFollowers.class);
+  }
+
+  @Test
+  void anOverloadOfReadsIsRefusedToo() {
+    Seeds.runInForks(1, Readers.class);
+  }
+
   private static final class Scenario implements Consumer<World> {
     @Override
     public void accept(World world) {
-      try (var cluster = new Cluster(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
-        world.run(Duration.ofMinutes(5), director -> new Play(world, cluster, director).run());
-      }
+      play(world, Play::run);
+    }
+  }
+
+  private static final class SlowFollowers implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      play(world, Play::slowFollowers);
+    }
+  }
+
+  private static final class Readers implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      play(world, Play::readers);
+    }
+  }
+
+  private static void play(World world, Consumer<Play> part) {
+    try (var cluster = new Cluster(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
+      world.run(Duration.ofMinutes(5), director -> part.accept(new Play(world, cluster, director)));
     }
   }
 
@@ -55,9 +83,34 @@ class OverloadSimulationTest {
               .toList();
     }
 
-    void run() {
+    private void prepare() {
       client.insist(Ledger.PRODUCTION, on -> on.run("CREATE TABLE bills (id bigint PRIMARY KEY)"));
       director.sleep(Duration.ofSeconds(15));
+    }
+
+    /** The first machine leads the first shard. */
+    void slowFollowers() {
+      prepare();
+      production.stream()
+          .skip(1)
+          .forEach(machine -> machine.process().slowDisk(Duration.ofMillis(200)));
+      launch(CROWD * cluster.shardCount(), Duration.ofSeconds(7));
+      requireNoneRefused("the followers' disks");
+    }
+
+    void readers() {
+      prepare();
+      // A request for the schema is never refused, so the gateways learn it first.
+      launch(20, Duration.ZERO, this::read);
+      awaitWriters();
+      production.forEach(machine -> machine.process().costShardTasks(Duration.ofMillis(3)));
+      launch(CROWD * cluster.shardCount(), Duration.ofSeconds(6), this::read);
+      awaitWriters();
+      world.check(!refused.isEmpty(), "overload is refused");
+    }
+
+    void run() {
+      prepare();
       int crowd = CROWD * cluster.shardCount();
 
       production.forEach(machine -> machine.process().slowDisk(Duration.ofMillis(300)));
@@ -111,6 +164,10 @@ class OverloadSimulationTest {
     }
 
     private void launch(int count, Duration length) {
+      launch(count, length, this::write);
+    }
+
+    private void launch(int count, Duration length, Consumer<SqlConnection> statement) {
       long end = world.nanos() + length.toNanos();
       writers += count;
       for (int i = 0; i < count; i++) {
@@ -121,7 +178,7 @@ class OverloadSimulationTest {
                   Ledger.PRODUCTION,
                   connection -> {
                     do {
-                      write(connection);
+                      statement.accept(connection);
                     } while (world.nanos() < end);
                     return true;
                   });
@@ -130,14 +187,23 @@ class OverloadSimulationTest {
       }
     }
 
+    private void read(SqlConnection connection) {
+      long id = ++nextId;
+      attempt(connection, "SELECT id FROM bills WHERE id = " + id, List.of(id));
+    }
+
     /** Two rows may lie on two shards, and then take a transaction. */
     private void write(SqlConnection connection) {
       long id = ++nextId;
       List<Long> ids = world.chance(0.2) ? List.of(id, -id) : List.of(id);
-      try {
-        connection.run(
+      attempt(connection,
             "INSERT INTO bills VALUES "
-                + String.join(", ", ids.stream().map("(%d)"::formatted).toList()));
+                + String.join(", ", ids.stream().map("(%d)"::formatted).toList()), ids);
+    }
+
+    private void attempt(SqlConnection connection, String sql, List<Long> ids) {
+      try {
+        connection.run(sql);
         confirmed.addAll(ids);
       } catch (SqlConnection.Failure e) {
         if (e.state.startsWith("53")) {
