@@ -47,3 +47,21 @@ Its shards do a few hundred writes a second, for 1,400 clients. Refusing was not
 
 Large statements share a fifth of the heap, and those for a dead shard held it for 20 s. Refusing them beforehand would refuse for a failover, and one that was sent may commit.
 So those beyond a share only get less patience: after 5 s of silence they end with the errors that 20 s would have given.
+
+At first that held whether or not anyone needed the memory. Across a pause of 9 s, four of seven updates of 1 MB got `40003`, and a `COPY` got `57P03`, where 0.3.0 promised to wait.
+So a statement is now given up only while another waits for memory or has found none. "Over half is taken" was too eager: five such statements take that much.
+
+## What a second reader found
+
+- **Reads were never shed.** Queries confirm the lead by a call that was added beside the counted one, so they never counted as done, and their overload passed for a stall.
+- **Slow followers passed for overload.** With 200 ms syncs on all machines but one, and idle processors, the simulation refused 2,806 and 8,823 rows in 7 s. The leader allowed only for its own disk.
+  It now takes the delay that its majority reports. The followers' round trips would not do, since they include the leader's own queue.
+- Left as it is: a gateway that lacks the schema asks for it once for each connection, and those requests cannot be refused. In the simulation 1,400 at once kept a slow shard busy for 20 s.
+
+What held, on real nodes and a crowded machine:
+
+| trial | result |
+| --- | --- |
+| 2,400 connections on two gateways insert for 130 s, a quarter of them two rows, across a killed leader and a swap | All 300,058 confirmed statements are there, and none of the 145,770 refused. No other error |
+| 2,000 transactions on two shards commit, and their gateway freezes | All are whole, and their rows were free after 3.7 s |
+| Five replicas under 32 clients; the leader and a follower are paused, and later killed | No error, lost write or stale read |

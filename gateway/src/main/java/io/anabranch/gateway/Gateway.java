@@ -1,12 +1,12 @@
 package io.anabranch.gateway;
 
-import io.anabranch.gateway.limits.MessageRoom;
-import io.anabranch.gateway.limits.Limits;
 import static io.anabranch.gateway.session.Settings.INITIAL;
 
 import io.anabranch.base.Scheduler;
 import io.anabranch.gateway.activity.SessionDirectory;
 import io.anabranch.gateway.frontend.Listener;
+import io.anabranch.gateway.limits.Limits;
+import io.anabranch.gateway.limits.MessageRoom;
 import io.anabranch.gateway.session.Counters;
 import io.anabranch.gateway.session.Databases;
 import io.anabranch.gateway.session.SchemaChanges;
@@ -89,7 +89,10 @@ public final class Gateway implements AutoCloseable {
     Supplier<Services> services =
         () -> {
           var cluster =
-              new ClusterClient(Router.witnessing(transport, scheduler, shards), scheduler, () -> messages.isShort() || memory.isShort());
+              new ClusterClient(
+                  Router.witnessing(transport, scheduler, shards),
+                  scheduler,
+                  () -> messages.isShort() || memory.isShort());
           return new Services(
               scheduler,
               cluster,
@@ -102,7 +105,8 @@ public final class Gateway implements AutoCloseable {
               settings.scratch(),
               INITIAL.with(Setting.PLACEMENT, settings.placement().label()));
         };
-    Listener listener = new Listener(settings.listen(), settings.tls(), scheduler, messages, services);
+    Listener listener =
+        new Listener(settings.listen(), settings.tls(), scheduler, messages, services);
     sessions.start();
     listener.start();
     return new Gateway(

@@ -1,14 +1,12 @@
 package io.anabranch.raft;
 
-import io.anabranch.raft.log.Position;
-import java.nio.file.Path;
-import io.anabranch.net.Mark;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.CallException;
 import io.anabranch.net.History;
+import io.anabranch.net.Mark;
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -19,9 +17,11 @@ import io.anabranch.raft.RaftException.Reason;
 import io.anabranch.raft.log.Disk;
 import io.anabranch.raft.log.Entry;
 import io.anabranch.raft.log.FolderDisk;
+import io.anabranch.raft.log.Position;
 import io.anabranch.raft.log.RaftLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

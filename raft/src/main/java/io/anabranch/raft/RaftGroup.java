@@ -107,7 +107,10 @@ public interface RaftGroup<R> extends AutoCloseable {
 
   RaftStatus status();
 
-  /** Returns what a leader's machine and its majority's add to a write that meets no queue. Any thread. */
+  /**
+   * Returns what a leader's machine and its majority's add to a write that meets no queue. Any
+   * thread.
+   */
   default Duration delay() {
     return Duration.ZERO;
   }

@@ -1,11 +1,9 @@
 package io.anabranch.shard;
 
-import java.io.IOException;
-import java.nio.file.Path;
-import io.anabranch.net.Mark;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.CallException;
+import io.anabranch.net.Mark;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.DatabaseId;
@@ -23,6 +21,8 @@ import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.shard.term.Term;
 import io.anabranch.store.Storage;
 import io.anabranch.store.TreeId;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

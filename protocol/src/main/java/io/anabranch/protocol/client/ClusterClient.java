@@ -1,6 +1,5 @@
 package io.anabranch.protocol.client;
 
-import java.util.function.BooleanSupplier;
 import com.google.common.cache.CacheBuilder;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
@@ -26,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -71,7 +71,8 @@ public final class ClusterClient {
     this.slots = new Slots(TransactionId.drawClient(router.transport().self(), scheduler.random()));
     this.throttles =
         IntStream.range(0, router.shardCount())
-            .mapToObj(shard -> new Throttle(router, scheduler, shard, Throttle.SHARE_BYTES, shortOfMemory))
+            .mapToObj(shard ->
+                new Throttle(router, scheduler, shard, Throttle.SHARE_BYTES, shortOfMemory))
             .toList();
     this.keepAlives = new KeepAlives(router, scheduler);
     this.logIndexes = new AtomicLongArray(router.shardCount());

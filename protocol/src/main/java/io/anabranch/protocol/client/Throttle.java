@@ -56,7 +56,12 @@ final class Throttle {
   private long silentSince;
   private long endedAt;
 
-  Throttle(Router router, Scheduler scheduler, int shard, long shareBytes, BooleanSupplier shortOfMemory) {
+  Throttle(
+      Router router,
+      Scheduler scheduler,
+      int shard,
+      long shareBytes,
+      BooleanSupplier shortOfMemory) {
     this.shortOfMemory = shortOfMemory;
     this.shareBytes = shareBytes;
     this.router = router;

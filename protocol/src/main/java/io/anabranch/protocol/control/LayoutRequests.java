@@ -1,7 +1,7 @@
 package io.anabranch.protocol.control;
 
-import io.anabranch.net.Mark;
 import io.anabranch.net.Done;
+import io.anabranch.net.Mark;
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;

@@ -1,7 +1,5 @@
 package io.anabranch.protocol.client;
 
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,8 +18,10 @@ import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Sheddable.Stake;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.protocol.sql.Tuple;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -42,7 +42,7 @@ class ThrottleTest {
           scheduler,
           0,
           250_000,
- shortOfMemory::get);
+          shortOfMemory::get);
 
   @AfterEach
   void stopNetwork() {

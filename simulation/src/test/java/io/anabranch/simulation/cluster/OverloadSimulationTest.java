@@ -196,9 +196,11 @@ class OverloadSimulationTest {
     private void write(SqlConnection connection) {
       long id = ++nextId;
       List<Long> ids = world.chance(0.2) ? List.of(id, -id) : List.of(id);
-      attempt(connection,
-            "INSERT INTO bills VALUES "
-                + String.join(", ", ids.stream().map("(%d)"::formatted).toList()), ids);
+      attempt(
+          connection,
+          "INSERT INTO bills VALUES "
+              + String.join(", ", ids.stream().map("(%d)"::formatted).toList()),
+          ids);
     }
 
     private void attempt(SqlConnection connection, String sql, List<Long> ids) {
