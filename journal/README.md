@@ -150,6 +150,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [first-run-on-many-machines](first-run-on-many-machines.md) | What 64 machines showed |
 | [forty-eight-shards](forty-eight-shards.md) | What 48 shards and 1.5 billion rows showed |
 | [twelve-shards](twelve-shards.md) | The shorter cycle on twelve shards |
+| [twelve-shards-with-workers](twelve-shards-with-workers.md) | What the worker and batching gain on twelve shards |
 | [runs-at-scale-before](runs-at-scale-before.md) | The first release's figures on many machines |
 | [settling](settling.md) | Why settling took half a minute more |
 | [full-size](full-size.md) | Why 48 shards took 292 s where twelve took 120, and what a later run on twelve still missed |
