@@ -1,5 +1,6 @@
 package io.anabranch.base.worker;
 
+import io.anabranch.base.Trial;
 import io.anabranch.base.budget.Budget;
 import io.anabranch.base.budget.Priority;
 import io.micrometer.core.instrument.Counter;
@@ -70,7 +71,8 @@ public final class ProcessWorker implements Worker {
                   progress,
                   () -> {
                     budget.workerRuns(order.priority());
-                    // A warm-up would be of no use in the node.
+                    if (Trial.has("rest")) { if (budget.givesWay()) { process.rest(); } return true; }
+// A warm-up would be of no use in the node.
                     return order.priority() == Priority.HOUSEKEEPING || supervisor.keepsUp(process);
                   }));
     }

@@ -79,7 +79,9 @@ final class WorkerProcess implements AutoCloseable {
     return processorNanos;
   }
 
-  long heardAt() {
+  void rest() { calls.add(new Pipe.Rest()); }
+
+long heardAt() {
     return heardAt;
   }
 

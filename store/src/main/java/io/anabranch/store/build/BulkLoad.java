@@ -1,5 +1,6 @@
 package io.anabranch.store.build;
 
+import io.anabranch.base.Trial;
 import com.google.common.collect.Lists;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
@@ -96,7 +97,7 @@ final class BulkLoad {
   }
 
   private boolean isShared(Plan plan, Shelf shelf) {
-    return shelf.crew().size() > RangeBoard.WITNESSES
+    return shelf.crew().size() > RangeBoard.WITNESSES && !Trial.has("nofetch")
         && plan.ranges().size() * plan.rangeBytes() >= runner.workers().leastSharedBytes()
         && SharedScan.suits(build, plan.ranges());
   }
