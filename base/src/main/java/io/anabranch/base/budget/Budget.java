@@ -1,6 +1,5 @@
 package io.anabranch.base.budget;
 
-import io.anabranch.base.Trial;
 import io.anabranch.base.Scheduler;
 import java.time.Duration;
 import java.util.List;
@@ -229,9 +228,6 @@ public final class Budget {
     writtenAt = scheduler.nanos();
     Tail.Beside state = beside == Tail.Beside.NOTHING && !undisturbed ? Tail.Beside.WORK : beside;
     nanos.forEach(took -> writes.record(took, state));
-    if (nanos.stream().filter(took -> took > 20_000_000).count() * 4 > nanos.size() && Trial.has("rest")) {
-      giveWay();
-    }
   }
 
   public void onWrites(WriteListener listener) {

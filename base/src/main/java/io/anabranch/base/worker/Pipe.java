@@ -21,8 +21,6 @@ final class Pipe {
   @WireTag(0x7d20e5)
   record Stop(long id) implements Call {}
 
-@WireTag(0x7d20e6) record Rest() implements Call {}
-
   /** From the worker. */
   sealed interface Reply {}
 

@@ -1,6 +1,5 @@
 package io.anabranch.base.worker;
 
-import io.anabranch.base.Trial;
 import io.anabranch.base.budget.Budget;
 import io.anabranch.base.budget.Priority;
 import io.micrometer.core.instrument.Counter;
@@ -71,8 +70,7 @@ public final class ProcessWorker implements Worker {
                   progress,
                   () -> {
                     budget.workerRuns(order.priority());
-                    if (Trial.has("rest")) { if (budget.givesWay()) { process.rest(); } return true; }
-// A warm-up would be of no use in the node.
+                    // A warm-up would be of no use in the node.
                     return order.priority() == Priority.HOUSEKEEPING || supervisor.keepsUp(process);
                   }));
     }

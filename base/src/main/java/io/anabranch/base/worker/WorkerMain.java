@@ -30,11 +30,7 @@ final class WorkerMain {
   private final Executor threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("task-", 0).factory());
 
-  private volatile long restUntil = System.nanoTime();
-
-private WorkerMain() {}
-
-private Duration restOwed() { return System.nanoTime() - restUntil < 0 ? Duration.ofMillis(20) : quota.restOwed(); }
+  private WorkerMain() {}
 
   static void main() {
     System.setOut(System.err);
@@ -71,8 +67,7 @@ private Duration restOwed() { return System.nanoTime() - restUntil < 0 ? Duratio
           wanted.add(run.id());
           threads.execute(() -> send(outcome(run)));
         }
-        case Pipe.Rest _ -> restUntil = System.nanoTime() + 100_000_000;
-case Pipe.Stop stop -> wanted.remove(stop.id());
+        case Pipe.Stop stop -> wanted.remove(stop.id());
       }
     }
   }
@@ -94,7 +89,7 @@ case Pipe.Stop stop -> wanted.remove(stop.id());
             Path.of(run.folder()),
             run.memoryBytes(),
             (rows, bytes) -> send(new Pipe.Reached(run.id(), rows, bytes)),
-            new Breaks(() -> requireWanted(run.id()), this::restOwed)::take);
+            new Breaks(() -> requireWanted(run.id()), quota::restOwed)::take);
     try {
       var task = (WorkerTask<?>) Wire.decode(Class.forName(run.type()), run.task());
       return new Pipe.Finished(run.id(), resultOf(task, context));

@@ -79,9 +79,7 @@ final class WorkerProcess implements AutoCloseable {
     return processorNanos;
   }
 
-  void rest() { calls.add(new Pipe.Rest()); }
-
-long heardAt() {
+  long heardAt() {
     return heardAt;
   }
 

@@ -1,6 +1,5 @@
 package io.anabranch.store.build;
 
-import io.anabranch.base.Trial;
 import com.google.common.collect.Lists;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
@@ -97,7 +96,7 @@ final class BulkLoad {
   }
 
   private boolean isShared(Plan plan, Shelf shelf) {
-    return shelf.crew().size() > RangeBoard.WITNESSES && !Trial.has("nofetch")
+    return shelf.crew().size() > RangeBoard.WITNESSES
         && plan.ranges().size() * plan.rangeBytes() >= runner.workers().leastSharedBytes()
         && SharedScan.suits(build, plan.ranges());
   }
