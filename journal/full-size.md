@@ -39,7 +39,7 @@ at those shards' share of the peak then took 276 s.
 | Stolen machines | [The floor follows the host](one-budget.md#a-host-that-takes-the-processors) | Not shown, since no such machine held up a merge |
 | Compactions | [They pay for their processor](compactions.md) | After the swap leaders compacted at 0.13 to 0.36 cores, least on the fullest machine. The p99 was still 1.6 times idle |
 
-[That run](../docs/scale.md#twelve-shards-at-4f3657ca) took 145 s, where twelve shards had taken 118 and 121. Its machines were others, and no old code ran on them, so how much is theirs is not known. These remain.
+[That run](runs-at-scale-before.md#twelve-shards-at-4f3657ca) took 145 s, where twelve shards had taken 118 and 121. Its machines were others, and no old code ran on them, so how much is theirs is not known. These remain.
 
 | Miss | What we saw | What might mend it |
 | --- | --- | --- |

@@ -93,3 +93,49 @@ These faults were run at full size, at `1f47bb2`:
 | Merge | Its empty replacement, which ran `a1d0419`, catching up in 51 s | 42 | 754 |
 | Swap | The catalog's leader killed between arm and decide. The second attempt swapped, 2 s after the command. | 46 | 175 |
 | A seed of 249 s, with the branch machines on `a1d0419` | Slowed links, so that the copy took twice as long as the log lasts | 36 | 700 |
+
+## Twelve shards, at `4f3657ca`
+
+A quarter of [the reference layout](../docs/scale.md#forty-eight-shards-at-301eb0d5): 55 virtual machines, 375 million rows and 3,750 writes/s. Four cycles ran once each, in this order, on one load of data, which took 9 minutes.
+No request failed, and afterwards all 380,980,259 rows were right. Misses are in bold.
+
+| The standard cycle | Seconds | Target | Write p99, ms | Against idle | Slowest, ms | Over 300 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Idle | 25 | | **31.5** | | 109 | 0 |
+| First branch | 44.9 | 45 | **42.5** | **1.35** | 152 | 0 |
+| Alter | **45.1** | 30 | **37.4** | 1.19 | 174 | 0 |
+| Merge | **53.6** | 45 | **47.9** | **1.52** | **360** | **10** |
+| Swap | 0.9 | | **82.9** | **2.63** | 183 | 0 |
+| The 10 s after | 11 | | **71.2** | **2.26** | 243 | 0 |
+| Until settled | 196 | | **50.7** | **1.61** | **532** | **29** |
+| **The cycle** | **145** | 120 | | | | |
+| Settled, from the start | 352 | 360 | | | | |
+
+When idle, the p99 was 21.5 ms for single rows and 58 for transfers. At 312 writes/s a leader's machine used 0.75 cores at the median, from 0.65 to 1.0, and a follower's about 0.4. All writes over 300 ms were on
+one shard, whose lead had moved to a slow machine that finished its build first.
+
+| Cycle | Branch, s | Alter | Merge and swap | In all | Settled | Slowest write, ms | Over 300 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Undoing the change, with small merges beside it | 49 | 55 | 57 | **161** | 302 | **561** | **17** |
+| With 25 branches | 33 | 146 | 49 | **228** | **792** | 293 | 0 |
+| Undoing it, under faults | 44 | 105 | 47 | **196** | 331 | **487** | **27** |
+
+**25 branches** all stayed live through the merge, with a lag p99 of 93 to 197 ms. Making the other 24 took 135 s, which counts only in *settled*. One of them rewrites the large table too,
+and the alter shared its machines with the other replicas' builds of that.
+
+| Small merge | Seconds | Write p99, ms | Slowest write, ms |
+| --- | --- | --- | --- |
+| Add a column, beside the large merge | 34 | **82** | **561** |
+| Add an index, likewise | 6.6 | **32** | 75 |
+| Change a type, likewise | 7.3 | **51** | 167 |
+| Add a column to the large table, after its merge | 6.0 | **47** | 108 |
+| Revert that | 1.4 | **49** | 159 |
+
+The first swapped in production after 7 s. For the rest, `merge apply` waited for the branch cluster, which was still filling in its first copy.
+
+| Fault | What happened | Slowest write, ms |
+| --- | --- | --- |
+| A leader loses two thirds of its processors for four minutes | It was replaced in 3.2 s | **487** |
+| Two branch machines lose their disks as the alter begins, each with a shard's only whole copy | Other replicas copied those shards, and the alter took about a minute longer | 129 |
+
+**No cycle ran at the peak.** Its share of 8,750 writes/s ran for 45 s, while the last cycle settled. The cluster completed 8,675 a second, but with a p99 of **1.0 s**. Most slow writes came in the first 16 s after the rate jumped.
