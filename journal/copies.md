@@ -39,3 +39,8 @@ Lending takes 2 ms a MB once warm, and was priced at 8. It is now priced at 4, w
 Replicas compact apart, so two lenders share no file. Each could lend whole [families](own-families.md), if both checkpoint at one logged position. That does nothing for a database with one dominant table.
 Splitting a family by key needs RocksDB's clip, which as we read it compacts the whole family. No clip is needed in principle: all upper files of both lenders, over any bottom files that cover the keys, give each key's
 highest sequence number to its true value. But RocksDB reads by level and not by number, and imports only parts that do not overlap.
+
+## What held for a second reader
+
+One table of 680 MB went over encrypted connections, under writes. A seed was right though its worker was stopped for 5 s. So was a replica's move, though its worker and then its node were killed.
+A flipped bit in the lender's file ended the next seed, and the lender reported its damage. The machine was full, so the node often did the worker's tasks. No simulation or fault test has a stream yet.

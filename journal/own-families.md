@@ -61,3 +61,5 @@ an open cursor, killing every shard node, an emptied replica, a rewriting merge,
 
 Two suspicions were wrong. A sweep can stop a join of flushed files, but RocksDB takes that for no background error. And a deletion in steps can shorten a file that a direct scan has open,
 but so can RocksDB's own, and the scan then goes on through the iterator. That second one we only read.
+
+With 73 families that were all written, a node of 512MB peaked at 473 MB and refused nothing. Its slowest write took 260 ms, beside bulk updates on a crowded machine.
