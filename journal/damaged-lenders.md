@@ -48,3 +48,12 @@ resume by itself, and we did not find out why it did not. Its Java interface has
 | End the process | Stops the node's other shards, needs a supervisor, and several restarts at once wait at the gate |
 | Close the store and open it again | If the opening fails, the shard is left with no store at all |
 | Link its last flush into a new folder, install that like a snapshot, and replay the log (chosen) | Builds start over |
+
+## Damage in leftovers
+
+The test of a lone replica damages every large file just after a load, and expects writes to go on. It failed once after moments began to hold snapshots for 6 s. A listing of the store then showed
+four large files for ten seconds after the restart: the rows, the log, the staged commit and the table's copy from before its move. The last two are compacted away, and a compaction that
+meets damage interrupts a lone replica's writes, as the manual says. So the test now waits until only the first two are left, and asserts what it did before.
+
+Two things remain. The replica called itself settled for five seconds while those leftovers were still on its disk. And a lone replica could work on if it stopped compacting once it knew of damage.
+That was not built, since a passing read error must not leave a store that never compacts.

@@ -48,3 +48,21 @@ It does suggest three things, each from too few runs:
 - Idle stretches had stalls of 600 ms too. Most of the stalls that were looked at were on one shard, and several ended with a change of its leader.
 
 The collapse should next be planted: two-core nodes, the peak's rate, and a neighbour that takes a fixed share of a leader's machine.
+
+## On one machine
+
+Eight cores of an otherwise idle machine held both clusters and the load: `bench --shards 2 --replicas 3 --rows 5000000 --rate 1000 --cross-shard 0.1 --warm-up 15 --idle 8`. The two builds ran in turn.
+The host took over 30 processor-seconds from each of the first pair. Every row was right, and no write took over 300 ms.
+
+| | 0.3.0 | `8e772360` |
+| --- | --- | --- |
+| the cycle, s | 35.4, 30.4, 23.7 | 32.4, 21.8, 21.1 |
+| branch | 5.5, 5.0, 5.0 | 6.6, 5.9, 6.3 |
+| alter | 13.1, 8.8, 6.4 | 10.8, 6.1, 4.4 |
+| merge | 16.5, 16.4, 12.2 | 14.7, 9.5, 10.1 |
+| settled, from the start | 97, 83, 77 | 67, 58, 56 |
+| write p99 when idle, ms | 14, 9.0, 7.0 | 20, 9.2, 12 |
+| in the branch phase | 22, 17, 13 | 35, 20, 36 |
+| in the merge | 30, 20, 12 | 23, 24, 16 |
+
+So the cycle is shorter and settles sooner, but the first branch is a fifth slower, and writes were slower when idle and beside the seed in every pair. That is not traced.

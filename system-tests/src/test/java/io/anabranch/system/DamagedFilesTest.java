@@ -143,7 +143,14 @@ class DamagedFilesTest {
     try (var cluster = TestCluster.start(1, 1)) {
       load(cluster, /* ballastMegabytes= */ 0);
       try (var _ = writer(cluster)) {
-        damage(cluster.leader("production", 0));
+        NodeStatus lone = cluster.leader("production", 0);
+        // Its writes go on only until a compaction meets damage, and one is due for the load's
+        // leftovers.
+        await("only the rows' file and the log's")
+            .atMost(Duration.ofMinutes(2))
+            .ignoreExceptions()
+            .until(() -> largeTables(lone).size() == 2);
+        damage(lone);
         for (int attempt = 0; attempt < 2; attempt++) {
           Outcome outcome = cluster.run("branch", "create", "b");
           assertThat(outcome.exitCode()).isNotZero();
