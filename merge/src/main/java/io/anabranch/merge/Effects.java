@@ -1,6 +1,7 @@
 package io.anabranch.merge;
 
 import io.anabranch.model.change.Conversions;
+import io.anabranch.model.change.DefinitionChange;
 import io.anabranch.model.change.NamespaceChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -8,6 +9,7 @@ import io.anabranch.model.change.TypeChange;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.EnumType;
@@ -45,6 +47,7 @@ public final class Effects {
       }
     }
     change.types().forEach(list::addType);
+    change.definitions().forEach(list::addDefinition);
     change.comments().forEach(comment -> list.add("comment", comment.object()));
     for (NamespaceChange namespace : change.namespaces()) {
       list.effects.add(
@@ -97,6 +100,17 @@ public final class Effects {
     }
     if (column.generated() == null && !Conversions.isWidening(value, old.id())) {
       add("rewrite", id);
+    }
+  }
+
+  private void addDefinition(DefinitionChange change) {
+    Definition before = change.before();
+    Definition after = change.after();
+    if (before == null || after == null) {
+      add(before == null ? "create" : "drop", change.id());
+    } else {
+      addUnlessEqual("rename", change.id(), before.name(), after.name());
+      addUnlessEqual("redefine", change.id(), before.withName(after.name()), after);
     }
   }
 

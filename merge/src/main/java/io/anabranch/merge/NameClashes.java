@@ -1,7 +1,11 @@
 package io.anabranch.merge;
 
+import com.google.common.collect.Streams;
+import io.anabranch.model.schema.Definition;
+import io.anabranch.model.schema.Domain;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.sql.print.DefinitionPrinter;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.HashSet;
 import java.util.Optional;
@@ -29,11 +33,21 @@ final class NameClashes {
   }
 
   void findIn(Schema merged) {
-    find(merged, "name ", schema -> schema.tables().stream().flatMap(NameClashes::relations));
+    find(
+        merged,
+        "name ",
+        schema ->
+            Stream.concat(
+                schema.tables().stream().flatMap(NameClashes::relations),
+                definitions(schema, Definition::isRelation)));
     find(
         merged,
         "type ",
-        schema -> types(schema).filter(named -> merged.findType(named.name()).isPresent()));
+        schema ->
+            types(schema)
+                .filter(named ->
+                    merged.findType(named.name()).isPresent()
+                        || merged.find(Domain.class, named.name()).isPresent()));
     for (Table table : merged.tables()) {
       findIn(table, "column ", NameClashes::columns);
       findIn(
@@ -91,7 +105,8 @@ final class NameClashes {
 
   /** In PostgreSQL each table is a type too. */
   private static Stream<Named> types(Schema schema) {
-    return Stream.concat(
+    return Streams.concat(
+        definitions(schema, each -> !each.isRelation()),
         schema.types().stream()
             .map(type -> new Named(type.name(), () -> SqlPrinter.createType(type))),
         schema.tables().stream()
@@ -118,5 +133,11 @@ final class NameClashes {
             new Named(
                 key.name(),
                 () -> "CONSTRAINT " + SqlPrinter.identifier(key.name()) + " FOREIGN KEY"));
+  }
+
+  private static Stream<Named> definitions(Schema schema, Predicate<Definition> wanted) {
+    return schema.definitions().stream()
+        .filter(wanted)
+        .map(each -> new Named(each.name(), () -> DefinitionPrinter.describe(each, schema)));
   }
 }

@@ -81,7 +81,7 @@ public final class ThreeWayMerge {
             toTables.applyTo(ours),
             conflicts.count() == 0 ? conflicts : new Conflicts());
     SchemaChange toMerged = keys.addTo(toTables, ours);
-    Schema merged = toMerged.applyTo(ours);
+    Schema merged = new DefinitionMerge(base, ours, theirs, conflicts).into(toMerged.applyTo(ours));
     if (conflicts.count() == 0) {
       types.requireNoneDropped(merged);
       new NewConstraints(base, ours, theirs, conflicts).findIn(ofTables);
@@ -92,7 +92,7 @@ public final class ThreeWayMerge {
       return refused(conflicts);
     }
     List<String> namespaces = mergeNamespaces(base, ours, theirs, merged);
-    SchemaChange change = withDefinitions(toMerged, ours, comments, namespaces);
+    SchemaChange change = withDefinitions(toMerged, ours, merged, comments, namespaces);
     return new MergeResult(
         ChangeScript.of(ours, change),
         List.of(),
@@ -103,6 +103,7 @@ public final class ThreeWayMerge {
             keys.addTo(
                 sides.branch().newTypes().then(effective(tables.forBranch.values())), theirs),
             theirs,
+            merged,
             comments,
             namespaces));
   }
@@ -121,14 +122,19 @@ public final class ThreeWayMerge {
                 !base.namespaces().contains(name)
                     || (ours.namespaces().contains(name) && theirs.namespaces().contains(name)))
             .toList();
-    return new Schema(0, merged.tables(), null, null, kept).namespaces();
+    return merged.withNamespaces(kept).namespaces();
   }
 
   private static SchemaChange withDefinitions(
-      SchemaChange change, Schema from, Map<Long, String> comments, List<String> namespaces) {
+      SchemaChange change,
+      Schema from,
+      Schema merged,
+      Map<Long, String> comments,
+      List<String> namespaces) {
     return change
         .then(
             SchemaChange.ofDefinitions(List.of(), CommentChange.between(from.comments(), comments)))
+        .then(SchemaChange.redefining(from.definitions(), merged.definitions()))
         .then(SchemaChange.ofNamespaces(NamespaceChange.between(from.namespaces(), namespaces)));
   }
 

@@ -150,7 +150,9 @@ public record BranchRoom(long heapBytes) {
   }
 
   private static long growthBy(SchemaChange edits) {
-    var others = new SchemaChange(List.of(), null, edits.types(), edits.comments(), null, null);
+    var others =
+        new SchemaChange(
+            List.of(), null, edits.types(), edits.comments(), null, null, edits.definitions());
     return edits.tables().stream().mapToLong(BranchRoom::growthBy).sum()
         + HEAP_PER_ENCODED_BYTE * encodedBytes(others);
   }

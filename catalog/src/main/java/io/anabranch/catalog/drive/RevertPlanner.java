@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import com.google.common.collect.Streams;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
 import io.anabranch.catalog.state.CatalogState;
@@ -7,6 +8,7 @@ import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.model.change.CommentChange;
+import io.anabranch.model.change.DefinitionChange;
 import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.change.KeptMerge;
 import io.anabranch.model.change.NamespaceChange;
@@ -14,6 +16,9 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TypeChange;
 import io.anabranch.model.expr.Environment;
+import io.anabranch.model.schema.Definition;
+import io.anabranch.model.schema.Dependencies;
+import io.anabranch.model.schema.Domain;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Schema;
@@ -64,14 +69,20 @@ final class RevertPlanner {
     Schema present = state.production().current();
     SchemaChange definitions = sparingLaterComments(kept.change().definitionsReversed(), present);
     Schema reverted = StoredChanges.visible(change).withDefinitions(definitions).applyTo(present);
-    requireFreeNames(branch, reverted.tables().stream().flatMap(Table::relationNames));
     requireFreeNames(
         branch,
         Stream.concat(
+            reverted.tables().stream().flatMap(Table::relationNames),
+            reverted.definitions().stream().filter(Definition::isRelation).map(Definition::name)));
+    requireFreeNames(
+        branch,
+        Streams.concat(
+            reverted.all(Domain.class).stream().map(Domain::name),
             reverted.tables().stream().map(Table::name),
             reverted.types().stream().map(EnumType::name)));
     requireSameTypes(branch, definitions, present, reverted);
     requireSoundKeys(branch, reverted);
+    requireSoundDefinitions(branch, definitions, present, reverted);
     return SwitchPlan.direct(
         present.version(),
         change.withDefinitions(definitionsBetween(present, reverted)),
@@ -79,15 +90,11 @@ final class RevertPlanner {
   }
 
   private static SchemaChange sparingLaterComments(SchemaChange back, Schema present) {
-    return new SchemaChange(
-        List.of(),
-        null,
-        back.types(),
+    return back.withComments(
         back.comments().stream()
             .filter(comment ->
                 comment.before().equals(present.comments().getOrDefault(comment.object(), "")))
-            .toList(),
-        back.namespaces());
+            .toList());
   }
 
   private static Failure tooLate(String branch) {
@@ -108,7 +115,9 @@ final class RevertPlanner {
         null,
         TypeChange.between(present.types(), reverted.types()),
         CommentChange.between(present.comments(), comments),
-        NamespaceChange.between(present.namespaces(), reverted.namespaces()));
+        NamespaceChange.between(present.namespaces(), reverted.namespaces()),
+        null,
+        DefinitionChange.between(present.definitions(), reverted.definitions()));
   }
 
   /**
@@ -152,6 +161,26 @@ final class RevertPlanner {
             });
       }
     }
+  }
+
+  private static void requireSoundDefinitions(
+      String branch, SchemaChange back, Schema present, Schema reverted) {
+    Stream.concat(
+            back.definitions().stream()
+                .filter(change ->
+                    !Objects.equals(
+                        change.before(), present.findDefinition(change.id()).orElse(null)))
+                .flatMap(DefinitionChange::versions)
+                .map(changed ->
+                    "a later change altered the %s \"%s\""
+                        .formatted(changed.kind(), changed.name())),
+            Dependencies.broken(reverted).map(broken -> broken.object() + " " + broken.reason()))
+        .findFirst()
+        .ifPresent(reason -> {
+          throw new Stopped(
+              Failure.refused(
+                  "the merge of %s cannot be reverted, because %s".formatted(branch, reason)));
+        });
   }
 
   private static void requireFreeNames(String branch, Stream<String> all) {

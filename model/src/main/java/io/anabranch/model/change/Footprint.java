@@ -53,6 +53,10 @@ public final class Footprint {
       Stream.concat(Stream.ofNullable(type.before()), Stream.ofNullable(type.after()))
           .forEach(version -> names.add(version.name()));
     }
+    for (DefinitionChange definition : change.definitions()) {
+      objects.add(definition.id());
+      definition.versions().forEach(version -> names.add(version.name()));
+    }
     change.comments().forEach(comment -> objects.add(comment.object()));
   }
 

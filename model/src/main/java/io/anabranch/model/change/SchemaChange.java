@@ -4,6 +4,7 @@ import io.anabranch.base.EncodedOnce;
 import io.anabranch.base.Shared;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -38,7 +39,8 @@ public record SchemaChange(
     @Nullable List<TypeChange> types,
     @Nullable List<CommentChange> comments,
     @Nullable List<NamespaceChange> namespaces,
-    @Nullable Reversal reversal) {
+    @Nullable Reversal reversal,
+    @Nullable List<DefinitionChange> definitions) {
   public static final SchemaChange NONE = new SchemaChange(List.of());
 
   public SchemaChange {
@@ -47,19 +49,11 @@ public record SchemaChange(
     types = (types == null || types.isEmpty()) ? null : List.copyOf(types);
     comments = (comments == null || comments.isEmpty()) ? null : List.copyOf(comments);
     namespaces = (namespaces == null || namespaces.isEmpty()) ? null : List.copyOf(namespaces);
+    definitions = (definitions == null || definitions.isEmpty()) ? null : List.copyOf(definitions);
   }
 
   public SchemaChange(List<TableChange> tables, @Nullable Map<TableId, ColumnLineage> lineages) {
-    this(tables, lineages, null, null, null);
-  }
-
-  public SchemaChange(
-      List<TableChange> tables,
-      @Nullable Map<TableId, ColumnLineage> lineages,
-      @Nullable List<TypeChange> types,
-      @Nullable List<CommentChange> comments,
-      @Nullable List<NamespaceChange> namespaces) {
-    this(tables, lineages, types, comments, namespaces, null);
+    this(tables, lineages, null, null, null, null, null);
   }
 
   public SchemaChange(List<TableChange> tables) {
@@ -81,16 +75,32 @@ public record SchemaChange(
     return namespaces == null ? List.of() : namespaces;
   }
 
+  @Override
+  public List<DefinitionChange> definitions() {
+    return definitions == null ? List.of() : definitions;
+  }
+
   public static SchemaChange ofNamespaces(List<NamespaceChange> namespaces) {
-    return new SchemaChange(List.of(), null, null, null, namespaces);
+    return new SchemaChange(List.of(), null, null, null, namespaces, null, null);
+  }
+
+  /** Returns the change that takes one set of definitions to another. */
+  public static SchemaChange redefining(
+      Collection<Definition> before, Collection<Definition> after) {
+    return new SchemaChange(
+        List.of(), null, null, null, null, null, DefinitionChange.between(before, after));
+  }
+
+  public SchemaChange withComments(List<CommentChange> others) {
+    return new SchemaChange(tables, lineages, types, others, namespaces, reversal, definitions);
   }
 
   /** Returns a change of types and comments alone. */
   public static SchemaChange ofDefinitions(List<TypeChange> types, List<CommentChange> comments) {
-    return new SchemaChange(List.of(), null, types, comments, null);
+    return new SchemaChange(List.of(), null, types, comments, null, null, null);
   }
 
-  /** Returns what takes back this change's types, comments and namespaces. */
+  /** Returns what takes back all that this change does to other objects than tables. */
   public SchemaChange definitionsReversed() {
     return new SchemaChange(
         List.of(),
@@ -99,7 +109,9 @@ public record SchemaChange(
         comments().stream()
             .map(comment -> new CommentChange(comment.object(), comment.after(), comment.before()))
             .toList(),
-        namespaces().stream().map(NamespaceChange::reversed).toList());
+        namespaces().stream().map(NamespaceChange::reversed).toList(),
+        null,
+        definitions().stream().map(DefinitionChange::reversed).toList());
   }
 
   /** Returns the schema before this change. A table that it dropped comes last there. */
@@ -119,11 +131,12 @@ public record SchemaChange(
         List.copyOf(result.values()),
         back.typesAfter(after),
         back.commentsAfter(after),
-        back.namespacesAfter(after));
+        back.namespacesAfter(after),
+        back.definitionsAfter(after));
   }
 
   public SchemaChange withoutLineages() {
-    return new SchemaChange(tables, null, types, comments, namespaces, reversal);
+    return new SchemaChange(tables, null, types, comments, namespaces, reversal, definitions);
   }
 
   /** Returns this change with other changes to its tables, and all else as it is. */
@@ -134,17 +147,24 @@ public record SchemaChange(
         types,
         comments,
         namespaces,
-        reversal == null ? null : reversal.of(others));
+        reversal == null ? null : reversal.of(others),
+        definitions);
   }
 
   SchemaChange with(Reversal reverts) {
-    return new SchemaChange(tables, lineages, types, comments, namespaces, reverts);
+    return new SchemaChange(tables, lineages, types, comments, namespaces, reverts, definitions);
   }
 
-  /** Returns this change of tables, with the types, comments and namespaces of another. */
+  /** Returns this change of tables, with all that another does to other objects. */
   public SchemaChange withDefinitions(SchemaChange other) {
     return new SchemaChange(
-        tables, lineages, other.types, other.comments, other.namespaces, reversal);
+        tables,
+        lineages,
+        other.types,
+        other.comments,
+        other.namespaces,
+        reversal,
+        other.definitions);
   }
 
   /** Returns the change of one table. */
@@ -169,7 +189,9 @@ public record SchemaChange(
         lineages,
         TypeChange.net(parts.stream().flatMap(part -> part.types().stream())),
         CommentChange.net(parts.stream().flatMap(part -> part.comments().stream())),
-        NamespaceChange.net(parts.stream().flatMap(part -> part.namespaces().stream())));
+        NamespaceChange.net(parts.stream().flatMap(part -> part.namespaces().stream())),
+        null,
+        DefinitionChange.net(parts.stream().flatMap(part -> part.definitions().stream())));
   }
 
   /** Returns the steps behind one of this change's tables, as far as they are known. */
@@ -235,7 +257,11 @@ public record SchemaChange(
   }
 
   public boolean isEmpty() {
-    return tables.isEmpty() && types == null && comments == null && namespaces == null;
+    return tables.isEmpty()
+        && types == null
+        && comments == null
+        && namespaces == null
+        && definitions == null;
   }
 
   public Optional<TableChange> find(TableId id) {
@@ -271,7 +297,17 @@ public record SchemaChange(
         List.copyOf(result.values()),
         typesAfter(schema),
         commentsAfter(schema),
-        namespacesAfter(schema));
+        namespacesAfter(schema),
+        definitionsAfter(schema));
+  }
+
+  private List<Definition> definitionsAfter(Schema schema) {
+    Set<Long> changed =
+        definitions().stream().map(DefinitionChange::id).collect(Collectors.toSet());
+    return Stream.concat(
+            schema.definitions().stream().filter(old -> !changed.contains(old.id())),
+            definitions().stream().flatMap(change -> Stream.ofNullable(change.after())))
+        .toList();
   }
 
   private List<String> namespacesAfter(Schema schema) {
@@ -350,7 +386,7 @@ public record SchemaChange(
   }
 
   private SchemaChange withoutTables() {
-    return new SchemaChange(List.of(), null, types, comments, namespaces);
+    return new SchemaChange(List.of(), null, types, comments, namespaces, null, definitions);
   }
 
   private SchemaChange thenOnTable(SchemaChange next) {

@@ -37,7 +37,7 @@ public record Column(
 
   /** Returns the last value of a serial or identity column, which is its integer type's largest. */
   public long largestCount() {
-    return Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * type.size());
+    return Sequence.largest(type);
   }
 
   public Column withId(ColumnId newId) {

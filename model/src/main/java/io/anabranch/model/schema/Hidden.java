@@ -69,12 +69,8 @@ public final class Hidden {
   /** Returns a schema as clients and branches see it. */
   public static Schema strip(Schema schema) {
     return schema.tables().stream().anyMatch(table -> is(table) || hasColumns(table))
-        ? new Schema(
-            schema.version(),
-            schema.tables().stream().filter(table -> !is(table)).map(Hidden::strip).toList(),
-            schema.types(),
-            schema.comments(),
-            schema.namespaces())
+        ? schema.withTables(
+            schema.tables().stream().filter(table -> !is(table)).map(Hidden::strip).toList())
         : schema;
   }
 

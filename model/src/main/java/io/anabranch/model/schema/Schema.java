@@ -1,5 +1,6 @@
 package io.anabranch.model.schema;
 
+import com.google.common.collect.Streams;
 import io.anabranch.base.DecodedOnce;
 import io.anabranch.base.EncodedOnce;
 import io.anabranch.base.SqlException;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param comments by the id of their {@link SchemaObject}
  * @param namespaces what SQL calls schemas, apart from public. One that holds a table is always
  *     among them
+ * @param definitions oldest first
  */
 @DecodedOnce
 @EncodedOnce
@@ -26,7 +28,8 @@ public record Schema(
     List<Table> tables,
     @Nullable List<EnumType> types,
     @Nullable Map<Long, String> comments,
-    @Nullable List<String> namespaces) {
+    @Nullable List<String> namespaces,
+    @Nullable List<Definition> definitions) {
   public static final Schema EMPTY = new Schema(0, List.of());
 
   public Schema {
@@ -37,17 +40,42 @@ public record Schema(
             : types.stream().sorted(Comparator.comparingLong(EnumType::id)).toList();
     comments = (comments == null || comments.isEmpty()) ? null : Map.copyOf(comments);
     List<String> all =
-        Stream.concat(
+        Streams.concat(
+                Stream.ofNullable(definitions)
+                    .flatMap(List::stream)
+                    .flatMap(each -> Stream.ofNullable(each.namespace())),
                 Stream.ofNullable(namespaces).flatMap(List::stream),
                 tables.stream().flatMap(table -> Stream.ofNullable(table.namespace())))
             .distinct()
             .sorted()
             .toList();
     namespaces = all.isEmpty() ? null : all;
+    definitions =
+        (definitions == null || definitions.isEmpty())
+            ? null
+            : definitions.stream().sorted(Comparator.comparingLong(Definition::id)).toList();
   }
 
   public Schema(long version, List<Table> tables) {
-    this(version, tables, null, null, null);
+    this(version, tables, null, null, null, null);
+  }
+
+  @Override
+  public List<Definition> definitions() {
+    return definitions == null ? List.of() : definitions;
+  }
+
+  /** Returns the definitions of one kind. */
+  public <T extends Definition> List<T> all(Class<T> kind) {
+    return definitions().stream().filter(kind::isInstance).map(kind::cast).toList();
+  }
+
+  public <T extends Definition> Optional<T> find(Class<T> kind, String name) {
+    return all(kind).stream().filter(each -> each.name().equals(name)).findFirst();
+  }
+
+  public Optional<Definition> findDefinition(long id) {
+    return definitions().stream().filter(each -> each.id() == id).findFirst();
   }
 
   @Override
@@ -94,10 +122,26 @@ public record Schema(
   }
 
   public Schema withVersion(long newVersion) {
-    return new Schema(newVersion, tables, types, comments, namespaces);
+    return new Schema(newVersion, tables, types, comments, namespaces, definitions);
+  }
+
+  public Schema withTables(List<Table> newTables) {
+    return new Schema(version, newTables, types, comments, namespaces, definitions);
+  }
+
+  public Schema withNamespaces(List<String> newNamespaces) {
+    return new Schema(version, tables, types, comments, newNamespaces, definitions);
+  }
+
+  public Schema withDefinitions(List<Definition> newDefinitions) {
+    return new Schema(version, tables, types, comments, namespaces, newDefinitions);
   }
 
   public Schema withTypes(List<EnumType> newTypes) {
-    return new Schema(version, tables, newTypes, comments, namespaces);
+    return new Schema(version, tables, newTypes, comments, namespaces, definitions);
+  }
+
+  public Optional<Table> tableOf(ColumnId column) {
+    return tables.stream().filter(table -> table.findColumn(column).isPresent()).findFirst();
   }
 }

@@ -7,6 +7,7 @@ import io.anabranch.model.change.NamespaceChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +35,16 @@ final class SchemaDraft {
   private final CommentDrafts comments;
   private final List<String> namespacesBefore;
   private final Set<String> namespaces;
+  private final List<Definition> definitionsBefore;
+  private final Map<Long, Definition> definitions = new TreeMap<>();
   private EditContext context;
 
   SchemaDraft(Schema base, EditContext context) {
     this.context = context;
     this.types = new TypeDrafts(base.types());
     this.comments = new CommentDrafts(base);
+    this.definitionsBefore = base.definitions();
+    definitionsBefore.forEach(definition -> definitions.put(definition.id(), definition));
     this.namespacesBefore = base.namespaces();
     this.namespaces = new HashSet<>(namespacesBefore);
     base.tables().forEach(table -> add(new TableDraft(table)));
@@ -47,6 +53,11 @@ final class SchemaDraft {
   /** Returns the SQL schemas other than public, to be edited in place. */
   Set<String> namespaces() {
     return namespaces;
+  }
+
+  /** Returns the definitions by their ids, to be edited in place. */
+  Map<Long, Definition> definitions() {
+    return definitions;
   }
 
   TypeDrafts types() {
@@ -103,6 +114,7 @@ final class SchemaDraft {
             Stream.concat(
                     Stream.of(
                         new SchemaChange(dropped),
+                        SchemaChange.redefining(definitionsBefore, definitions.values()),
                         SchemaChange.ofNamespaces(
                             NamespaceChange.between(namespacesBefore, namespaces)),
                         SchemaChange.ofDefinitions(types.changes(), List.of())),

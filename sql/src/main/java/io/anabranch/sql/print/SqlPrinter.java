@@ -50,12 +50,8 @@ public final class SqlPrinter {
   /** Returns the part of that script which creates one table, with its types and foreign keys. */
   public static String table(Schema schema, Table table) {
     return schema(
-            new Schema(
-                0,
-                List.of(table.withForeignKeys(List.of())),
-                EnumVersions.usedBy(table).distinct().toList(),
-                null,
-                null))
+            new Schema(0, List.of(table.withForeignKeys(List.of())))
+                .withTypes(EnumVersions.usedBy(table).distinct().toList()))
         + lines(
             table.foreignKeys().stream()
                 .map(key -> KeyPrinter.add(new Reference(table, key, schema.table(key.parent()))))
@@ -225,7 +221,7 @@ public final class SqlPrinter {
   }
 
   /** A bare DEFAULT ends at a keyword, so a condition needs parentheses. */
-  private static String defaultValue(Expr value, Table table) {
+  static String defaultValue(Expr value, Table table) {
     return ExpressionPrinter.isClosed(Retyping.writtenAssigned(value))
         ? assigned(value, table)
         : "(" + assigned(value, table) + ")";

@@ -1,0 +1,133 @@
+package io.anabranch.merge;
+
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Definition;
+import io.anabranch.model.schema.Dependencies;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Sequence;
+import io.anabranch.model.schema.Table;
+import io.anabranch.sql.print.DefinitionPrinter;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Merges the definitions, once the tables are merged. */
+final class DefinitionMerge {
+  private final Schema base;
+  private final Schema production;
+  private final Schema branch;
+  private final Conflicts conflicts;
+
+  DefinitionMerge(Schema base, Schema production, Schema branch, Conflicts conflicts) {
+    this.base = base;
+    this.production = production;
+    this.branch = branch;
+    this.conflicts = conflicts;
+  }
+
+  /** Returns the merged tables with the merged definitions. */
+  Schema into(Schema tables) {
+    List<Definition> merged = new ArrayList<>();
+    Set<Definition> unmatched = new LinkedHashSet<>(branch.definitions());
+    for (Definition ours : production.definitions()) {
+      Optional<Definition> theirs = branch.findDefinition(ours.id()).or(() -> twinOf(ours));
+      theirs.ifPresent(unmatched::remove);
+      merge(Optional.of(ours), theirs, tables, merged);
+    }
+    unmatched.forEach(theirs -> merge(Optional.empty(), Optional.of(theirs), tables, merged));
+    Schema result = tables.withDefinitions(merged);
+    if (conflicts.count() == 0) {
+      Dependencies.broken(result).forEach(this::report);
+    }
+    return result;
+  }
+
+  private void report(Dependencies.Broken broken) {
+    String sound = "(has all that it needs)";
+    conflicts.add(
+        new Conflicts.Subject(broken.object(), sound, sound, sound),
+        new Clash("With the edits of both sides it " + broken.reason() + ".", Clash.START_AGAIN));
+  }
+
+  private void merge(
+      Optional<Definition> ours,
+      Optional<Definition> theirs,
+      Schema tables,
+      List<Definition> merged) {
+    Definition present = ours.or(() -> theirs).orElseThrow();
+    Optional<Definition> old = base.findDefinition(present.id());
+    conflicts.attempt(
+        () ->
+            new Conflicts.Subject(
+                present.kind() + " " + old.orElse(present).name(),
+                describe(old, base),
+                describe(ours, production),
+                describe(theirs, branch)),
+        () -> {
+          Optional<Definition> carried =
+              theirs.map(each -> carry(each, tables).withId(present.id()));
+          if (ours.isPresent() && carried.isPresent()) {
+            merged.add(
+                old.isPresent()
+                    ? keptByBoth(old.get(), present, carried.get())
+                    : addedByBoth(present, carried.get()));
+          } else if (old.isEmpty()) {
+            merged.add(carried.orElse(present));
+          } else if (!present.equals(old.get())) {
+            throw Clash.droppedAndChanged(ours.isEmpty());
+          }
+        });
+  }
+
+  private Optional<Definition> twinOf(Definition ours) {
+    return branch
+        .find(ours.getClass(), ours.name())
+        .map(Definition.class::cast)
+        .filter(theirs -> isNew(ours) && isNew(theirs));
+  }
+
+  private boolean isNew(Definition definition) {
+    return base.findDefinition(definition.id()).isEmpty();
+  }
+
+  /** Gives the columns that both sides added production's ids, in a definition of the branch. */
+  private Definition carry(Definition theirs, Schema tables) {
+    return theirs instanceof Sequence sequence && sequence.owner() != null
+        ? sequence.withOwner(carry(sequence.owner(), tables))
+        : theirs;
+  }
+
+  private ColumnId carry(ColumnId column, Schema tables) {
+    if (tables.tableOf(column).isPresent() || base.tableOf(column).isPresent()) {
+      return column;
+    }
+    Table table = branch.tableOf(column).orElseThrow();
+    return tables
+        .findTable(table.id())
+        .or(() -> tables.findTable(table.name()))
+        .flatMap(twin -> twin.findColumn(table.column(column).name()))
+        .map(Column::id)
+        .orElse(column);
+  }
+
+  private static Definition addedByBoth(Definition ours, Definition theirs) {
+    if (!ours.equals(theirs)) {
+      throw Clash.addedTwice();
+    }
+    return ours;
+  }
+
+  private static Definition keptByBoth(Definition old, Definition ours, Definition theirs) {
+    String name = Clash.pick("name", old.name(), ours.name(), theirs.name());
+    return Clash.pick("definition", old.withName(name), ours.withName(name), theirs.withName(name));
+  }
+
+  private static String describe(Optional<Definition> definition, Schema schema) {
+    return definition
+        .map(each -> DefinitionPrinter.describe(each, schema))
+        .orElse(Conflicts.ABSENT);
+  }
+}
