@@ -43,7 +43,8 @@ A second reading rejected that. The failing seed had shown a real difference, an
 Generated values and index expressions that fail half way were missed too. They are functions of one row, so they became guards.
 The generator draws the pair again, drops any column, and sends invalid statements, which must fail with PostgreSQL's code.
 
-Still different: uniqueness within one statement, an index entry that is too long only half way, and a parent's key that a `USING` changes and changes back.
+Uniqueness within one statement is [refused where the order of rows could matter](bugs/update-of-a-unique-key-merges-where-postgresql-fails.md).
+Still different: an index entry that is too long only half way, and a parent's key that a `USING` changes and changes back.
 
 ## The diff
 
@@ -57,6 +58,7 @@ A `USING` survives a rename or a widening by production. An update conflicts wit
 A rewritten value that was written after the merge is worked out backwards, or blocks the revert. For `SET currency = 'EUR' WHERE ...` that would block on every new row. Such an update does not change what the column means, so a later value stays.
 One that reads its own column, such as `n * 100`, keeps the old rule, and `lower(email)` keeps a value that it would not change.
 My first rule looked only for the column itself in the `SET`. That kept new values in the wrong unit after a detour through a spare column, or a swap of two. The rule now asks whether the value comes from any column that the merge rewrote.
+All of that guessed at meaning, and [a third case was wrong](bugs/revert-keeps-an-ambiguous-value.md). The guesses are gone: a later value goes back only if exactly one old value leads to it.
 
 ## What counts as listing keys
 

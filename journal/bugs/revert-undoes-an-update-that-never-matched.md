@@ -6,4 +6,4 @@
 
 **Fix.** A value that the updates would leave alone stays.
 
-**Test.** `MigrationSessionsTest.aRevertKeepsALaterValueThatTheUpdateWouldNotMatch`.
+**Test.** `MigrationSessionsTest.aFillKeepsALaterValueThatTwoOldOnesLeadTo`. Such a value [now blocks the revert](revert-keeps-an-ambiguous-value.md).

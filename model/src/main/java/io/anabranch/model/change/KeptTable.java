@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,16 +135,15 @@ record KeptTable(TableChange.Altered merged, Table stored) {
    */
   TableChange.Altered revert(Map<ColumnId, Expr> fills) {
     Table before = merged.before();
-    Set<ColumnId> rewritten =
-        destroyed(merged).stream()
-            .map(Column::id)
-            .filter(id -> merged.after().findColumn(id).isPresent())
-            .collect(Collectors.toSet());
+    Map<ColumnId, Expr> intact = new HashMap<>();
+    for (Column old : before.columns()) {
+      undo(merged, old.id()).ifPresent(value -> intact.put(old.id(), value));
+    }
     Map<ColumnId, Expr> back = new HashMap<>();
     for (Column old : writable(before)) {
       back.put(
           old.id(),
-          undo(merged, old.id()).orElseGet(() -> keptValue(old, fills.get(old.id()), rewritten)));
+          undo(merged, old.id()).orElseGet(() -> keptValue(old, fills.get(old.id()), intact)));
     }
     for (Column old : before.columns()) {
       Expr generated = old.generated();
@@ -158,7 +156,7 @@ record KeptTable(TableChange.Altered merged, Table stored) {
         stored, before, RowMapping.of(stored.layout(), before.layout(), back));
   }
 
-  private Expr keptValue(Column old, @Nullable Expr fill, Set<ColumnId> rewritten) {
+  private Expr keptValue(Column old, @Nullable Expr fill, Map<ColumnId, Expr> intact) {
     Expr kept = stored.column(oldName(old)).reference();
     Expr found = stored.column(FOUND).reference();
     Expr forward = merged.rows().valuesById().get(old.id());
@@ -169,7 +167,7 @@ record KeptTable(TableChange.Altered merged, Table stored) {
     }
     Column present = merged.after().column(old.id());
     Expr unchanged = new Expr.And(List.of(found, hasMergedValue(present)));
-    Expr back = Preimages.of(forward, old, present, rewritten);
+    Expr back = Preimages.of(forward, old, present, intact);
     if (fill != null) {
       back =
           new Expr.OnError(

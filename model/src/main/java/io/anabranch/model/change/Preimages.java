@@ -1,17 +1,15 @@
 package io.anabranch.model.change;
 
+import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
-import io.anabranch.model.expr.CostlyExpressions;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
 import io.anabranch.model.expr.Updates;
-import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.Type;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +21,7 @@ import java.util.stream.Stream;
 /**
  * Works out backwards a value that was written after its column was rewritten. It undoes casts and
  * exact arithmetic with constants, and the result counts only if rewriting it gives the value
- * again.
+ * again. Through an update it counts only if no other value leads there too.
  */
 public final class Preimages {
   private Preimages() {}
@@ -31,97 +29,101 @@ public final class Preimages {
   /**
    * Returns an old column's value over the present one. It fails where there is none.
    *
-   * @param rewritten this column, and the others that the merge rewrote
+   * @param intact the old values, over the present row, of the columns that the merge left whole
    */
-  static Expr of(Expr forward, Column old, Column present, Set<ColumnId> rewritten) {
-    if (Updates.anyIn(forward)) {
-      Optional<Expr> back = beforeUpdates(withoutOverwrites(forward, rewritten), old, present);
-      if (back.isPresent()) {
-        return back.get();
-      }
-    }
+  static Expr of(Expr rewrite, Column old, Column present, Map<ColumnId, Expr> intact) {
+    Expr forward = Updates.anyIn(rewrite) ? Exprs.substitute(unguarded(rewrite), intact) : rewrite;
+    Set<ColumnId> known = Updates.anyIn(rewrite) ? intact.keySet() : Set.of();
     Expr nothing = Exprs.constant(old.type(), null);
-    if (!readsOnly(forward, old)) {
+    if (!Sets.difference(Exprs.columns(forward), known).equals(Set.of(old.id()))) {
       return require(
           new Expr.And(List.of(new Expr.IsNull(present.reference()), Exprs.FALSE)), nothing, old);
     }
-    return find(forward, old, present).orElseGet(() -> checked(nothing, forward, old, present));
+    Expr candidate =
+        solve(forward, present.reference(), old, UnaryOperator.identity()).orElse(nothing);
+    return checked(candidate, forward, old, present);
   }
 
   /** Like {@link #of}, but empty if the rewrite is of a kind that has no way back. */
   public static Optional<Expr> find(Expr forward, Column old, Column present) {
     return readsOnly(forward, old)
-        ? solve(forward, present.reference(), UnaryOperator.identity())
+        ? solve(forward, present.reference(), old, UnaryOperator.identity())
             .map(candidate -> checked(candidate, forward, old, present))
         : Optional.empty();
   }
 
-  /** A value that the updates would not change stays, even if they make it of another too. */
-  private static Optional<Expr> beforeUpdates(Expr converted, Column old, Column present) {
-    if (Exprs.volatility(converted) != Volatility.IMMUTABLE) {
-      return Optional.empty();
+  /**
+   * Returns a column's value before one update. Either the update passed the row by, or it made the
+   * result from another value. This fails unless those leave exactly one value.
+   */
+  private static Expr before(Expr.Updated update, Expr result, Column old) {
+    List<ColumnId> places = new ArrayList<>();
+    List<Expr> row = new ArrayList<>();
+    for (Expr input : update.inputs()) {
+      places.add(new ColumnId(places.size()));
+      row.add(new Expr.ColumnRef(input.type(), places.getLast()));
     }
-    Optional<Expr> solved = find(converted, old, present);
-    Expr unmatched =
-        Exprs.rewrite(
-            converted,
-            node ->
-                switch (node) {
-                  case Expr.Updated update -> update.inputs().getFirst();
-                  case Expr.Bounded bounded -> bounded.operand();
-                  default -> node;
-                });
-    if (!readsOnly(converted, old) || !Updates.anyIn(converted)) {
-      return solved;
-    }
-    return solve(unmatched, present.reference(), UnaryOperator.identity())
-        .map(candidate -> checked(candidate, converted, old, present))
-        .map(same -> solved.<Expr>map(back -> new Expr.OnError(same, back)).orElse(same))
-        .or(() -> solved);
+    ColumnId own = places.getFirst();
+    Expr now = row.getFirst();
+    Expr condition = Updates.opened(update.condition(), row);
+    Expr value = Updates.opened(update.value(), row);
+    Expr passedBy = new Expr.Not(isTrue(condition));
+    Optional<Expr> solved =
+        Exprs.columns(value).equals(Set.of(own))
+            ? solve(value, now, old, UnaryOperator.identity())
+            : Optional.empty();
+    Expr source = solved.orElse(Exprs.constant(now.type(), null));
+    Expr made =
+        Exprs.substitute(
+            new Expr.And(List.of(isTrue(condition), same(value, new Expr.Input(now.type(), 0)))),
+            Map.of(own, source));
+
+    List<Expr> mayBeMadeOfOthers = new ArrayList<>();
+    mayBeMadeOfOthers.add(solved.isEmpty() ? Exprs.TRUE : Exprs.FALSE);
+    Exprs.conjuncts(condition).stream()
+        .filter(part -> !Exprs.columns(part).contains(own))
+        .forEach(part -> mayBeMadeOfOthers.add(isTrue(part)));
+    mayBeMadeOfOthers.add(
+        Exprs.columns(value).contains(own) ? new Expr.Not(new Expr.IsNull(now)) : same(value, now));
+
+    Expr single =
+        new Expr.Case(
+            Type.BOOLEAN,
+            List.of(
+                new Expr.When(new Expr.And(mayBeMadeOfOthers), Exprs.FALSE),
+                new Expr.When(
+                    passedBy, new Expr.Or(List.of(new Expr.Not(made), same(source, now))))),
+            made);
+    Expr back =
+        require(
+            single, new Expr.Case(now.type(), List.of(new Expr.When(passedBy, now)), source), old);
+    // An update computes its inputs once, so a series of these grows only by addition.
+    List<Expr> inputs = new ArrayList<>(update.inputs());
+    inputs.set(0, result);
+    return new Expr.Updated(
+        update.statement(),
+        update.names(),
+        inputs,
+        Exprs.TRUE,
+        Updates.closed(back, places),
+        List.of());
   }
 
-  /**
-   * A column that is set from none of the rewritten ones keeps its meaning, so a later value stays.
-   */
-  private static Expr withoutOverwrites(Expr forward, Set<ColumnId> rewritten) {
-    // After 2 has become 3 and 1 has become 2, a later 2 is not the old 2.
-    boolean recodes =
-        Exprs.walk(forward)
-                .filter(node -> node instanceof Expr.Updated update && replacesValues(update))
-                .distinct()
-                .count()
-            > 1;
+  private static Expr isTrue(Expr condition) {
+    return new Expr.Coalesce(Type.BOOLEAN, List.of(condition, Exprs.FALSE));
+  }
+
+  private static Expr same(Expr left, Expr right) {
+    return new Expr.Not(Typing.compare(Expr.Comparison.DISTINCT, left, right));
+  }
+
+  private static Expr unguarded(Expr forward) {
     return Exprs.rewrite(
-        Exprs.unseeded(forward),
-        node -> {
-          if (node instanceof Expr.Bounded(Expr operand)
-              && CostlyExpressions.bound(operand).equals(operand)
-              && !Updates.anyIn(operand)) {
-            return operand;
-          }
-          if (!(node instanceof Expr.Updated update)) {
-            return node;
-          }
-          return Collections.disjoint(
-                      Exprs.columns(Updates.opened(update.value(), update.inputs())), rewritten)
-                  && !(recodes && replacesValues(update))
-              ? update.inputs().getFirst()
-              : unguarded(update);
-        });
-  }
-
-  /**
-   * Returns whether an update picks rows by its column's value, and not just by the lack of one.
-   */
-  private static boolean replacesValues(Expr.Updated update) {
-    var own = new Expr.Input(update.type(), 0);
-    var lack = new Expr.IsNull(own);
-    return Exprs.walk(update.condition()).filter(own::equals).count()
-        > Exprs.walk(update.condition()).filter(lack::equals).count();
+        forward, node -> node instanceof Expr.Updated update ? withoutGuards(update) : node);
   }
 
   /** The revert checks the old constraints itself, so what only the guards read does not count. */
-  private static Expr unguarded(Expr.Updated update) {
+  private static Expr withoutGuards(Expr.Updated update) {
     Set<Expr> read =
         Stream.of(update.condition(), update.value())
             .flatMap(Exprs::walk)
@@ -129,7 +131,7 @@ public final class Preimages {
     List<Expr> inputs = new ArrayList<>();
     for (Expr input : update.inputs()) {
       inputs.add(
-          read.contains(new Expr.Input(input.type(), inputs.size()))
+          inputs.isEmpty() || read.contains(new Expr.Input(input.type(), inputs.size()))
               ? input
               : Exprs.constant(input.type(), null));
     }
@@ -143,10 +145,7 @@ public final class Preimages {
 
   private static Expr checked(Expr candidate, Expr forward, Column old, Column present) {
     Expr again = Exprs.substitute(forward, Map.of(old.id(), candidate));
-    return require(
-        new Expr.Not(Typing.compare(Expr.Comparison.DISTINCT, again, present.reference())),
-        candidate,
-        old);
+    return require(same(again, present.reference()), candidate, old);
   }
 
   private static Expr require(Expr fits, Expr candidate, Column old) {
@@ -156,7 +155,9 @@ public final class Preimages {
     Expr required =
         Typing.function("anabranch_require", List.of(fits, Exprs.constant(Type.TEXT, reason)));
     return new Expr.Case(
-        old.type(), List.of(new Expr.When(required, candidate)), Exprs.constant(old.type(), null));
+        candidate.type(),
+        List.of(new Expr.When(required, candidate)),
+        Exprs.constant(candidate.type(), null));
   }
 
   /**
@@ -164,25 +165,30 @@ public final class Preimages {
    *
    * @param pin gives a cast the time zone in which the rewrite ran
    */
-  private static Optional<Expr> solve(Expr forward, Expr result, UnaryOperator<Expr> pin) {
+  private static Optional<Expr> solve(
+      Expr forward, Expr result, Column old, UnaryOperator<Expr> pin) {
     try {
       return switch (forward) {
         case Expr.ColumnRef _ -> Optional.of(result);
         case Expr.Bounded bounded when Updates.anyIn(bounded) ->
-            solve(bounded.operand(), result, pin);
-        case Expr.Updated update ->
-            solve(Updates.opened(update.value(), update.inputs()), result, pin);
+            solve(bounded.operand(), result, old, pin);
+        case Expr.Updated update
+            when update.inputs().stream()
+                .skip(1)
+                .noneMatch(input -> Exprs.columns(input).contains(old.id())) ->
+            solve(update.inputs().getFirst(), pin.apply(before(update, result, old)), old, pin);
         case Expr.Pinned pinned ->
-            solve(pinned.operand(), result, back -> new Expr.Pinned(pinned.environment(), back));
+            solve(
+                pinned.operand(), result, old, back -> new Expr.Pinned(pinned.environment(), back));
         case Expr.Cast cast ->
-            solve(cast.operand(), pin.apply(Typing.cast(result, cast.operand().type())), pin);
+            solve(cast.operand(), pin.apply(Typing.cast(result, cast.operand().type())), old, pin);
         case Expr.Call call when isExact(call.type()) && call.arguments().size() == 2 -> {
           boolean onLeft = Conversions.isConstant(call.arguments().getLast());
           Expr operand = call.arguments().get(onLeft ? 0 : 1);
           Expr constant = call.arguments().get(onLeft ? 1 : 0);
           yield Conversions.isConstant(constant) && isExact(operand.type())
               ? undo(call, result, constant, onLeft)
-                  .flatMap(back -> solve(operand, Typing.cast(back, operand.type()), pin))
+                  .flatMap(back -> solve(operand, Typing.cast(back, operand.type()), old, pin))
               : Optional.empty();
         }
         default -> Optional.empty();

@@ -73,7 +73,11 @@ record MigrationStage(Table production, Table table, Map<ColumnId, Expr> values)
   boolean surelyMeets(TableRules.Key key) {
     return TableRules.keys(production)
             .anyMatch(old -> old.implies(key) && old.columns().allMatch(this::isUnchanged))
-        || key.parts().stream().anyMatch(part -> isAlways(new Expr.IsNull(part)));
+        || surelyExemptsAll(key);
+  }
+
+  boolean surelyExemptsAll(TableRules.Key key) {
+    return key.parts().stream().anyMatch(part -> isAlways(new Expr.IsNull(part)));
   }
 
   boolean surelyMeets(ForeignKey key) {

@@ -1,17 +1,21 @@
 package io.anabranch.sql.edit;
 
+import com.google.common.collect.Maps;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.Conversions;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Updates;
+import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.ForeignKey;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Refuses a migration's statement after which the merge would pass a row that PostgreSQL fails on
@@ -21,9 +25,74 @@ import java.util.function.Function;
  * @param after has no values if the table is dropped
  */
 record MigrationStep(MigrationStage committed, MigrationStage before, MigrationStage after) {
+  /** Functions that change nothing when they are applied again. */
+  private static final Set<String> NORMALIZING =
+      Set.of("lower", "upper", "btrim", "ltrim", "rtrim");
+
   /** An update carries whatever depends on one row alone. */
   void requireUpdateHidesNothing() {
     requireKeys(true);
+    TableRules.keys(before.table()).forEach(this::requireAnyOrderOfRows);
+  }
+
+  /**
+   * PostgreSQL checks a key after each row, so it can fail on a value that a later row gives up.
+   */
+  private void requireAnyOrderOfRows(TableRules.Key key) {
+    boolean onlyFills =
+        before.surelyExemptsAll(key)
+            || key.columns().allMatch(id -> isSame(id) || fillsGaps(id, key.parts()));
+    if (!onlyFills && !clashesLast(key)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "an UPDATE that could break unique key \"%s\" half way is not supported in a migration"
+              .formatted(key.name()),
+          "One row could take a value that another has yet to give up.",
+          "Drop the constraint or index before the UPDATE, and add it again after it. They merge as one, so production is never without it.");
+    }
+  }
+
+  /** Returns whether a row that has the key which the update gives another would keep it. */
+  private boolean clashesLast(TableRules.Key key) {
+    return key.parts().stream()
+            .allMatch(part -> isSettled(assigned(part), Exprs.substitute(part, before.values())))
+        && Stream.ofNullable(key.predicate())
+            .flatMap(predicate -> Exprs.conjuncts(predicate).stream())
+            .allMatch(part ->
+                Exprs.columns(part).stream().allMatch(this::isSame) || isFixed(assigned(part)));
+  }
+
+  /** Returns an expression's value in a row that the update matches. */
+  private Expr assigned(Expr part) {
+    return Exprs.substitute(
+        part,
+        Maps.toMap(
+            Exprs.columns(part),
+            id ->
+                isSame(id)
+                    ? before.value(id)
+                    : Updates.find(after.value(id))
+                        .map(update -> Updates.opened(update.value(), update.inputs()))
+                        .orElse(after.value(id))));
+  }
+
+  private static boolean isSettled(Expr next, Expr old) {
+    return next.equals(old)
+        || isFixed(next)
+        || switch (next) {
+          case Expr.Call call when call.arguments().size() == 1 ->
+              NORMALIZING.contains(call.function()) && isSettled(call.arguments().getFirst(), old);
+          case Expr.Call call -> call.function().equals("gen_random_uuid");
+          case Expr.Cast cast ->
+              cast.type().isText()
+                  && (!cast.explicit() || cast.type().length() < 0)
+                  && isSettled(cast.operand(), old);
+          default -> false;
+        };
+  }
+
+  private static boolean isFixed(Expr value) {
+    return Exprs.columns(value).isEmpty() && Exprs.volatility(value) != Volatility.VOLATILE;
   }
 
   void requireDdlHidesNothing() {

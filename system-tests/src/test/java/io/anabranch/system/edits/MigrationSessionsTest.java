@@ -87,16 +87,35 @@ class MigrationSessionsTest {
     assertThat(rows(PRODUCTION, "n")).containsExactly("7", "2", "3");
   }
 
-  @Test
-  void aRevertKeepsWhatWasWrittenSince() throws SQLException {
-    migrate(
-        name, "UPDATE @ SET s = 'big' WHERE n > 1", "UPDATE @ SET n = n * 100, code = upper(code)");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          n = n * 100                  | 900, 'new' | 9,new   | 950, 'new'
+          n = n * 100 WHERE s = 's0'   | 900, 's0'  | 9,s0    | 950, 's0'
+          n = n * 100 WHERE s = 's0'   | 900, 'new' | 900,new | 950, 's0'
+          n = n + 100 WHERE n < 50     | 170, 'new' | 170,new | 120, 'new'
+          n = n * -1 WHERE n < 0       | 0, 'new'   | 0,new   | 7, 'new'
+          n = 0 WHERE n IS NULL        | 7, 'new'   | 7,new   | 0, 'new'
+          s = 'done' WHERE s = 's0'    | 7, 'new'   | 7,new   | 7, 'done'
+          s = 'big' WHERE n > 1        | 1, 'big'   | 1,big   | 7, 'big'
+          s = upper(s)                 | 7, NULL    | 7       | 7, 'NEW'
+          s = now() WHERE n > 1        | 1, 'new'   | 1,new   | 7, 'new'
+          """)
+  void aRevertTakesALaterValueBackOnlyIfOneOldValueLeadsToIt(
+      String set, String clear, String reverted, String unclear) throws Exception {
+    migrate(name, "ALTER TABLE @ ALTER n TYPE bigint", "UPDATE @ SET " + set);
     merge(name);
-    onProduction(
-        "INSERT INTO @ VALUES (4, 900, 'new', 'C4')", "UPDATE @ SET s = 'later' WHERE id = 3");
+    onProduction("INSERT INTO @ VALUES (4, %s), (5, %s)".formatted(clear, unclear));
+    assertThat(new Control(cluster).revert(name, List.of(), false))
+        .extracting(misfit -> String.valueOf(misfit.key().get("id")))
+        .containsExactly("5");
+    onProduction("DELETE FROM @ WHERE id = 5");
     revert();
-    assertThat(rows(PRODUCTION, "n, s, code"))
-        .containsExactly("1|s0|c1", "2|s0|c2", "3|later|c3", "9|new|C4");
+    assertThat(rows(PRODUCTION, "concat_ws(',', n, s)"))
+        .containsExactly("1,s0", "2,s0", "3,s0", reverted);
   }
 
   @ParameterizedTest
@@ -115,11 +134,12 @@ class MigrationSessionsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"int", "numeric"})
-  void aRevertKeepsALaterValueThatTheUpdateWouldNotMatch(String type) throws SQLException {
+  void aFillKeepsALaterValueThatTwoOldOnesLeadTo(String type) throws SQLException {
     migrate(name, "ALTER TABLE @ ALTER n TYPE " + type, "UPDATE @ SET n = n * -1 WHERE n < 0");
     merge(name);
     onProduction("INSERT INTO @ VALUES (4, 7)");
-    revert();
+    assertThatThrownBy(this::revert).hasMessageContaining("blocked");
+    api.await(api.revertMerge(name, new Messages.Revert(List.of("n = n"), false)), _ -> {});
     assertThat(rows(PRODUCTION, "n")).containsExactly("1", "2", "3", "7");
   }
 
@@ -129,8 +149,8 @@ class MigrationSessionsTest {
       quoteCharacter = '"',
       textBlock =
           """
-          UPDATE @ SET code = n                        | UPDATE @ SET code = id
-          UPDATE @ SET code = n                        | ALTER TABLE @ DROP CONSTRAINT @_code_key
+          UPDATE @ SET code = lower(code)              | UPDATE @ SET code = NULL
+          UPDATE @ SET code = lower(code)              | ALTER TABLE @ DROP CONSTRAINT @_code_key
           ALTER TABLE @ ADD UNIQUE (n)                 | UPDATE @ SET n = id
           ALTER TABLE @ ADD FOREIGN KEY (n) REFERENCES @ | UPDATE @ SET n = 1
           UPDATE @ SET s = 6 / n                       | ALTER TABLE @ DROP s
@@ -146,6 +166,23 @@ class MigrationSessionsTest {
     migrate(name, first);
     assertThatThrownBy(() -> migrate(name, second)).hasMessageContaining("half way");
     cluster.execute(name, second.replace("@", name));
+  }
+
+  @Test
+  void anUpdateThatCouldClashWithARowItHasYetToReachIsRefused() throws SQLException {
+    String unique = "ALTER TABLE @ ADD CONSTRAINT @_n UNIQUE (n)";
+    migrate(name, unique);
+    merge(name);
+    for (String set : List.of("n = n + 1", "n = 4 - seq", "code = 'c' || (n + 1) WHERE n > 0")) {
+      assertThatThrownBy(() -> migrate(name, "UPDATE @ SET " + set), set)
+          .hasMessageContainingAll("could break unique key", "add it again");
+    }
+    migrate(name, "UPDATE @ SET code = upper(trim(code))");
+    migrate(name, "ALTER TABLE @ DROP CONSTRAINT @_n", "UPDATE @ SET n = n + 1", unique);
+    merge(name);
+    assertThat(rows(PRODUCTION, "n, code")).containsExactly("2|C1", "3|C2", "4|C3");
+    assertThatThrownBy(() -> onProduction("INSERT INTO @ VALUES (4, 4)"))
+        .hasMessageContaining("duplicate key");
   }
 
   @Test
@@ -339,7 +376,7 @@ class MigrationSessionsTest {
   void itConflictsWithANewKeyThatWouldCascade() throws SQLException {
     create(name + "-other");
     migrate(name + "-other", "ALTER TABLE @ ADD parent text REFERENCES @ (code) ON UPDATE CASCADE");
-    migrate(name, "UPDATE @ SET code = 'c' || (n - 1)");
+    migrate(name, "UPDATE @ SET code = upper(code)");
     merge(name + "-other");
     assertThat(api.diff(name).conflicts()).hasSize(1);
   }
