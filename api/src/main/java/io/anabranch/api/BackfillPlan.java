@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param head the statement up to its WHERE
  * @param condition its WHERE, or {@code true}
  * @param table as an item of FROM
- * @param keyId changes if positions in the table's key would come to mean other rows
+ * @param keysKeptSince a position that was reached under an earlier version may mean other rows
  * @param schemaVersion of production. A later one needs a new plan
  * @param rows in the table
  */
@@ -19,7 +19,8 @@ public record BackfillPlan(
     String head,
     String condition,
     String table,
-    String keyId,
+    long tableId,
+    long keysKeptSince,
     long schemaVersion,
     long rows,
     List<Part> parts) {

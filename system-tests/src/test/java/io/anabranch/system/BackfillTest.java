@@ -141,13 +141,18 @@ class BackfillTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"widened, bigint, 0", "renumbered, int USING id + 100, 3"})
-  void itOutlivesAMergeUnlessThatMovesItsRows(String table, String type, int exitCode)
+  @CsvSource({
+    "widened, int, bigint, 0",
+    "narrowed, bigint, int, 0",
+    "renumbered, int, int USING id + 100, 3",
+    "rounded, numeric, numeric USING id::int, 3"
+  })
+  void itOutlivesAMergeUnlessThatMovesItsRows(String table, String old, String type, int exitCode)
       throws Exception {
     cluster.execute(
         PRODUCTION,
-        "CREATE TABLE " + table + " (k int, id int, n int, PRIMARY KEY (k, id))",
-        "INSERT INTO " + table + " SELECT 1, g, 0 FROM generate_series(1, 200) g");
+        "CREATE TABLE " + table + " (k int, id " + old + ", n int, PRIMARY KEY (k, id))",
+        "INSERT INTO " + table + " SELECT 1, g - 0.25, 0 FROM generate_series(1, 200) g");
     cluster.ok("branch", "create", table);
     cluster.execute(table, "ALTER TABLE " + table + " ALTER id TYPE " + type);
     cluster.ok("merge", "request", table);
@@ -155,7 +160,8 @@ class BackfillTest {
     Process backfill;
     try (Connection holder = cluster.connect(PRODUCTION);
         Statement statement = holder.createStatement()) {
-      statement.execute("BEGIN; SELECT n FROM " + table + " WHERE k = 1 AND id = 150 FOR UPDATE");
+      statement.execute(
+          "BEGIN; SELECT n FROM " + table + " WHERE k = 1 AND ceil(id) = 150 FOR UPDATE");
       backfill = start("UPDATE " + table + " SET n = n + 1");
       await().atMost(PATIENCE).until(() -> counts(table).contains("1|149"));
       cluster.ok("merge", "apply", table);
@@ -164,6 +170,51 @@ class BackfillTest {
     assertThat(counts(table))
         .isEqualTo(exitCode == 0 ? List.of("1|200") : List.of("0|51", "1|149"));
     assertThat(backfill.exitValue()).isEqualTo(exitCode);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          unkeyed; (k int, id int, n int)
+          derived; (k int, id int, n int, twice int GENERATED ALWAYS AS (id * 2) STORED, PRIMARY KEY (k, twice))
+          """)
+  void itKeepsItsPlaceWhenAMergeRewritesOtherColumns(String table, String definition)
+      throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE " + table + definition,
+        "INSERT INTO " + table + " SELECT 1, g, 0 FROM generate_series(1, 200) g");
+    String add = "UPDATE " + table + " SET n = n + 1 + id / 200 * 2147483647";
+    assertThat(cluster.run("backfill", add).exitCode()).isOne();
+    cluster.ok("branch", "create", table);
+    cluster.execute(table, "ALTER TABLE " + table + " ALTER n TYPE numeric");
+    cluster.ok("merge", "request", table);
+    cluster.ok("merge", "approve", table);
+    cluster.ok("merge", "apply", table);
+
+    assertThat(changedBy(add)).isEqualTo(200);
+    assertThat(counts(table)).containsExactly("1|199", "2147483648|1");
+  }
+
+  @Test
+  void aRowWithANewKeyCountsAsInsertedThere() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE moved (id int PRIMARY KEY, n int CHECK (n < 9)) WITH (placement = 'single')",
+        "INSERT INTO moved SELECT g, g / 1000 * 8 FROM generate_series(1, 1000) g");
+    String add = "UPDATE moved SET n = n + 1";
+    assertThat(cluster.run("backfill", add).exitCode()).isOne();
+    cluster.execute(
+        PRODUCTION,
+        "UPDATE moved SET id = 2000 WHERE id = 1",
+        "UPDATE moved SET id = 0 WHERE id = 1000",
+        "INSERT INTO moved VALUES (-1, 8), (2001, 1)");
+    cluster.ok("backfill", add);
+
+    assertThat(cluster.query(PRODUCTION, "SELECT id, n FROM moved WHERE n <> 1 ORDER BY id"))
+        .containsExactly("-1|8", "0|8", "2000|2", "2001|2");
   }
 
   @Test

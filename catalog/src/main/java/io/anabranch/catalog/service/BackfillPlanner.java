@@ -2,17 +2,13 @@ package io.anabranch.catalog.service;
 
 import io.anabranch.api.ApiException;
 import io.anabranch.api.BackfillPlan;
-import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.state.CatalogState;
-import io.anabranch.catalog.state.Merge;
-import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.row.Sharding;
 import io.anabranch.model.schema.Cascades;
 import io.anabranch.model.schema.Column;
-import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
@@ -27,11 +23,8 @@ import io.anabranch.sql.syntax.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The catalog's part of {@code backfill}, which does the rest as an SQL client. */
 final class BackfillPlanner {
@@ -70,7 +63,8 @@ final class BackfillPlanner {
             split.head(),
             split.condition(),
             SqlPrinter.name(table) + " AS " + alias,
-            keyId(table) + rewritesOfKey(table, state),
+            table.id().value(),
+            state.production().keysKeptSince(table.id()),
             schema.version(),
             rows(table),
             parts(table, alias));
@@ -107,36 +101,6 @@ final class BackfillPlanner {
                 .formatted(assignment.column()));
       }
     }
-  }
-
-  private static Stream<ColumnId> keySources(Table table) {
-    return table.keyColumns().stream()
-        .map(column -> Objects.requireNonNullElse(column.generated(), column.reference()))
-        .flatMap(value -> Exprs.columns(value).stream());
-  }
-
-  /** Returns the merges that gave the rows other keys. */
-  private static List<Long> rewritesOfKey(Table table, CatalogState state) {
-    Set<ColumnId> key = keySources(table).collect(Collectors.toSet());
-    return state.merges().values().stream()
-        .filter(merge -> merge.state() == MergeStatus.State.MERGED)
-        .filter(merge ->
-            Stream.ofNullable(merge.proposal().rewrites())
-                .flatMap(List::stream)
-                .anyMatch(rewrite -> key.contains(rewrite.column())))
-        .map(Merge::id)
-        .sorted()
-        .toList();
-  }
-
-  /** Widening an integer or a limit keeps the order of the keys. */
-  private static String keyId(Table table) {
-    return table.keyColumns().stream()
-        .map(column ->
-            column.id().value()
-                + " "
-                + (column.type().isText() ? "text" : widest(column.type()).sqlName()))
-        .collect(Collectors.joining(", "));
   }
 
   private static Type widest(Type type) {

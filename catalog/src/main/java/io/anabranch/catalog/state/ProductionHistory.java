@@ -9,17 +9,33 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Production's schema, back to the oldest version that a branch is based on.
  *
  * @param changes each raises the version by one, from the oldest to the current
+ * @param keys null if an older version wrote it
  */
-public record ProductionHistory(Schema oldest, List<SchemaChange> changes, Schema current) {
-  static final ProductionHistory EMPTY =
-      new ProductionHistory(Schema.EMPTY, List.of(), Schema.EMPTY);
+public record ProductionHistory(
+    Schema oldest, List<SchemaChange> changes, Schema current, @Nullable KeyAges keys) {
+  static final ProductionHistory EMPTY = startingAt(Schema.EMPTY);
+
+  static ProductionHistory startingAt(Schema schema) {
+    return new ProductionHistory(schema, List.of(), schema, KeyAges.from(schema.version()));
+  }
+
+  /** Returns the version since which no change can have given a table's rows other keys. */
+  public long keysKeptSince(TableId table) {
+    return keyAges().keptSince(table);
+  }
+
+  private KeyAges keyAges() {
+    return keys == null ? KeyAges.from(0) : keys;
+  }
 
   public Schema at(long version) {
     Schema schema = oldest;
@@ -66,7 +82,8 @@ public record ProductionHistory(Schema oldest, List<SchemaChange> changes, Schem
     return new ProductionHistory(
         oldest,
         Stream.concat(changes.stream(), Stream.of(change)).toList(),
-        change.applyTo(current));
+        change.applyTo(current),
+        keyAges().then(change, current.version() + 1));
   }
 
   /** Returns a history that reaches back to a version, given at least the changes that it lacks. */
@@ -77,11 +94,11 @@ public record ProductionHistory(Schema oldest, List<SchemaChange> changes, Schem
       schema = change.takeFrom(schema);
     }
     return new ProductionHistory(
-        schema, Stream.concat(lacking.stream(), changes.stream()).toList(), current);
+        schema, Stream.concat(lacking.stream(), changes.stream()).toList(), current, keys);
   }
 
   ProductionHistory from(long version) {
-    return new ProductionHistory(at(version), List.copyOf(changesSince(version)), current);
+    return new ProductionHistory(at(version), List.copyOf(changesSince(version)), current, keys);
   }
 
   List<SchemaChange> changesSince(long version) {

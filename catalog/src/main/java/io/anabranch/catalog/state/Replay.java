@@ -7,7 +7,6 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
@@ -95,7 +94,7 @@ final class Replay {
       case Edit.ChangeProduction(SchemaChange change) ->
           production = trimmed(production.then(change));
       case Edit.ReplaceProduction(Schema schema) -> {
-        production = new ProductionHistory(schema, List.of(), schema);
+        production = ProductionHistory.startingAt(schema);
         loss = new CatalogState.Loss(lastNumber, schema.version());
       }
       case Edit.RecallProduction recall ->
@@ -142,7 +141,7 @@ final class Replay {
   }
 
   private void take(Schema schema, SavedRecords records) {
-    production = new ProductionHistory(schema, List.of(), schema);
+    production = ProductionHistory.startingAt(schema);
     merges = records.merges();
     windows = records.windows();
     audit = records.audit();

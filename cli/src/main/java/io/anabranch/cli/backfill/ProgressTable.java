@@ -32,7 +32,8 @@ record ProgressTable(Connection connection, BackfillPlan plan) {
       statement.execute(
           """
           CREATE TABLE IF NOT EXISTS %s (
-            slot integer, id text, part integer, statement text NOT NULL, key_id text NOT NULL,
+            slot integer, id text, part integer, statement text NOT NULL,
+            table_id bigint NOT NULL, schema_version bigint NOT NULL,
             step bigint NOT NULL DEFAULT 0, last_key text NOT NULL DEFAULT '[]',
             finished boolean NOT NULL DEFAULT false,
             rows_passed bigint NOT NULL DEFAULT 0, rows_changed bigint NOT NULL DEFAULT 0,
@@ -44,12 +45,13 @@ record ProgressTable(Connection connection, BackfillPlan plan) {
     connection.commit();
     for (BackfillPlan.Part part : plan.parts()) {
       update(
-          "INSERT INTO " + TABLE + " VALUES (?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
+          "INSERT INTO " + TABLE + " VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING",
           part.slot(),
           plan.id(),
           part.number(),
           plan.head() + " WHERE " + plan.condition(),
-          plan.keyId());
+          plan.tableId(),
+          plan.schemaVersion());
     }
     connection.commit();
   }
@@ -74,10 +76,12 @@ record ProgressTable(Connection connection, BackfillPlan plan) {
               row.getBoolean("finished"),
               row.getLong("rows_passed"),
               row.getLong("rows_changed"));
-      if (!position.finished() && !row.getString("key_id").equals(plan.keyId())) {
+      if (!position.finished()
+          && (row.getLong("table_id") != plan.tableId()
+              || row.getLong("schema_version") < plan.keysKeptSince())) {
         throw new ApiException(
             Problem.Kind.REFUSED,
-            "the table's key has changed since this backfill began, so its place is lost. Give it a WHERE that leaves out the rows which are done");
+            "the table's keys may have changed since this backfill began, so its place is lost. Give it a WHERE that leaves out the rows which are done");
       }
       return position;
     }
@@ -89,13 +93,15 @@ record ProgressTable(Connection connection, BackfillPlan plan) {
             "UPDATE "
                 + TABLE
                 + " SET step = ?, last_key = ?, finished = ?, rows_passed = ?, rows_changed = ?,"
-                + " key_id = ?, updated_at = now() WHERE slot = ? AND id = ? AND part = ? AND step = ?",
+                + " table_id = ?, schema_version = ?, updated_at = now()"
+                + " WHERE slot = ? AND id = ? AND part = ? AND step = ?",
             to.step(),
             Json.write(to.lastKey()),
             to.finished(),
             to.passed(),
             to.changed(),
-            plan.keyId(),
+            plan.tableId(),
+            plan.schemaVersion(),
             part.slot(),
             plan.id(),
             part.number(),
