@@ -66,3 +66,8 @@ These held, mostly under writes: generated columns and eleven trees over arrays,
 30 indexes; a cancel and a drop in mid-build; a build that 0.3.0 began; the tarball in a path with a space. No worker outlived its node. Rows of 7 MB overflowed the worker's heap, and were built in the node.
 
 A worker peaked at 172 MB against its share of 160. Its peak and its node's added up to at most 939 MB. A disk that fills in mid-build still refuses a merge of one replica, and the next one builds from the start.
+
+## A full disk
+
+A build that keeps its files through a full disk would hold the room that writes need, and one that drops them all wastes its work. Ranges are recorded one by one, so it can do both: it waits, and deletes
+finished ranges only while under 512 MB is free. Once runs have been merged it cannot, since a range that is scanned again may give other runs.

@@ -57,6 +57,7 @@ final class Sweeper {
   private final Path builds;
   private final Runnable flush;
   private volatile boolean busy;
+  private volatile boolean compactionsLeft;
   private boolean wanted;
 
   Sweeper(
@@ -86,9 +87,12 @@ final class Sweeper {
       Set<String> folders,
       List<View> views) {}
 
-  /** Any thread. */
+  /** Counts the compactions that are due when a sweep ends, and not later ones. Any thread. */
   boolean busy() {
-    return busy;
+    if (!busy && compactionsLeft && !rocks.compactionsDue()) {
+      compactionsLeft = false;
+    }
+    return busy || compactionsLeft;
   }
 
   /** For the loop. */
@@ -125,6 +129,7 @@ final class Sweeper {
   }
 
   private void ended(@Nullable Throwable failure) {
+    compactionsLeft = true;
     busy = false;
 
     if (failure != null) {

@@ -13,12 +13,14 @@ import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.type.Type;
 import io.anabranch.store.rocks.Failures;
+import io.anabranch.store.rocks.Rocks;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,16 +33,21 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.MutableColumnFamilyOptions;
 
 /**
  * The change log, checkpoints, imports, sweeping, and what happens when files or builds go wrong.
@@ -258,6 +265,35 @@ class StoreTest {
     Replica.until(() ->
         bytes(replica.folder) < full / 20
             && Folders.list(replica.folder.resolve("builds")).isEmpty());
+  }
+
+  @Test
+  void aStoreIsNotSettledBeforeTheCompactionsThatASweepLeft() {
+    Rocks rocks = ((RocksStore) replica.store).rocks();
+    Consumer<Boolean> hold =
+        held ->
+            rocks.run(db ->
+                db.setOptions(
+                    MutableColumnFamilyOptions.builder().setDisableAutoCompactions(held).build()));
+    hold.accept(true);
+    load(3000);
+    var swept = new AtomicBoolean();
+    Failpoints.listen(point -> {
+      if (point.equals("store.swept")) {
+        for (int flush = 0; flush < 8; flush++) {
+          replica.apply(_ -> {});
+          rocks.families().flush();
+        }
+        swept.set(true);
+      }
+    });
+    replica.reshape(Map.of());
+    Replica.until(() -> swept.get() && !rocks.holdsTrash());
+    Replica.SCHEDULER.sleep(Duration.ofMillis(500));
+    assertThat(replica.store.settled()).isFalse();
+
+    hold.accept(false);
+    Replica.until(replica.store::settled);
   }
 
   @Test
@@ -479,6 +515,61 @@ class StoreTest {
     replica.crash();
     replica.reshape(ALL);
     checkAll(replica);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aBuildGoesOnAfterAFullDiskWithTheRangesThatWritesLeftIt(int rangesNeeded) throws Exception {
+    Path builds = folder.resolve("cramped/builds");
+    Map<Path, Object> finished = new ConcurrentHashMap<>();
+    var full = new AtomicBoolean();
+    replica.close();
+    replica =
+        new Replica(
+            builds.getParent(),
+            Storage.tiny(
+                Replica.SCHEDULER,
+                false,
+                _ ->
+                    !full.get()
+                        ? Long.MAX_VALUE
+                        : scanned(builds).size() + rangesNeeded > finished.size()
+                                && rangesNeeded > 0
+                            ? 0
+                            : 512 << 20));
+    replica.reshape(Map.of(ROOT, Tables.ROOT));
+    load(3000);
+    Failpoints.listen(point -> {
+      if (point.equals("build.scanned") && finished.isEmpty()) {
+        scanned(builds)
+            .forEach(
+                file -> finished.put(file, Failures.call(() -> Files.getLastModifiedTime(file))));
+        full.set(true);
+        throw new StoreException(StoreException.Kind.DISK_FULL, "no space left", null);
+      }
+    });
+    replica.reshape(ALL);
+    Replica.until(() -> "free disk".equals(replica.ask(s -> s.progress(SHADOW)).lack()));
+    Replica.until(() -> scanned(builds).size() == finished.size() - rangesNeeded);
+    Map.Entry<Bytes, Bytes> gone = rows.pollFirstEntry();
+    replica.apply(batch -> batch.write(ROOT, gone.getKey(), gone.getValue(), null));
+    var kept = new AtomicLong();
+    Failpoints.listen(point -> {
+      if (point.equals("build.verified")) {
+        finished.forEach((file, time) ->
+            kept.addAndGet(
+                time.equals(Failures.call(() -> Files.getLastModifiedTime(file))) ? 1 : 0));
+      }
+    });
+    full.set(false);
+    checkAll(replica);
+    assertThat(kept).hasPositiveValue().hasValue(finished.size() - rangesNeeded);
+  }
+
+  private static List<Path> scanned(Path builds) {
+    return Folders.list(Folders.list(builds).getFirst()).stream()
+        .filter(file -> file.getFileName().toString().matches("scan\\.\\d+\\.done"))
+        .toList();
   }
 
   @Test

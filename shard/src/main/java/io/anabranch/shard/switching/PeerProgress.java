@@ -85,6 +85,9 @@ final class PeerProgress {
   }
 
   private static String describe(Report last, TreeProgress own) {
+    if (last.progress().lack() != null) {
+      return last.progress().lack() + " on " + last.replica();
+    }
     if (!last.progress().ready()) {
       return last.replica()
           + (last.progress().copying() ? " to build the new tables" : " to verify the new tables");

@@ -3,6 +3,7 @@ package io.anabranch.store.build;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Caching;
 import io.anabranch.base.DurableFiles;
+import io.anabranch.base.Folders;
 import io.anabranch.base.Wire;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.StoreException;
@@ -12,6 +13,7 @@ import io.anabranch.store.rocks.TableFile;
 import io.anabranch.store.tree.Build;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -23,6 +25,10 @@ import java.util.function.ToLongFunction;
  * @param markBytes how finely a merge can be split
  */
 record BuildFolder(Path folder, Caching caching, long markBytes, ToLongFunction<Path> freeBytes) {
+  static final String PLAN = "plan";
+  private static final String SCAN = "scan.";
+  private static final String RECORD = ".done";
+
   /** A build must not take the room that writes and compactions need. */
   private static final long RESERVE_BYTES = 1L << 30;
 
@@ -54,7 +60,7 @@ record BuildFolder(Path folder, Caching caching, long markBytes, ToLongFunction<
   }
 
   <T> Optional<T> recorded(String task, Class<T> type) {
-    Path record = file(task + ".done");
+    Path record = file(task + RECORD);
     return Files.exists(record)
         ? Optional.of(
             Wire.decode(type, Bytes.wrap(Failures.call(() -> Files.readAllBytes(record)))))
@@ -62,8 +68,51 @@ record BuildFolder(Path folder, Caching caching, long markBytes, ToLongFunction<
   }
 
   <T> T record(String task, Class<T> type, T result) {
-    Failures.run(() -> DurableFiles.write(file(task + ".done"), Wire.encode(type, result).array()));
+    Failures.run(() -> DurableFiles.write(file(task + RECORD), Wire.encode(type, result).array()));
     return result;
+  }
+
+  static String scanName(int range) {
+    return SCAN + range;
+  }
+
+  boolean isPlanned() {
+    return Files.exists(file(PLAN + RECORD));
+  }
+
+  /**
+   * Deletes a scanned range, which will then be scanned again. Returns false if there is none, or a
+   * later step has built on them.
+   */
+  boolean forgetOneRange() {
+    List<String> tasks =
+        Folders.list(folder).stream()
+            .map(file -> file.getFileName().toString())
+            .filter(name -> name.endsWith(RECORD) && !name.startsWith(PLAN))
+            .toList();
+    if (tasks.isEmpty() || !tasks.stream().allMatch(name -> name.startsWith(SCAN))) {
+      return false;
+    }
+    String last = Collections.max(tasks);
+    String range = last.substring(0, last.indexOf('.', SCAN.length()) + 1);
+    tasks.stream().filter(name -> name.startsWith(range)).map(this::file).forEach(Folders::delete);
+    Failures.run(() -> DurableFiles.sync(folder));
+    Folders.list(folder).stream()
+        .filter(file -> file.getFileName().toString().startsWith(range))
+        .forEach(Folders::delete);
+    return true;
+  }
+
+  boolean hasRoom() {
+    return freeBytes.applyAsLong(folder) >= reserve(folder);
+  }
+
+  boolean crowdsWrites() {
+    return freeBytes.applyAsLong(folder) < Math.min(reserve(folder), RESERVE_BYTES / 2);
+  }
+
+  private static long reserve(Path folder) {
+    return Math.min(RESERVE_BYTES, folder.toFile().getTotalSpace() / RESERVE_AT_MOST_ONE_IN);
   }
 
   void requireRoom(long bytes) {
@@ -71,8 +120,7 @@ record BuildFolder(Path folder, Caching caching, long markBytes, ToLongFunction<
   }
 
   static void requireRoom(Path folder, long bytes, ToLongFunction<Path> freeBytes) {
-    long needed =
-        bytes + Math.min(RESERVE_BYTES, folder.toFile().getTotalSpace() / RESERVE_AT_MOST_ONE_IN);
+    long needed = bytes + reserve(folder);
     long free = freeBytes.applyAsLong(folder);
     if (free < needed) {
       throw new StoreException(

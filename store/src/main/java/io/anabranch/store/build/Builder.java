@@ -253,7 +253,8 @@ public final class Builder {
                 0,
                 last.rowsTotal(),
                 last.bytesDone(),
-                reason)));
+                reason,
+                null)));
     retryLater(members);
     ledger.abandon(job.build());
   }
@@ -285,6 +286,7 @@ public final class Builder {
           effort.rows(),
           effort.rows(),
           effort.bytes(),
+          null,
           null);
     }
     BuildProgress failed = failures.get(id);
@@ -301,7 +303,7 @@ public final class Builder {
       return job.progress();
     }
     long rows = build == null ? 0 : build.input().tally().count();
-    return new BuildProgress(BuildProgress.Phase.BUILDING, 0, 0, rows, 0, null);
+    return new BuildProgress(BuildProgress.Phase.BUILDING, 0, 0, rows, 0, null, null);
   }
 
   /** Stops every job where it is. Any thread. */

@@ -60,11 +60,11 @@ final class BulkLoad {
   Product write(Shelf shelf) {
     Plan plan =
         runner.once(
-            "plan",
+            BuildFolder.PLAN,
             Plan.class,
             () -> agreed(runner.runInNode(_ -> plan(shelf.crew().size())), shelf));
     List<KeyRange> ranges = plan.ranges();
-    IntFunction<Product> scan = i -> scan(scanName(i), ranges.get(i));
+    IntFunction<Product> scan = i -> scan(BuildFolder.scanName(i), ranges.get(i));
     Product scanned =
         Product.sum(
             isShared(plan, shelf)
@@ -89,10 +89,6 @@ final class BulkLoad {
       }
     }
     return new Product(files, made.tallies(), scanned.consumed(), scanned.consumedBytes());
-  }
-
-  static String scanName(int range) {
-    return "scan." + range;
   }
 
   private boolean isShared(Plan plan, Shelf shelf) {

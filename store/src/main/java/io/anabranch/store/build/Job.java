@@ -168,7 +168,7 @@ final class Job {
     });
     LOG.info("A build waited {} ms for its flush", millis(began, scheduler.nanos()));
     BulkLoad load = new BulkLoad(rocks, start, folder, runner, meter);
-    Product product = load.write(shelf);
+    Product product = new DiskWait(folder, runner, meter).retrying(() -> load.write(shelf));
     try (var families = new BuiltFamilies(rocks.families(), runner)) {
       families.create(start.members().size(), product).forEach(load::ingest);
       Map<Space, Tally> tallies = new HashMap<>(Map.of(start.consumed(), product.consumed()));

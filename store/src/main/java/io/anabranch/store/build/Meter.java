@@ -4,6 +4,7 @@ import io.anabranch.base.worker.TaskContext;
 import io.anabranch.store.BuildProgress;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** How far one build is. Any thread. */
 final class Meter {
@@ -12,10 +13,23 @@ final class Meter {
   private final AtomicLong rows = new AtomicLong();
   private final AtomicLong bytes = new AtomicLong();
   private final AtomicLong verifiedRows = new AtomicLong();
+  private volatile @Nullable String awaited;
 
   Meter(long rowsTotal, Counter builtRows) {
     this.builtRows = builtRows;
     this.rowsTotal = rowsTotal;
+  }
+
+  void waitFor(String lacking) {
+    awaited = lacking;
+  }
+
+  /** Each finished range will be reported again. */
+  void startAgain() {
+    awaited = null;
+    rows.set(0);
+    bytes.set(0);
+    verifiedRows.set(0);
   }
 
   Part part() {
@@ -57,6 +71,7 @@ final class Meter {
         verifiedRows.get(),
         rowsTotal,
         bytes.get(),
-        null);
+        null,
+        awaited);
   }
 }

@@ -128,7 +128,7 @@ final class SharedScan {
     for (int step = 0; step < count; step++) {
       int range = (count * crew.seat() / crew.size() + step) % count;
       if (runner
-          .guard(() -> folder.recorded(BulkLoad.scanName(range), Product.class))
+          .guard(() -> folder.recorded(BuildFolder.scanName(range), Product.class))
           .isPresent()) {
         products.put(range, builder.apply(range));
       } else {
@@ -205,7 +205,7 @@ final class SharedScan {
       Failpoints.reach("build.fetch-failed");
       return;
     }
-    products.put(fetch.range(), runner.makeOnce(BulkLoad.scanName(fetch.range()), arrived::get));
+    products.put(fetch.range(), runner.makeOnce(BuildFolder.scanName(fetch.range()), arrived::get));
     meter.part().finish(arrived.get());
     fetched.incrementAndGet();
     board.fetched(fetch);
@@ -230,7 +230,7 @@ final class SharedScan {
     Shelf.Lot lot = scheduler.await(lender.describe(name, fetch.range()));
     Product product = Wire.decode(Product.class, lot.product());
     List<String> files = Lists.transform(product.files(), SortedFile::name);
-    String prefix = BulkLoad.scanName(fetch.range()) + ".";
+    String prefix = BuildFolder.scanName(fetch.range()) + ".";
     Preconditions.checkState(
         product.digest() == fetch.digest()
             && files.stream()

@@ -73,7 +73,12 @@ final class TaskRunner implements Order {
   }
 
   void cancel() {
-    stop.compareAndSet(null, new CancellationException("the build is no longer wanted"));
+    stop.set(new CancellationException("the build is no longer wanted"));
+  }
+
+  /** Lets tasks run again after a failure, once all have ended. */
+  void forgive(RuntimeException failure) {
+    stop.compareAndSet(failure, null);
   }
 
   @Override

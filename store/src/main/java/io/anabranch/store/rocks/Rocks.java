@@ -246,6 +246,17 @@ public final class Rocks implements AutoCloseable {
     }
   }
 
+  /** Returns whether a compaction runs or waits to. None does once this is closed. */
+  public boolean compactionsDue() {
+    var due = new AtomicBoolean();
+    ifOpen(() ->
+        due.set(
+            !repeatable
+                && (call(db -> db.getAggregatedLongProperty("rocksdb.compaction-pending") > 0)
+                    || compacting())));
+    return due.get();
+  }
+
   public boolean compacting() {
     return call(db -> db.getLongProperty("rocksdb.num-running-compactions") > 0);
   }
