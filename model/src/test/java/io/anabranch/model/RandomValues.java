@@ -1,5 +1,6 @@
 package io.anabranch.model;
 
+import io.anabranch.model.type.Inet;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Layout;
@@ -97,7 +98,9 @@ public final class RandomValues {
             yield Bytes.wrap(bytes);
           }
           case UUID -> new UUID(bits(64), bits(64));
-          case JSONB -> json(2);
+          case TIME -> random.nextLong(DateTimes.MICROS_PER_DAY + 1);
+case INET -> { byte[] address = new byte[random.nextBoolean() ? 4 : 16]; for (int i = 0; i < address.length; i++) { address[i] = (byte) (below(3) == 0 ? bits(8) : 0); } yield new Inet(Bytes.wrap(address), below(address.length * Byte.SIZE + 1)); }
+case JSON -> json(2).toString(); case JSONB -> json(2);
           case ARRAY ->
               new ArrayValue(
                   Stream.generate(() -> valueOrNull(type.scalar())).limit(below(4)).toList(),

@@ -45,7 +45,7 @@ class SqlMatchesPostgresTest {
         "joins",
         "windows",
         "joined-writes",
-        "arrays",
+        "arrays", "json-time-inet",
         "billing"
       })
   void scripts(String name) throws IOException, SQLException {
@@ -67,7 +67,7 @@ class SqlMatchesPostgresTest {
         "'now'::timestamp",
         "'aa' ~ '(a)\\1'",
         "'1'::money",
-        "time(2) '10:00'",
+        "timetz(2) '10:00'",
         "bit varying(3) '101'",
         "interval(2) '1 s'",
         "extract(julian FROM date 'infinity')",

@@ -274,7 +274,7 @@ final class InformationSchema {
   private static @Nullable Integer timePrecision(Type type) {
     return type.kind() == Type.Kind.DATE
         ? Integer.valueOf(0)
-        : type.isTimestamp() ? Objects.requireNonNullElse(given(type.length()), 6) : null;
+        : type.hasClock() ? Objects.requireNonNullElse(given(type.length()), 6) : null;
   }
 
   private static @Nullable Integer given(int modifier) {

@@ -20,7 +20,7 @@ final class OperatorClasses {
   static SystemTable<?> table() {
     return new SystemTable<>(_ ->
         Stream.concat(
-                Type.builtIn().stream().map(OperatorClasses::of),
+                Type.builtIn().stream().filter(Type::isComparable).map(OperatorClasses::of),
                 Stream.of(OF_ARRAYS, new OperatorClass(ANY_ENUM, "enum_ops")))
             .distinct()
             .toList())

@@ -254,11 +254,11 @@ final class PgCatalog {
       case BOOLEAN -> "B";
       case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE -> "N";
       case TEXT, VARCHAR, CHAR -> "S";
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> "D";
+      case INET -> "I"; case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
       case INTERVAL -> "T";
       case ENUM -> "E";
       case ARRAY -> "A";
-      case BYTEA, UUID, JSONB, UNKNOWN -> "U";
+      case BYTEA, UUID, JSON, JSONB, UNKNOWN -> "U";
     };
   }
 

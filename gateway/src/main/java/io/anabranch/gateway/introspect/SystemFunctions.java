@@ -44,7 +44,8 @@ public final class SystemFunctions {
               "nextval|currval|lastval",
               "(stddev|var|covar)_(pop|samp)|stddev|variance|corr|regr_.*|bit_(and|or|xor)",
               "array_(fill|to_json)",
-              "json_.*|jsonb_(object_)?agg|(row_)?to_json",
+              "json_(object|strip_nulls)|jsonb?_(to|populate)_record(set)?|row_to_json",
+"network|broadcast|netmask|hostmask|set_masklen|inet_(merge|same_family)",
               ".*to_ts(vector|query)|ts_.*"));
 
   private static final Pattern WITH_EFFECT =
@@ -404,7 +405,7 @@ public final class SystemFunctions {
     if (type.isArray()) {
       return withTypmod(type.scalar(), typmod).array();
     }
-    int stored = type.isTimestamp() ? typmod : typmod - 4;
+    int stored = type.hasClock() ? typmod : typmod - 4;
     return stored < 0 || type.isEnum()
         ? type
         : type.kind() == Type.Kind.NUMERIC

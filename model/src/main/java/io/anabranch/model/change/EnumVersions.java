@@ -80,7 +80,7 @@ public final class EnumVersions {
   /** Returns whether a node takes any enum among its operands as text. */
   private static boolean prints(Expr node) {
     return (isCast(node) || node instanceof Expr.Call)
-        && (node.type().isText() || node.type().equals(Type.JSONB));
+        && (node.type().isText() || node.type().isJson());
   }
 
   private static boolean isCast(Expr node) {

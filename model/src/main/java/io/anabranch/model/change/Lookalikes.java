@@ -92,7 +92,7 @@ public final class Lookalikes {
     if (!type.isInteger() && !DateTimes.isFinite(value)) {
       return Stream.empty();
     }
-    if (!type.isTimestamp()) {
+    if (!type.hasClock()) {
       return Stream.of(1L);
     }
     return Stream.concat(

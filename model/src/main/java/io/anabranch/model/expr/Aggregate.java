@@ -72,7 +72,9 @@ public record Aggregate(
       throw Typing.noFunction(name, arguments, false);
     }
     Expr argument = Typing.resolved(arguments.getFirst());
-    Kind result = resultKind(function, argument.type().kind());
+    if (distinct) { Typing.requireComparable(argument.type()); }
+if (argument.type().kind() == Kind.TIME && (function == Function.SUM || function == Function.AVG)) { argument = Typing.toKind(argument, Kind.INTERVAL); }
+Kind result = resultKind(function, argument.type().kind());
     if (result == null) {
       throw Typing.noFunction(name, arguments, false);
     }
@@ -115,7 +117,7 @@ public record Aggregate(
           };
       case MIN, MAX ->
           switch (argument) {
-            case BOOLEAN, BYTEA, UUID, JSONB -> null;
+            case BOOLEAN, BYTEA, UUID, JSON, JSONB -> null;
             case VARCHAR -> Kind.TEXT;
             default -> argument;
           };

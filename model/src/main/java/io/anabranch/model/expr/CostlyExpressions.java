@@ -53,7 +53,7 @@ public final class CostlyExpressions {
     return !(expr instanceof Expr.Constant)
         && (type.isText()
             || type.kind() == Type.Kind.BYTEA
-            || type.kind() == Type.Kind.JSONB
+            || type.isJson()
             || type.isArray()
             || type.kind() == Type.Kind.NUMERIC);
   }

@@ -290,13 +290,13 @@ final class JsonFunctions {
     return toJson(a, a.type(index), a.nullable(index));
   }
 
-  private static Json toJson(Arguments a, Type type, @Nullable Object value) {
+  static Json toJson(Arguments a, Type type, @Nullable Object value) {
     if (value == null) {
       return new Json.Null();
     }
     Supplier<String> printed = () -> TextFormat.format(type, value, a.zone());
     return switch (value) {
-      case Json json -> json;
+      case Json json -> json; case String written when type.isJson() -> Json.parse(written);
       case Boolean truth -> new Json.Bool(truth);
       case ArrayValue array ->
           new Array(
@@ -322,7 +322,7 @@ final class JsonFunctions {
       if (a.nullable(i) == null) {
         throw invalid("argument " + (i + 1) + ": key must not be null");
       }
-      if ((a.nullable(i) instanceof Json || a.type(i).isArray()) && a.sessionRevised()) {
+      if ((a.type(i).isJson() || a.type(i).isArray()) && a.sessionRevised()) {
         throw invalid("key value must be scalar, not array, composite, or json");
       }
       Json key = a.revised() && isFloat(a.type(i)) ? new Json.Text(a.printed(i)) : toJson(a, i);

@@ -57,9 +57,9 @@ final class JsonPaths {
 
   static Indexes indexes(Arguments a) {
     return a.hasRevision(Revisions.SECOND)
-        ? step -> Ints.tryParse(PADDING.matcher(step).replaceFirst(""))
-        : Ints::tryParse;
-  }
+        ? JsonPaths::index : Ints::tryParse; }
+
+ static @Nullable Integer index(String step) { return Ints.tryParse(PADDING.matcher(step).replaceFirst("")); }
 
   static List<@Nullable String> of(Arguments a) {
     if (a.hasRevision(Revisions.THIRD)) {

@@ -41,7 +41,10 @@ public final class BinaryFormat {
           case REAL -> in.getFloat();
           case DOUBLE -> in.getDouble();
           case TEXT, VARCHAR, CHAR, UNKNOWN -> Texts.fromUtf8(bytes, 0, bytes.length);
-          case BYTEA -> Bytes.wrap(bytes);
+          case JSON -> JsonText.validated(Texts.fromUtf8(bytes, 0, bytes.length));
+case INET -> Inet.ofBinary(bytes);
+case TIME -> { long time = in.getLong(); if (time < 0 || time > DateTimes.MICROS_PER_DAY) { throw DateTimes.fieldOutOfRange(); } yield time; }
+case BYTEA -> Bytes.wrap(bytes);
           case ENUM -> type.asEnum().parse(Texts.fromUtf8(bytes, 0, bytes.length));
           case UUID -> new UUID(in.getLong(), in.getLong());
           case DATE -> parseDate(in.getInt());
@@ -65,10 +68,10 @@ public final class BinaryFormat {
   /** Prints a value. An integer that is too wide for the type is refused, never cut. */
   public static byte[] format(Type type, Object value) {
     return switch (type.kind()) {
-      case BOOLEAN, TEXT, VARCHAR, CHAR, UNKNOWN -> Values.encode(type, value).array();
+      case BOOLEAN, TEXT, VARCHAR, CHAR, UNKNOWN, JSON -> Values.encode(type, value).array(); case INET -> ((Inet) value).binary();
       case SMALLINT -> Shorts.toByteArray((short) Values.fitInteger(type, (Long) value));
       case INTEGER -> Ints.toByteArray((int) Values.fitInteger(type, (Long) value));
-      case BIGINT, TIMESTAMP, TIMESTAMPTZ ->
+      case BIGINT, TIME, TIMESTAMP, TIMESTAMPTZ ->
           type.equals(Type.OID)
               ? Ints.toByteArray(((Long) value).intValue())
               : Longs.toByteArray((Long) value);
@@ -159,7 +162,7 @@ public final class BinaryFormat {
     return out.array();
   }
 
-  private static SqlException invalid(Type type) {
+  static SqlException invalid(Type type) {
     return new SqlException(
         SqlState.INVALID_BINARY_REPRESENTATION,
         "incorrect binary data format for type " + type.kind().sqlName());

@@ -16,7 +16,8 @@ final class DateTimeText {
 
   static long parse(Kind kind, String text, Zone zone) {
     try {
-      if (kind == Kind.TIMESTAMP && isPlain(text)) {
+      if (kind == Kind.TIME) { return new DateTimeReader(kind, text).readTime(); }
+ if (kind == Kind.TIMESTAMP && isPlain(text)) {
         return readPlain(text);
       }
       return zone instanceof OriginalTimes
@@ -75,14 +76,15 @@ final class DateTimeText {
     return new SqlException(
         SqlState.INVALID_DATETIME_FORMAT,
         "invalid input syntax for type "
-            + (kind == Kind.TIMESTAMP ? "timestamp" : kind.sqlName())
+            + (kind == Kind.TIMESTAMPTZ ? kind.sqlName() : kind.catalogName())
             + ": \""
             + text
             + "\"");
   }
 
   static String format(Kind kind, long value, Zone zone) {
-    if (!DateTimes.isFinite(value)) {
+    if (kind == Kind.TIME) { return appendClock(new StringBuilder(), value).toString(); }
+ if (!DateTimes.isFinite(value)) {
       return value > 0 ? "infinity" : "-infinity";
     }
     int offset = kind == Kind.TIMESTAMPTZ ? DateTimes.offsetSeconds(value, zone) : 0;

@@ -74,7 +74,10 @@ public sealed interface Json {
     return JsonText.parse(text);
   }
 
-  /** Makes an array without holding many elements as objects at once. */
+  /** Refuses a text that is too long for a json or a jsonb. */
+ static void checkLength(long characters) { JsonText.checkLength(characters); }
+
+ /** Makes an array without holding many elements as objects at once. */
   static Json arrayOf(Iterable<Json> elements) {
     return JsonText.array(elements);
   }

@@ -62,7 +62,20 @@ final class JsonText {
     return LargeJson.of(text);
   }
 
-  static Json parseWhole(String text) {
+  /** Checks the text of a json, which may hold numbers and escapes that jsonb cannot. */
+static String validated(String text) {
+ checkLength(text.length());
+ try (JsonParser parser = FACTORY.createParser(text)) {
+   do {
+     if (parser.nextToken() == null) { throw invalid(); }
+     checkDepth(parser.getParsingContext().getNestingDepth() - 1);
+   } while (!parser.getParsingContext().inRoot());
+   if (parser.nextToken() != null) { throw invalid(); }
+   return text;
+ } catch (IOException e) { throw invalid(); }
+}
+
+static Json parseWhole(String text) {
     return parse(text, true);
   }
 
@@ -151,7 +164,7 @@ final class JsonText {
     return new Json.Decimal(number);
   }
 
-  private static void checkLength(long characters) {
+  static void checkLength(long characters) {
     LargeWork.expect(characters);
     if (characters > MAX_CHARACTERS) {
       throw new SqlException(

@@ -42,8 +42,8 @@ public final class TextFormat {
           case BYTEA ->
               text.startsWith("\\x") ? parseHex(text.substring(2)) : parseEscapedBytes(text);
           case UUID -> parseUuid(text);
-          case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.parse(type.kind(), text, zone);
-          case JSONB -> Json.parse(text);
+          case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.parse(type.kind(), text, zone);
+          case JSON -> JsonText.validated(text); case JSONB -> Json.parse(text); case INET -> Inet.parse(text);
           case ENUM -> type.asEnum().parse(text);
           case ARRAY -> ArrayText.parse(type, text, zone);
           case INTERVAL -> IntervalText.parse(text, !(zone instanceof OriginalTimes));
@@ -54,13 +54,13 @@ public final class TextFormat {
   public static String format(Type type, Object value, Zone zone) {
     return switch (type.kind()) {
       case BOOLEAN -> (Boolean) value ? "t" : "f";
-      case SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, CHAR, UNKNOWN, UUID, JSONB, ENUM ->
+      case SMALLINT, INTEGER, BIGINT, TEXT, VARCHAR, CHAR, UNKNOWN, UUID, JSON, JSONB, INET, ENUM ->
           value.toString();
       case NUMERIC -> ((BigDecimal) value).toPlainString();
       case REAL, DOUBLE ->
           FloatText.format((Number) value, decimalDigits(type), !(zone instanceof OriginalTimes));
       case BYTEA -> "\\x" + HexFormat.of().formatHex(((Bytes) value).array());
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.format(type.kind(), (Long) value, zone);
+      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.format(type.kind(), (Long) value, zone);
       case INTERVAL -> IntervalText.format((Interval) value);
       case ARRAY -> ArrayText.format(type, (ArrayValue) value, zone);
     };

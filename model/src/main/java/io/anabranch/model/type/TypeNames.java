@@ -37,10 +37,10 @@ final class TypeNames {
           "cidr",
           "circle",
           "daterange",
-          "inet",
+          
           "int4range",
           "int8range",
-          "json",
+          
           "jsonpath",
           "line",
           "lseg",
@@ -55,9 +55,9 @@ final class TypeNames {
           "point",
           "polygon",
           "regclass",
-          "time",
+          
           "time with time zone",
-          "time without time zone",
+          
           "timetz",
           "tsquery",
           "tsrange",
@@ -86,7 +86,7 @@ final class TypeNames {
       case VARCHAR, CHAR ->
           new Type(kind, within(only(modifiers), MAX_TEXT_LENGTH, "length for type " + name), -1);
       case NUMERIC -> numeric(modifiers);
-      case TIMESTAMP, TIMESTAMPTZ ->
+      case TIME, TIMESTAMP, TIMESTAMPTZ ->
           new Type(kind, Math.clamp(only(modifiers), 0, MAX_TIMESTAMP_PRECISION), -1);
       case INTERVAL -> throw SqlException.unsupported("interval with a precision");
       default ->

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * The stored form, the order and the limits of values.
  *
  * <p>A boolean is a {@link Boolean}. Every integer is a {@link Long}, as is a date (days since
- * 2000-01-01) and a timestamp (microseconds since then). A numeric is a {@link BigDecimal} whose
+ * 2000-01-01), a timestamp (microseconds since then) and a time (microseconds since midnight). A json is its text. A numeric is a {@link BigDecimal} whose
  * scale is not negative. The others are {@link Float}, {@link Double}, {@link String}, {@link
- * Bytes}, {@link UUID}, {@link Json}, {@link Interval}, {@link ArrayValue} and {@link
+ * Bytes}, {@link UUID}, {@link Json}, {@link Interval}, {@link Inet}, {@link ArrayValue} and {@link
  * EnumType.Label}. NULL is null.
  */
 public final class Values {
@@ -33,7 +33,7 @@ public final class Values {
     return Bytes.wrap(
         switch (type.kind()) {
           case BOOLEAN -> new byte[] {(byte) ((Boolean) value ? 1 : 0)};
-          case SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> {
+          case SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> {
             long number = (Long) value;
             byte[] bytes = new byte[longWidth(number)];
             writeLong(number, bytes, 0, bytes.length);
@@ -47,7 +47,7 @@ public final class Values {
                 .put(digits)
                 .array();
           }
-          case TEXT, VARCHAR, CHAR, UNKNOWN, JSONB -> value.toString().getBytes(UTF_8);
+          case TEXT, VARCHAR, CHAR, UNKNOWN, JSON, JSONB -> value.toString().getBytes(UTF_8); case INET -> ((Inet) value).stored();
           case REAL, DOUBLE, BYTEA, UUID, INTERVAL -> BinaryFormat.format(type, value);
           case ENUM -> ((EnumType.Label) value).position().array();
           case ARRAY -> ArrayFormats.encode(type.scalar(), (ArrayValue) value);
@@ -86,12 +86,12 @@ public final class Values {
     LargeWork.expect(length);
     return switch (type.kind()) {
       case BOOLEAN -> bytes[from] != 0;
-      case SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> readLong(bytes, from, length);
+      case SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> readLong(bytes, from, length);
       case NUMERIC ->
           new BigDecimal(
               new BigInteger(bytes, from + Short.BYTES, length - Short.BYTES),
               (int) readLong(bytes, from, Short.BYTES));
-      case TEXT, VARCHAR, CHAR, UNKNOWN -> new String(bytes, from, length, UTF_8);
+      case TEXT, VARCHAR, CHAR, UNKNOWN, JSON -> new String(bytes, from, length, UTF_8); case INET -> Inet.ofStored(bytes, from, length);
       case JSONB -> Json.parse(new String(bytes, from, length, UTF_8));
       case ENUM -> type.asEnum().decode(bytes, from, length);
       case ARRAY -> ArrayFormats.decode(type.scalar(), bytes, from, length);
@@ -126,16 +126,16 @@ public final class Values {
   public static int compare(Type type, Object left, Object right) {
     return switch (type.kind()) {
       case BOOLEAN -> Boolean.compare((Boolean) left, (Boolean) right);
-      case SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ ->
+      case SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
           Long.compare((Long) left, (Long) right);
       case NUMERIC -> ((BigDecimal) left).compareTo((BigDecimal) right);
       // Adding zero turns -0 into 0, which SQL holds equal.
       case REAL, DOUBLE ->
           Double.compare(((Number) left).doubleValue() + 0.0, ((Number) right).doubleValue() + 0.0);
-      case TEXT, VARCHAR, UNKNOWN -> Texts.compare((String) left, (String) right);
+      case TEXT, VARCHAR, UNKNOWN, JSON -> Texts.compare((String) left, (String) right);
       case CHAR -> Texts.compare(Texts.unpad((String) left), Texts.unpad((String) right));
       case BYTEA -> ((Bytes) left).compareTo((Bytes) right);
-      case UUID -> encode(type, left).compareTo(encode(type, right));
+      case UUID, INET -> encode(type, left).compareTo(encode(type, right));
       case ENUM ->
           ((EnumType.Label) left).position().compareTo(((EnumType.Label) right).position());
       case JSONB -> ((Json) left).sortKey().compareTo(((Json) right).sortKey());
@@ -182,7 +182,7 @@ public final class Values {
       case NUMERIC -> fitNumeric(type, (BigDecimal) value);
       case ARRAY -> ((ArrayValue) value).map(element -> fit(type.scalar(), element, explicit));
       case VARCHAR, CHAR -> fitText(type, (String) value, explicit);
-      case TIMESTAMP, TIMESTAMPTZ -> DateTimes.round((Long) value, type.length());
+      case TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimes.round((Long) value, type.length());
       default -> value;
     };
   }

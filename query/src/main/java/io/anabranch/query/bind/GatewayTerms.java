@@ -113,9 +113,7 @@ final class GatewayTerms {
       return Exprs.constant(
           Type.TEXT, binder.bind(call.arguments().getFirst()).type().unlimited().sqlName());
     }
-    if (call.name().equals("json_build_object") && names.binding().readsCatalogs()) {
-      return jsonObject(call.arguments());
-    }
+    
     if (Windows.builtIn(call.name()).isPresent()) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
@@ -146,33 +144,6 @@ final class GatewayTerms {
         : slots.computed(function.result(), arguments, body);
   }
 
-  private Expr jsonObject(List<Term> terms) {
-    if (terms.size() % 2 != 0) {
-      throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE, "argument list must have even number of elements");
-    }
-    List<Formula> parts = new ArrayList<>();
-    for (Term term : terms) {
-      Expr value =
-          parts.size() % 2 == 0 ? Typing.cast(binder.bind(term), Type.TEXT) : binder.bind(term);
-      parts.add(new Formula(Typing.cast(Typing.function("to_jsonb", List.of(value)), Type.TEXT)));
-    }
-    return slots.computed(
-        Type.JSON,
-        parts,
-        execution -> {
-          List<Object> values = Formula.evaluate(parts, execution);
-          var object = new StringJoiner(", ", "{", "}");
-          for (int i = 0; i < values.size(); i += 2) {
-            if (values.get(i) == null) {
-              throw new SqlException(
-                  SqlState.INVALID_PARAMETER_VALUE, "argument " + (i + 1) + " cannot be null");
-            }
-            object.add(values.get(i) + " : " + values.get(i + 1));
-          }
-          return object.toString();
-        });
-  }
 
   private @Nullable Expr cast(Term.Cast cast) {
     if (cast.type().array()) {

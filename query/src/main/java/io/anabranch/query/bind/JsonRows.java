@@ -1,5 +1,8 @@
 package io.anabranch.query.bind;
 
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import io.anabranch.model.type.WrittenJson;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import io.anabranch.base.SqlException;
@@ -14,55 +17,67 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The functions that give a row for each element or member of a jsonb value. */
+/** The functions that give a row for each element or member of a json or jsonb value. */
 final class JsonRows {
   static final ImmutableSet<String> NAMES =
-      ImmutableSet.of(
-          "jsonb_array_elements",
-          "jsonb_array_elements_text",
-          "jsonb_each",
-          "jsonb_each_text",
-          "jsonb_object_keys");
+      Stream.of("array_elements", "array_elements_text", "each", "each_text", "object_keys")
+          .flatMap(name -> Stream.of("json_" + name, "jsonb_" + name))
+          .collect(ImmutableSet.toImmutableSet());
 
-  private JsonRows() {}
+  private final boolean asText;
+  private final boolean ofArray;
+  private final boolean keysOnly;
+  private final String function;
 
-  static Listing of(String function, Formula argument, String alias) {
-    boolean asText = function.endsWith("_text");
-    boolean ofArray = function.startsWith("jsonb_array");
-    boolean keysOnly = function.endsWith("_keys");
-    var value = new ResultColumn("value", asText ? Type.TEXT : Type.JSONB);
-    List<ResultColumn> columns =
-        ofArray
-            ? List.of(value)
-            : keysOnly
-                ? List.of(new ResultColumn(alias, Type.TEXT))
-                : List.of(new ResultColumn("key", Type.TEXT), value);
-    return new Listing(
-        columns,
-        execution ->
-            switch (argument.evaluate(execution)) {
-              case null -> RowSource.EMPTY;
-              case Json.Array(List<Json> elements) when ofArray ->
-                  RowSource.of(
-                      Iterables.transform(
-                          elements, element -> Collections.singletonList(shown(element, asText))));
-              case Json.Members(Map<String, Json> members) when !ofArray ->
-                  RowSource.of(
-                      Iterables.transform(
-                          members.entrySet(),
-                          member ->
-                              keysOnly
-                                  ? List.of(member.getKey())
-                                  : Arrays.asList(
-                                      member.getKey(), shown(member.getValue(), asText))));
-              default ->
-                  throw new SqlException(
-                      SqlState.INVALID_PARAMETER_VALUE,
-                      "cannot call " + function + " on a non-" + (ofArray ? "array" : "object"));
-            });
+  JsonRows(String function) {
+    this.function = function;
+    asText = function.endsWith("_text");
+    ofArray = function.contains("_array_");
+    keysOnly = function.endsWith("_keys");
   }
 
-  private static @Nullable Object shown(Json value, boolean asText) {
+  Type argumentType() {
+    return function.startsWith("jsonb") ? Type.JSONB : Type.JSON;
+  }
+
+  Listing of(Formula argument, String alias) {
+    return new Listing(
+        row(
+            new ResultColumn(keysOnly ? alias : "key", Type.TEXT),
+            () -> new ResultColumn("value", asText ? Type.TEXT : argumentType())),
+        execution -> RowSource.of(rows(argument.evaluate(execution))));
+  }
+
+  private Iterable<List<Object>> rows(@Nullable Object value) {
+    return switch (value) {
+      case null -> List.of();
+      case Json.Array(List<Json> elements) when ofArray ->
+          Iterables.transform(elements, element -> row("", () -> shown(element)));
+      case Json.Members(Map<String, Json> members) when !ofArray ->
+          Iterables.transform(
+              members.entrySet(), member -> row(member.getKey(), () -> shown(member.getValue())));
+      case String text when new WrittenJson(text).typeName().equals(container()) ->
+          Iterables.transform(
+              new WrittenJson(text).parts(),
+              part -> row(part.key(), () -> asText ? part.value().asText() : part.value().text()));
+      default ->
+          throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "cannot call " + function + " on a non-" + container());
+    };
+  }
+
+  private String container() {
+    return ofArray ? "array" : "object";
+  }
+
+  private <T> List<T> row(T key, Supplier<@Nullable T> value) {
+    return keysOnly
+        ? List.of(key)
+        : ofArray ? Collections.singletonList(value.get()) : Arrays.asList(key, value.get());
+  }
+
+  private @Nullable Object shown(Json value) {
     return !asText
         ? value
         : switch (value) {

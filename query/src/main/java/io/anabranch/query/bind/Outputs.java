@@ -1,5 +1,6 @@
 package io.anabranch.query.bind;
 
+import io.anabranch.model.expr.Typing;
 import com.google.common.collect.Iterables;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -124,7 +125,7 @@ public final class Outputs {
             .map(key -> {
               int column = find(key.value(), "ORDER BY").orElseGet(() -> place(key.value()));
               return new RowOrder.Key(
-                  column, values.get(column).type(), key.descending(), key.nullsFirst());
+                  column, Typing.requireComparable(values.get(column).type()), key.descending(), key.nullsFirst());
             })
             .toList());
   }

@@ -1,5 +1,6 @@
 package io.anabranch.query.bind;
 
+import io.anabranch.model.expr.Typing;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
@@ -285,7 +286,7 @@ public final class QueryBinder {
     }
   }
 
-  private void checkDistinct(Outputs outputs) {
+  private void checkDistinct(Outputs outputs) { outputs.types().forEach(Typing::requireComparable);
     if (outputs.values().size() > outputs.columns().size()) {
       throw new SqlException(
           SqlState.INVALID_COLUMN_REFERENCE,

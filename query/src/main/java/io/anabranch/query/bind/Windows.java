@@ -61,16 +61,18 @@ final class Windows {
     WindowCall call = call(term.call(), frame(window));
     calls.put(
         new Ordering(
-            window.partitionBy().stream().map(binder::bind).toList(),
+            window.partitionBy().stream().map(this::key).toList(),
             window.orderBy().stream()
                 .map(key ->
-                    new Index.Part(binder.bind(key.value()), key.descending(), key.nullsFirst()))
+                    new Index.Part(key(key.value()), key.descending(), key.nullsFirst()))
                 .toList()),
         call);
     return call.result();
   }
 
-  UnaryOperator<Node> steps(UnaryOperator<Expr> overGroups) {
+  private Expr key(Term term) { Expr key = binder.bind(term); Typing.requireComparable(key.type()); return key; }
+
+UnaryOperator<Node> steps(UnaryOperator<Expr> overGroups) {
     ListMultimap<Ordering, WindowCall> grouped = LinkedListMultimap.create();
     calls.forEach((ordering, call) -> grouped.put(ordering.map(overGroups), call.map(overGroups)));
     return input -> {

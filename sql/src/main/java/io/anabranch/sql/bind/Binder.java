@@ -37,7 +37,7 @@ public final class Binder {
           "date",
           "float4",
           "float8",
-          "int2",
+          "inet", "int2",
           "int4",
           "int8",
           "text",

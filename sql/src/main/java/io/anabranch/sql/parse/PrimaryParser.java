@@ -14,7 +14,7 @@ final class PrimaryParser {
   private static final Set<String> SCHEMAS = Set.of("pg_catalog", "information_schema", "public");
   private static final Set<String> CALLED_WITHOUT_PARENTHESES =
       Names.words(
-          "current_catalog current_date current_role current_schema current_timestamp current_user localtimestamp session_user user");
+          "current_catalog current_date current_role current_schema current_timestamp current_user localtime localtimestamp session_user user");
 
   private final Tokens in;
   private final TermParser terms;
@@ -81,7 +81,7 @@ final class PrimaryParser {
   }
 
   private Term keywordOrName() {
-    in.refuse("COLLATION FOR", "CURRENT_TIME", "LOCALTIME");
+    in.refuse("COLLATION FOR", "CURRENT_TIME");
     if (in.accept("null")) {
       return new Term.Null();
     }
@@ -130,7 +130,7 @@ final class PrimaryParser {
     String type =
         switch (name) {
           case "current_timestamp" -> "timestamptz";
-          case "localtimestamp" -> "timestamp";
+          case "localtime" -> "time"; case "localtimestamp" -> "timestamp";
           default -> throw SqlException.unsupported(name + " with a precision");
         };
     return new Term.Cast(Term.Call.of(name, List.of()), new TypeName(type, List.of(digits), false));

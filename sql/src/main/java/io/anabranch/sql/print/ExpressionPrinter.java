@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 /** Writes expressions over one table's columns as SQL that binds to the same expression. */
 final class ExpressionPrinter {
   private static final Set<String> WITHOUT_PARENTHESES =
-      Set.of("current_date", "current_timestamp", "localtimestamp");
+      Set.of("current_date", "current_timestamp", "localtime", "localtimestamp");
 
   /** A longer input of an update is left out, or each update in a series would double the text. */
   private static final int LONGEST_INPUT = 500;
