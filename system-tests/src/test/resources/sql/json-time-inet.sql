@@ -131,4 +131,3 @@ SELECT max(seen) FROM visits
 SELECT rank() OVER (PARTITION BY seen) FROM visits
 SELECT seen, count(seen) FROM visits GROUP BY ip, at ORDER BY at
 UPDATE visits SET at = at + interval '1 hour', seen = json_build_object('was', seen) WHERE family(ip) = 6 RETURNING *
-DROP TABLE visits

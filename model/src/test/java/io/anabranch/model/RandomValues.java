@@ -1,12 +1,12 @@
 package io.anabranch.model;
 
-import io.anabranch.model.type.Inet;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.DateTimes;
 import io.anabranch.model.type.EnumType;
+import io.anabranch.model.type.Inet;
 import io.anabranch.model.type.Interval;
 import io.anabranch.model.type.Json;
 import io.anabranch.model.type.Type;
@@ -99,8 +99,15 @@ public final class RandomValues {
           }
           case UUID -> new UUID(bits(64), bits(64));
           case TIME -> random.nextLong(DateTimes.MICROS_PER_DAY + 1);
-case INET -> { byte[] address = new byte[random.nextBoolean() ? 4 : 16]; for (int i = 0; i < address.length; i++) { address[i] = (byte) (below(3) == 0 ? bits(8) : 0); } yield new Inet(Bytes.wrap(address), below(address.length * Byte.SIZE + 1)); }
-case JSON -> json(2).toString(); case JSONB -> json(2);
+          case INET -> {
+            byte[] address = new byte[random.nextBoolean() ? 4 : 16];
+            for (int i = 0; i < address.length; i++) {
+              address[i] = (byte) (below(3) == 0 ? bits(8) : 0);
+            }
+            yield new Inet(Bytes.wrap(address), below(address.length * Byte.SIZE + 1));
+          }
+          case JSON -> json(2).toString();
+          case JSONB -> json(2);
           case ARRAY ->
               new ArrayValue(
                   Stream.generate(() -> valueOrNull(type.scalar())).limit(below(4)).toList(),

@@ -45,7 +45,8 @@ class SqlMatchesPostgresTest {
         "joins",
         "windows",
         "joined-writes",
-        "arrays", "json-time-inet",
+        "arrays",
+        "json-time-inet",
         "billing"
       })
   void scripts(String name) throws IOException, SQLException {

@@ -152,6 +152,57 @@ class TransactionsMatchPostgresTest {
         .isEqualTo(expected);
   }
 
+  static Stream<String> schedulesWithASnapshot() {
+    return Stream.of(
+            "1 UPDATE t SET v = v + 1 WHERE k = 1 AND id = 1; 2& UPDATE t SET v = v * 2 WHERE k = 1 AND id = 1; 1 COMMIT; 2&",
+            "1 UPDATE t SET v = v + 1 WHERE k = 1 AND id = 1; 2& UPDATE t SET v = v * 2 WHERE k = 1 AND id = 1; 1 ROLLBACK; 2&; 2 SELECT sum(v) FROM t",
+            "1 UPDATE t SET v = v WHERE k = 1 AND id = 1; 1 COMMIT; 2 DELETE FROM t WHERE v = 10",
+            "1 UPDATE t SET v = 11 WHERE k = 1 AND id = 1; 1 COMMIT; 1 UPDATE t SET v = 10 WHERE k = 1 AND id = 1; 2 SELECT v FROM t WHERE k = 1 ORDER BY v FOR SHARE",
+            "1 SELECT v FROM t WHERE k = 1 AND id = 1 FOR UPDATE; 2& UPDATE t SET v = 0; 1 COMMIT; 2&",
+            "1 DELETE FROM t WHERE k = 1 AND id = 1; 1 COMMIT; 2 SELECT v FROM t WHERE k = 1 AND id = 1; 2 UPDATE t SET v = 0 WHERE k = 1 AND id = 1",
+            "1 UPDATE t SET k = 7 WHERE v = 10; 1 COMMIT; 2 SELECT v FROM t WHERE v < 20 FOR UPDATE SKIP LOCKED",
+            "1 UPDATE t SET v = 20 WHERE v = 10; 1 INSERT INTO t VALUES (1, 0, 9, 20); 1 COMMIT; 2 UPDATE t SET v = 21 WHERE v = 20; 2 SELECT id, v FROM t WHERE k = 1 ORDER BY v; 2 DELETE FROM t WHERE k = 1 AND id = 0",
+            "1 INSERT INTO t VALUES (1, 9, 9, 9); 2& INSERT INTO t VALUES (1, 9, 8, 8); 1 COMMIT; 2&",
+            "1 INSERT INTO t VALUES (1, 9, 9, 9); 2& INSERT INTO t VALUES (1, 8, 9, 8) ON CONFLICT DO NOTHING; 1 COMMIT; 2&",
+            "1 UPDATE t SET v = 11 WHERE k = 1 AND id = 1; 1 COMMIT; 2 INSERT INTO t VALUES (1, 2, 0, 0) ON CONFLICT (k, id) DO UPDATE SET v = t.v + 1; 2 INSERT INTO t VALUES (1, 1, 0, 0) ON CONFLICT (k, id) DO UPDATE SET v = 0",
+            "1 UPDATE t SET v = 0 WHERE k = 2; 1 COMMIT; 2 UPDATE t SET v = (SELECT sum(v) FROM t) WHERE k = 3; 2 UPDATE t a SET v = a.v + b.v FROM t b WHERE b.k = 2 AND a.k > 2; 2 INSERT INTO t SELECT 9, k, k, v FROM t WHERE k > 1",
+            "1 UPDATE t SET v = 0 WHERE k = 2; 1 COMMIT; 2 DELETE FROM t a USING t b WHERE a.k = b.id AND b.k = 1",
+            "1 UPDATE t SET v = 0 WHERE k = 2; 1 COMMIT; 2 UPDATE t SET k = k + 10 WHERE k > 2; 2 SAVEPOINT s; 2 UPDATE t SET v = 1; 2 ROLLBACK TO s; 2 UPDATE t SET v = 2 WHERE k > 10; 2 SELECT k, v FROM t ORDER BY 1, 2",
+            "2 COMMIT; 2 SET default_transaction_isolation = 'repeatable read'; 1 UPDATE t SET v = 11 WHERE k = 1 AND id = 1; 2& UPDATE t SET v = v + 1 WHERE k = 1 AND id = 1; 1 COMMIT; 2&; 2 UPDATE t SET v = v + 1")
+        .map("2 COMMIT; 2 BEGIN ISOLATION LEVEL REPEATABLE READ; 2 SELECT 1; "::concat);
+  }
+
+  @ParameterizedTest
+  @MethodSource("schedulesWithASnapshot")
+  void writesAtRepeatableReadEndAsInPostgres(String schedule) throws Exception {
+    String table = "t" + TABLES.incrementAndGet();
+    List<String> expected =
+        run(_ -> new Client(postgres.connect(), Client.NO_BALLAST), table, schedule);
+    for (String database : List.of(TestCluster.PRODUCTION, BRANCH)) {
+      assertThat(
+              run(
+                  _ -> new Client(cluster.connect(database), Client.NO_BALLAST),
+                  table + database,
+                  schedule))
+          .as(database)
+          .isEqualTo(expected);
+    }
+    // A large commit counts as writing all keys in its range, so only one of them may be large,
+    // and not one that just locks.
+    for (int large : schedule.contains("; 1 SELECT") ? List.of(2) : List.of(1, 2)) {
+      assertThat(
+              run(
+                  number ->
+                      new Client(
+                          cluster.connect(TestCluster.PRODUCTION),
+                          number == large ? number : Client.NO_BALLAST),
+                  table + "_large" + large,
+                  schedule))
+          .as("with session %d large", large)
+          .isEqualTo(expected);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"production, 0, 400", "work, 0, 400", "production, 1, 40", "work, 1, 20"})
   void randomTransactionsReadTheirOwnWritesAsInPostgres(

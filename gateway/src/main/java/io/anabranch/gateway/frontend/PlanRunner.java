@@ -75,14 +75,21 @@ final class PlanRunner {
         return started;
       } catch (StaleSchemaException e) {
         session.cancellation().check();
+        if (hasSnapshot() && session.schema().version() == plan.schemaVersion()) {
+          throw new SqlException(
+              SqlState.SERIALIZATION_FAILURE,
+              "could not serialize access due to a concurrent change of schema",
+              "A table that the transaction writes has been altered since its snapshot.",
+              "Run the transaction again.");
+        }
       } catch (SqlException e) {
         boolean lost =
-            alone
+            (alone && !hasSnapshot())
                 ? e.state() == SqlState.SERIALIZATION_FAILURE
                 : plan.effect() == Planned.Effect.READS && StatementRequests.isSnapshotLost(e);
         boolean again =
             StatementRequests.isRowMoved(e)
-                ? tries < TRIES_FOR_MOVED_ROWS
+                ? tries < TRIES_FOR_MOVED_ROWS && !hasSnapshot()
                 : tries < TRIES && (lost || lostOwnInstant(e) || mayBeStale(e, plan));
         if (StatementRequests.isIndexUnfinished(e)) {
           undo(mark, restoreSettings);
@@ -108,8 +115,11 @@ final class PlanRunner {
   }
 
   private boolean lostOwnInstant(SqlException error) {
-    return error.state() == SqlState.SNAPSHOT_TOO_OLD
-        && session.isolation().transactionPoint() == null;
+    return error.state() == SqlState.SNAPSHOT_TOO_OLD && !hasSnapshot();
+  }
+
+  private boolean hasSnapshot() {
+    return session.isolation().transactionPoint() != null;
   }
 
   /** The gateway rejects some values by itself, before any shard can tell it of a newer schema. */
@@ -128,7 +138,7 @@ final class PlanRunner {
       columns = reshaped ? Reshaper.withEnumsAsText(columns) : columns;
       portal.resultFormats.requireFor(columns.size(), "result columns");
     }
-    enter(plan, alone && !reshaped);
+    enter(plan, alone, reshaped);
     Execution execution = Exchange.begin(session, plan.slots(), portal.parameters.values(plan));
     boolean locks = plan.effect() == Planned.Effect.LOCKS;
     boolean cursor = portal.isCursor() && !alone && !plan.writes();
@@ -213,16 +223,27 @@ final class PlanRunner {
     });
   }
 
-  private void enter(Planned plan, boolean mayCommitItself) {
+  private void enter(Planned plan, boolean alone, boolean reshaped) {
 
     if (plan.effect() == Planned.Effect.READS) {
       return;
     }
     work.requireWritable(plan.verb());
+    if (plan.verb().equals(Planned.TRUNCATE)) {
+      session.isolation().requireNoSnapshot(plan.verb(), alone);
+    } else if (!hasSnapshot()) {
+      // Even alone, a write at REPEATABLE READ must not follow the rows that others change.
+      session.isolation().statementStarts(false);
+      if (hasSnapshot() && session.schema().version() != plan.schemaVersion()) {
+        throw new StaleSchemaException(session.schema());
+      }
+    }
     if (plan.writes()) {
       work.noteWrite();
     }
-    if (!mayCommitItself
+    if (!alone
+        || reshaped
+        || hasSnapshot()
         || plan.effect() != Planned.Effect.WRITES_AT_ONCE
         || session.advisoryLocks().anyHeld()) {
       work.transaction().startWrite(plan.effect() == Planned.Effect.WRITES);

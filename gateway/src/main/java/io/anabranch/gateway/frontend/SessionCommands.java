@@ -134,7 +134,7 @@ final class SessionCommands {
           SqlState.FEATURE_NOT_SUPPORTED,
           "isolation level SERIALIZABLE is not supported",
           null,
-          "Write at READ COMMITTED, and lock rows with SELECT ... FOR UPDATE. Read at REPEATABLE READ.");
+          "Use REPEATABLE READ, and lock the rows that you read with SELECT ... FOR UPDATE.");
     }
     if (modes.isolation() != null) {
       work.set(

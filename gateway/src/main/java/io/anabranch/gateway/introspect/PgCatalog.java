@@ -254,7 +254,8 @@ final class PgCatalog {
       case BOOLEAN -> "B";
       case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE -> "N";
       case TEXT, VARCHAR, CHAR -> "S";
-      case INET -> "I"; case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
+      case INET -> "I";
+      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
       case INTERVAL -> "T";
       case ENUM -> "E";
       case ARRAY -> "A";

@@ -45,7 +45,7 @@ public final class SystemFunctions {
               "(stddev|var|covar)_(pop|samp)|stddev|variance|corr|regr_.*|bit_(and|or|xor)",
               "array_(fill|to_json)",
               "json_(object|strip_nulls)|jsonb?_(to|populate)_record(set)?|row_to_json",
-"network|broadcast|netmask|hostmask|set_masklen|inet_(merge|same_family)",
+              "network|broadcast|netmask|hostmask|set_masklen|inet_(merge|same_family)",
               ".*to_ts(vector|query)|ts_.*"));
 
   private static final Pattern WITH_EFFECT =

@@ -35,6 +35,8 @@ public record Planned(
     Tables tables,
     boolean namesEnums,
     long heapBytes) {
+  public static final String TRUNCATE = "TRUNCATE TABLE";
+
   public boolean writes() {
     return effect == Effect.WRITES || effect == Effect.WRITES_AT_ONCE;
   }

@@ -139,7 +139,7 @@ final class WritePlanner {
                     new Names(planning.binding())))
             .toList();
     return new WritePlan(
-        "TRUNCATE TABLE",
+        Planned.TRUNCATE,
         List.of(),
         false,
         "Truncate",
@@ -150,7 +150,7 @@ final class WritePlanner {
               .map(table -> SqlNotice.plain("truncate cascades to table \"" + table.name() + "\""))
               .forEach(Exchange.of(execution).session()::notice);
           deletes.forEach(delete -> delete.command().run(execution).rows().close());
-          return Outcome.done("TRUNCATE TABLE");
+          return Outcome.done(Planned.TRUNCATE);
         });
   }
 

@@ -73,13 +73,14 @@ public final class Isolation {
     shards.requireSchema(schemaVersion);
   }
 
-  void requireWritable(String command) {
-    if (isRepeatable()) {
+  /** Refuses a command that works on the newest state, unless it is all of its transaction. */
+  public void requireNoSnapshot(String command, boolean alone) {
+    if (!alone && isRepeatable()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          command + " is not supported at isolation level REPEATABLE READ",
-          "Only transactions that neither write nor lock rows can run at REPEATABLE READ.",
-          "Write at READ COMMITTED, and lock the rows that you read with SELECT ... FOR UPDATE.");
+          command + " is not supported in a transaction at REPEATABLE READ",
+          null,
+          "Run it by itself, or at READ COMMITTED.");
     }
   }
 

@@ -184,14 +184,23 @@ public final class Work {
       transaction.dependsOn(firstVersion);
       transaction.defer(deferral);
     }
+    ReadPoint point = session.isolation().transactionPoint();
+    if (point != null) {
+      transaction.readsAt(point);
+    }
     return transaction;
   }
 
   /** Runs a plan in the transaction if one has begun, and otherwise commits it by itself. */
   public Result execute(Plan plan, Map<Integer, Arguments> arguments, @Nullable ReadPoint point) {
-    requireUnchanged(plan.operation().table());
-    // A transaction with a snapshot has written nothing that its queries would have to see.
-    return transaction == null || session.isolation().transactionPoint() != null
+    TableId table = plan.operation().table();
+    requireUnchanged(table);
+    // Outside the transaction, a snapshot can be read whatever has been merged since.
+    boolean onlySnapshot =
+        session.isolation().transactionPoint() != null
+            && !plan.operation().locks()
+            && (table == null || !hasWritten(table));
+    return transaction == null || onlySnapshot
         ? shards.execute(plan, arguments, point)
         : transaction.execute(plan, arguments, point);
   }
@@ -278,7 +287,6 @@ public final class Work {
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "cannot execute " + command + " in a read-only transaction");
     }
-    session.isolation().requireWritable(command);
   }
 
   /**
@@ -312,6 +320,7 @@ public final class Work {
   /** Applies DDL that is alone in its transaction, and collects any other. */
   public void addDdl(Parsed statement, boolean alone) {
     requireWritable(((Ddl) statement.statement()).tag());
+    session.isolation().requireNoSnapshot(((Ddl) statement.statement()).tag(), alone);
     SearchPath.requireHonoured((Ddl) statement.statement(), session, ddl::hasNamespace);
 
     if (alone) {

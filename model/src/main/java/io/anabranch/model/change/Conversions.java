@@ -176,7 +176,9 @@ public final class Conversions {
       case BIGINT -> to.isInteger() || to.kind() == Kind.NUMERIC;
       case NUMERIC -> to.kind() == Kind.NUMERIC && from.length() >= 0 && to.scale() >= from.scale();
       case REAL -> to.kind() == Kind.DOUBLE;
-      case DATE -> to.isTimestamp(); case TIME -> to.kind() == Kind.INTERVAL; case JSONB -> to.kind() == Kind.JSON;
+      case DATE -> to.isTimestamp();
+      case TIME -> to.kind() == Kind.INTERVAL;
+      case JSONB -> to.kind() == Kind.JSON;
       case TIMESTAMP, TIMESTAMPTZ ->
           to.isTimestamp()
               && (to.length() < 0 || (from.length() >= 0 && from.length() <= to.length()));

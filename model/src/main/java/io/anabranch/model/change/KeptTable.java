@@ -43,7 +43,13 @@ import org.jspecify.annotations.Nullable;
 record KeptTable(TableChange.Altered merged, Table stored) {
   private static final String FOUND = Hidden.name("found");
   private static final Set<Type.Kind> LONG_KINDS =
-      Set.of(Type.Kind.TEXT, Type.Kind.VARCHAR, Type.Kind.BYTEA, Type.Kind.JSON, Type.Kind.JSONB, Type.Kind.ARRAY);
+      Set.of(
+          Type.Kind.TEXT,
+          Type.Kind.VARCHAR,
+          Type.Kind.BYTEA,
+          Type.Kind.JSON,
+          Type.Kind.JSONB,
+          Type.Kind.ARRAY);
 
   /** Returns a visible change with the hidden columns added to its result. */
   static TableChange.Altered keep(

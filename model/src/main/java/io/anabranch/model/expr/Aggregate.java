@@ -72,9 +72,14 @@ public record Aggregate(
       throw Typing.noFunction(name, arguments, false);
     }
     Expr argument = Typing.resolved(arguments.getFirst());
-    if (distinct) { Typing.requireComparable(argument.type()); }
-if (argument.type().kind() == Kind.TIME && (function == Function.SUM || function == Function.AVG)) { argument = Typing.toKind(argument, Kind.INTERVAL); }
-Kind result = resultKind(function, argument.type().kind());
+    if (distinct) {
+      Typing.requireComparable(argument.type());
+    }
+    if (argument.type().kind() == Kind.TIME
+        && (function == Function.SUM || function == Function.AVG)) {
+      argument = Typing.toKind(argument, Kind.INTERVAL);
+    }
+    Kind result = resultKind(function, argument.type().kind());
     if (result == null) {
       throw Typing.noFunction(name, arguments, false);
     }

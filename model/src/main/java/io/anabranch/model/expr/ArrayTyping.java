@@ -47,9 +47,11 @@ public final class ArrayTyping {
           "array_remove",
           "array_replace");
 
-  private static final Set<String> COMPARING = Set.of("@>", "<@", "&&", "array_position", "array_positions", "array_remove", "array_replace");
+  private static final Set<String> COMPARING =
+      Set.of(
+          "@>", "<@", "&&", "array_position", "array_positions", "array_remove", "array_replace");
 
-private ArrayTyping() {}
+  private ArrayTyping() {}
 
   /** Builds an array of values that have this type. Constants make a constant. */
   public static Expr construct(Type element, List<Expr> values) {
@@ -141,8 +143,10 @@ private ArrayTyping() {}
         commonElement(samples)
             .orElseThrow(() -> Typing.noFunction(signature.name(), arguments, false))
             .unlimited();
-    if (COMPARING.contains(signature.name())) { Typing.requireComparable(element); }
-Function<Kind, Type> typeOf =
+    if (COMPARING.contains(signature.name())) {
+      Typing.requireComparable(element);
+    }
+    Function<Kind, Type> typeOf =
         kind ->
             kind == Kind.ARRAY ? element.array() : kind == Library.ANY ? element : Type.of(kind);
     List<Expr> coerced =

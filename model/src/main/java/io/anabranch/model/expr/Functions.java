@@ -27,7 +27,10 @@ final class Functions {
     PatternFunctions.defineIn(library);
     ByteFunctions.defineIn(library);
     TimeFunctions.defineIn(library);
-    TimeOfDayFunctions.defineIn(library); JsonFunctions.defineIn(library); WrittenJsonFunctions.defineIn(library); InetFunctions.defineIn(library);
+    TimeOfDayFunctions.defineIn(library);
+    JsonFunctions.defineIn(library);
+    WrittenJsonFunctions.defineIn(library);
+    InetFunctions.defineIn(library);
     ArrayFunctions.defineIn(library);
     RevertFunctions.defineIn(library);
     CatalogCasts.defineIn(library);

@@ -296,7 +296,8 @@ final class JsonFunctions {
     }
     Supplier<String> printed = () -> TextFormat.format(type, value, a.zone());
     return switch (value) {
-      case Json json -> json; case String written when type.isJson() -> Json.parse(written);
+      case Json json -> json;
+      case String written when type.isJson() -> Json.parse(written);
       case Boolean truth -> new Json.Bool(truth);
       case ArrayValue array ->
           new Array(

@@ -56,10 +56,12 @@ final class JsonPaths {
   }
 
   static Indexes indexes(Arguments a) {
-    return a.hasRevision(Revisions.SECOND)
-        ? JsonPaths::index : Ints::tryParse; }
+    return a.hasRevision(Revisions.SECOND) ? JsonPaths::index : Ints::tryParse;
+  }
 
- static @Nullable Integer index(String step) { return Ints.tryParse(PADDING.matcher(step).replaceFirst("")); }
+  static @Nullable Integer index(String step) {
+    return Ints.tryParse(PADDING.matcher(step).replaceFirst(""));
+  }
 
   static List<@Nullable String> of(Arguments a) {
     if (a.hasRevision(Revisions.THIRD)) {

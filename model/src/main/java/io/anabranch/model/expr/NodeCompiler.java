@@ -187,7 +187,8 @@ final class NodeCompiler {
     Node[] arguments = compileAll(call.arguments());
     if ((call.function().equals("->") || call.function().equals("->>"))
         && call.arguments().getFirst() instanceof ColumnRef column
-        && column.type().equals(Type.JSONB) && call.arguments().getLast() instanceof Constant constant
+        && column.type().equals(Type.JSONB)
+        && call.arguments().getLast() instanceof Constant constant
         && Exprs.value(constant) instanceof String key) {
       int field = RowCodec.fieldOf(layout, column.column());
       arguments[0] = frame -> frame.view().getOnly(field, key);

@@ -125,10 +125,14 @@ final class TimeFields {
                 ofCalendar(name, DateTimes.localDate(DateTimes.dateOf(local)), type)));
   }
 
-  static BigDecimal ofTime(String field, long time) { String name = canonical(field);
-return name.equals("epoch") ? BigDecimal.valueOf(time, 6) : ofClock(name, time).orElseThrow(() -> badUnit(name, Type.TIME)); }
+  static BigDecimal ofTime(String field, long time) {
+    String name = canonical(field);
+    return name.equals("epoch")
+        ? BigDecimal.valueOf(time, 6)
+        : ofClock(name, time).orElseThrow(() -> badUnit(name, Type.TIME));
+  }
 
-static BigDecimal ofInterval(String field, Interval interval) {
+  static BigDecimal ofInterval(String field, Interval interval) {
     String name = canonical(field);
     int months = interval.months();
     if (name.equals("epoch")) {

@@ -36,11 +36,19 @@ final class TimeOfDayFunctions {
     library
         .define("-", TIME, TIME, INTERVAL)
         .as(a -> plus(a.integer(0), -(a.interval(1).micros() % MICROS_PER_DAY)));
-    library.define("-", INTERVAL, TIME, TIME).as(a -> new Interval(0, 0, a.integer(0) - a.integer(1)));
-    library.define("+", TIMESTAMP, DATE, TIME).as(a -> DateTimes.timestamp(a.integer(0), a.integer(1)));
-    library.define("+", TIMESTAMP, TIME, DATE).as(a -> DateTimes.timestamp(a.integer(1), a.integer(0)));
+    library
+        .define("-", INTERVAL, TIME, TIME)
+        .as(a -> new Interval(0, 0, a.integer(0) - a.integer(1)));
+    library
+        .define("+", TIMESTAMP, DATE, TIME)
+        .as(a -> DateTimes.timestamp(a.integer(0), a.integer(1)));
+    library
+        .define("+", TIMESTAMP, TIME, DATE)
+        .as(a -> DateTimes.timestamp(a.integer(1), a.integer(0)));
     library.define("make_time", TIME, INTEGER, INTEGER, DOUBLE).as(TimeOfDayFunctions::make);
-    library.define("extract", NUMERIC, TEXT, TIME).as(a -> TimeFields.ofTime(a.text(0), a.integer(1)));
+    library
+        .define("extract", NUMERIC, TEXT, TIME)
+        .as(a -> TimeFields.ofTime(a.text(0), a.integer(1)));
     library
         .define("date_part", DOUBLE, TEXT, TIME)
         .as(a -> TimeFields.ofTime(a.text(0), a.integer(1)).doubleValue());

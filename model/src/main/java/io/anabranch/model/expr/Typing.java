@@ -1,6 +1,5 @@
 package io.anabranch.model.expr;
 
-
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr.Call;
@@ -161,16 +160,27 @@ public final class Typing {
   }
 
   /** Returns the type of values that are to be sorted or told apart, if they can be. */
+  public static Type requireComparable(Type type) {
+    if (!type.isComparable()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION,
+          "could not identify an equality operator for type " + type,
+          null,
+          "Cast it to jsonb.");
+    }
+    return type;
+  }
 
-public static Type requireComparable(Type type) { if (!type.isComparable()) { throw new SqlException(SqlState.UNDEFINED_FUNCTION, "could not identify an equality operator for type " + type, null, "Cast it to jsonb."); } return type; }
-
-/** Returns whether any is an enum or an array, whose kind does not tell its type. */
+  /** Returns whether any is an enum or an array, whose kind does not tell its type. */
   private static boolean hasDerived(List<Expr> values) {
     return values.stream().anyMatch(value -> value.type().isEnum() || value.type().isArray());
   }
 
   private static Type comparedDerived(String symbol, List<Expr> operands) {
-    return requireComparable(oneDerived(operands, (first, other) -> noOperator(symbol, List.of(first, other), false))).unlimited();
+    return requireComparable(
+            oneDerived(
+                operands, (first, other) -> noOperator(symbol, List.of(first, other), false)))
+        .unlimited();
   }
 
   /**
@@ -195,7 +205,8 @@ public static Type requireComparable(Type type) { if (!type.isComparable()) { th
   private static Optional<Kind> comparedAs(Kind left, Kind right) {
     Set<Kind> kinds = EnumSet.of(left, right);
     kinds.remove(Kind.UNKNOWN);
-    if (kinds.size() == 1) { return kinds.stream().filter(kind -> kind != Kind.JSON).findFirst();
+    if (kinds.size() == 1) {
+      return kinds.stream().filter(kind -> kind != Kind.JSON).findFirst();
     }
     if (kinds.stream().allMatch(kind -> Category.of(kind) == Category.STRING)) {
       return Optional.of(

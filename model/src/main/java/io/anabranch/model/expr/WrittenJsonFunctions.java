@@ -15,6 +15,7 @@ import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.WrittenJson;
 import java.util.List;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -63,8 +64,8 @@ final class WrittenJsonFunctions {
       Library.Definition asJson,
       Library.Definition asText,
       Function<Arguments, @Nullable WrittenJson> getter) {
-    asJson.as(a -> getter.apply(a) instanceof WrittenJson found ? found.text() : null);
-    asText.as(a -> getter.apply(a) instanceof WrittenJson found ? found.asText() : null);
+    asJson.as(a -> Optional.ofNullable(getter.apply(a)).map(WrittenJson::text).orElse(null));
+    asText.as(a -> Optional.ofNullable(getter.apply(a)).map(WrittenJson::asText).orElse(null));
   }
 
   private static WrittenJson first(Arguments a) {
@@ -122,7 +123,8 @@ final class WrittenJsonFunctions {
       case null -> "null";
       case String written when type.kind() == JSON -> written;
       case ArrayValue array ->
-          join("[", array.elements().stream().map(each -> toJson(a, type.scalar(), each)), ",", "]");
+          join(
+              "[", array.elements().stream().map(each -> toJson(a, type.scalar(), each)), ",", "]");
       default -> {
         Json json = JsonFunctions.toJson(a, type, value);
         // Unlike in jsonb, 1e+20 keeps its exponent.
@@ -139,7 +141,8 @@ final class WrittenJsonFunctions {
     }
     return join(
         "{",
-        IntStream.range(0, a.count() / 2).mapToObj(i -> key(a, 2 * i) + " : " + toJson(a, 2 * i + 1)),
+        IntStream.range(0, a.count() / 2)
+            .mapToObj(i -> key(a, 2 * i) + " : " + toJson(a, 2 * i + 1)),
         ", ",
         "}");
   }

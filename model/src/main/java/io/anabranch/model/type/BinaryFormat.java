@@ -42,9 +42,15 @@ public final class BinaryFormat {
           case DOUBLE -> in.getDouble();
           case TEXT, VARCHAR, CHAR, UNKNOWN -> Texts.fromUtf8(bytes, 0, bytes.length);
           case JSON -> JsonText.validated(Texts.fromUtf8(bytes, 0, bytes.length));
-case INET -> Inet.ofBinary(bytes);
-case TIME -> { long time = in.getLong(); if (time < 0 || time > DateTimes.MICROS_PER_DAY) { throw DateTimes.fieldOutOfRange(); } yield time; }
-case BYTEA -> Bytes.wrap(bytes);
+          case INET -> Inet.ofBinary(bytes);
+          case TIME -> {
+            long time = in.getLong();
+            if (time < 0 || time > DateTimes.MICROS_PER_DAY) {
+              throw DateTimes.fieldOutOfRange();
+            }
+            yield time;
+          }
+          case BYTEA -> Bytes.wrap(bytes);
           case ENUM -> type.asEnum().parse(Texts.fromUtf8(bytes, 0, bytes.length));
           case UUID -> new UUID(in.getLong(), in.getLong());
           case DATE -> parseDate(in.getInt());
@@ -68,7 +74,8 @@ case BYTEA -> Bytes.wrap(bytes);
   /** Prints a value. An integer that is too wide for the type is refused, never cut. */
   public static byte[] format(Type type, Object value) {
     return switch (type.kind()) {
-      case BOOLEAN, TEXT, VARCHAR, CHAR, UNKNOWN, JSON -> Values.encode(type, value).array(); case INET -> ((Inet) value).binary();
+      case BOOLEAN, TEXT, VARCHAR, CHAR, UNKNOWN, JSON -> Values.encode(type, value).array();
+      case INET -> ((Inet) value).binary();
       case SMALLINT -> Shorts.toByteArray((short) Values.fitInteger(type, (Long) value));
       case INTEGER -> Ints.toByteArray((int) Values.fitInteger(type, (Long) value));
       case BIGINT, TIME, TIMESTAMP, TIMESTAMPTZ ->

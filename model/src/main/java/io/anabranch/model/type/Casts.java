@@ -1,7 +1,7 @@
 package io.anabranch.model.type;
 
-import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSetMultimap;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.type.Type.Kind;
@@ -50,8 +50,13 @@ public final class Casts {
 
   private static final long MAX_OID = 0xFFFF_FFFFL;
 
-/** For a kind, those of other categories that can be assigned to it. */
-private static final ImmutableSetMultimap<Kind, Kind> ASSIGNED = ImmutableSetMultimap.<Kind, Kind>builder().putAll(Kind.TIME, Kind.TIMESTAMP, Kind.TIMESTAMPTZ, Kind.INTERVAL).put(Kind.JSON, Kind.JSONB).put(Kind.JSONB, Kind.JSON).build();
+  /** For a kind, those of other categories that can be assigned to it. */
+  private static final ImmutableSetMultimap<Kind, Kind> ASSIGNED =
+      ImmutableSetMultimap.<Kind, Kind>builder()
+          .putAll(Kind.TIME, Kind.TIMESTAMP, Kind.TIMESTAMPTZ, Kind.INTERVAL)
+          .put(Kind.JSON, Kind.JSONB)
+          .put(Kind.JSONB, Kind.JSON)
+          .build();
 
   private Casts() {}
 
@@ -66,8 +71,12 @@ private static final ImmutableSetMultimap<Kind, Kind> ASSIGNED = ImmutableSetMul
           || source == Category.STRING
           || source.kinds.indexOf(from) < source.kinds.indexOf(to);
     }
-    if (from == Kind.TIME && to == Kind.INTERVAL) { return true; }
-if (target == Category.STRING || ASSIGNED.containsEntry(to, from)) { return context != Context.IMPLICIT; }
+    if (from == Kind.TIME && to == Kind.INTERVAL) {
+      return true;
+    }
+    if (target == Category.STRING || ASSIGNED.containsEntry(to, from)) {
+      return context != Context.IMPLICIT;
+    }
     return context == Context.EXPLICIT
         && (source == Category.STRING
             || EnumSet.of(from, to).equals(EnumSet.of(Kind.BOOLEAN, Kind.INTEGER))
@@ -89,8 +98,10 @@ if (target == Category.STRING || ASSIGNED.containsEntry(to, from)) { return cont
     Kind from = source.scalar().kind();
     Kind to = target.scalar().kind();
     boolean zoned = from == Kind.TIMESTAMPTZ || to == Kind.TIMESTAMPTZ;
-    if (to == Kind.TIME) { return zoned || Category.of(from) == Category.STRING; }
- boolean throughText =
+    if (to == Kind.TIME) {
+      return zoned || Category.of(from) == Category.STRING;
+    }
+    boolean throughText =
         Category.of(from) != Category.of(to) && (isTemporal(from) || isTemporal(to));
     return from != to && (zoned || throughText);
   }
@@ -174,7 +185,8 @@ if (target == Category.STRING || ASSIGNED.containsEntry(to, from)) { return cont
   private static Object changeKind(Type from, Type to, Object value, Zone zone) {
     if (to.isText()) {
       return switch (from.kind()) {
-        case BOOLEAN -> value.toString(); case INET -> ((Inet) value).withBits();
+        case BOOLEAN -> value.toString();
+        case INET -> ((Inet) value).withBits();
         case CHAR -> Texts.unpad((String) value);
         default -> TextFormat.format(from, value, zone);
       };
@@ -187,8 +199,9 @@ if (target == Category.STRING || ASSIGNED.containsEntry(to, from)) { return cont
       case REAL, DOUBLE -> fromFloating(from, ((Number) value).doubleValue(), to);
       case DATE, TIMESTAMP, TIMESTAMPTZ -> fromTime(from, (Long) value, to, zone);
       case TIME -> new Interval(0, 0, (Long) value);
-case INTERVAL -> Math.floorMod(((Interval) value).micros(), DateTimes.MICROS_PER_DAY);
-case JSONB -> to.kind() == Kind.JSON ? value.toString() : fromJson((Json) value, to, zone); case BYTEA, UUID, INET, ENUM, ARRAY ->
+      case INTERVAL -> Math.floorMod(((Interval) value).micros(), DateTimes.MICROS_PER_DAY);
+      case JSONB -> to.kind() == Kind.JSON ? value.toString() : fromJson((Json) value, to, zone);
+      case BYTEA, UUID, INET, ENUM, ARRAY ->
           throw new IllegalArgumentException("no cast from " + from + " to " + to);
     };
   }
@@ -255,7 +268,13 @@ case JSONB -> to.kind() == Kind.JSON ? value.toString() : fromJson((Json) value,
           default -> value;
         };
     return switch (to.kind()) {
-      case DATE -> DateTimes.dateOf(local); case TIME -> { if (!DateTimes.isFinite(local)) { throw SqlException.unsupported("the time of day of an infinite timestamp"); } yield Math.floorMod(local, DateTimes.MICROS_PER_DAY); }
+      case DATE -> DateTimes.dateOf(local);
+      case TIME -> {
+        if (!DateTimes.isFinite(local)) {
+          throw SqlException.unsupported("the time of day of an infinite timestamp");
+        }
+        yield Math.floorMod(local, DateTimes.MICROS_PER_DAY);
+      }
       case TIMESTAMPTZ -> DateTimes.toInstant(local, zone);
       default -> local;
     };

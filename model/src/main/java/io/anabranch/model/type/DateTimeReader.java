@@ -28,7 +28,7 @@ final class DateTimeReader {
   private static final int DATE_ROOM = 129;
   private static final int TIMESTAMP_ROOM = 153;
   private static final int MAX_OFFSET_HOURS = 15;
-private static final int ANY_JULIAN_DAY = 2_451_545;
+  private static final int ANY_JULIAN_DAY = 2_451_545;
   private static final Pattern CLOCK = Pattern.compile("(\\d+):(\\d*)(?::(\\d*))?(\\.\\d*)?");
   private static final Pattern OFFSET = Pattern.compile("[+-](\\d*)(?::(-?\\d+|)(?::(-?\\d+|))?)?");
   private static final Pattern DATE_PIECE = Pattern.compile("[^a-z\\d]*+(\\d++|[a-z]++).?");
@@ -48,21 +48,32 @@ private static final int ANY_JULIAN_DAY = 2_451_545;
     this.text = text;
   }
 
-  private List<DateTimeField> fields() { return DateTimeField.split( text, word -> DateTimeWord.of(word) != null, kind == Kind.DATE ? DATE_ROOM : TIMESTAMP_ROOM) .orElseThrow(this::invalid); }
+  private List<DateTimeField> fields() {
+    return DateTimeField.split(
+            text,
+            word -> DateTimeWord.of(word) != null,
+            kind == Kind.DATE ? DATE_ROOM : TIMESTAMP_ROOM)
+        .orElseThrow(this::invalid);
+  }
 
-/** Reads a time of day. A date before it and a zone after it are checked, and left aside. */
-long readTime() {
- List<DateTimeField> fields = fields();
- if (fields.size() < 2 || fields.getFirst().shape() != Shape.JOINED) {
-   parts.setJulianDay(ANY_JULIAN_DAY);
- }
- read(fields, Zone.UTC);
- require(parts.hasTime());
- if (parts.get(Part.MINUTE) > 59 || parts.get(Part.SECOND) > 60 || parts.time() > MICROS_PER_DAY) { throw DateTimes.fieldOutOfRange(); }
- return parts.time();
-}
+  /** Reads a time of day. A date before it and a zone after it are checked, and left aside. */
+  long readTime() {
+    List<DateTimeField> fields = fields();
+    if (fields.size() < 2 || fields.getFirst().shape() != Shape.JOINED) {
+      parts.setJulianDay(ANY_JULIAN_DAY);
+    }
+    read(fields, Zone.UTC);
+    require(parts.hasTime());
+    if (parts.get(Part.MINUTE) > 59
+        || parts.get(Part.SECOND) > 60
+        || parts.time() > MICROS_PER_DAY) {
+      throw DateTimes.fieldOutOfRange();
+    }
+    return parts.time();
+  }
 
-long read(Zone sessionZone) { List<DateTimeField> fields = fields();
+  long read(Zone sessionZone) {
+    List<DateTimeField> fields = fields();
     return switch (fields.size() == 1 ? fields.getFirst().text() : "") {
       case "infinity" -> DateTimes.INFINITY;
       case "-infinity" -> DateTimes.NEGATIVE_INFINITY;

@@ -16,8 +16,10 @@ final class DateTimeText {
 
   static long parse(Kind kind, String text, Zone zone) {
     try {
-      if (kind == Kind.TIME) { return new DateTimeReader(kind, text).readTime(); }
- if (kind == Kind.TIMESTAMP && isPlain(text)) {
+      if (kind == Kind.TIME) {
+        return new DateTimeReader(kind, text).readTime();
+      }
+      if (kind == Kind.TIMESTAMP && isPlain(text)) {
         return readPlain(text);
       }
       return zone instanceof OriginalTimes
@@ -83,8 +85,10 @@ final class DateTimeText {
   }
 
   static String format(Kind kind, long value, Zone zone) {
-    if (kind == Kind.TIME) { return appendClock(new StringBuilder(), value).toString(); }
- if (!DateTimes.isFinite(value)) {
+    if (kind == Kind.TIME) {
+      return appendClock(new StringBuilder(), value).toString();
+    }
+    if (!DateTimes.isFinite(value)) {
       return value > 0 ? "infinity" : "-infinity";
     }
     int offset = kind == Kind.TIMESTAMPTZ ? DateTimes.offsetSeconds(value, zone) : 0;

@@ -21,7 +21,8 @@ import java.util.regex.Pattern;
 public record Inet(Bytes address, int bits) {
   private static final int V4_BYTES = 4;
   private static final int V6_BYTES = 16;
-  private static final Pattern V4 = Pattern.compile("(\\d{1,9}(?:\\.\\d{1,9}){0,3})(?:/(\\d{1,9}))?");
+  private static final Pattern V4 =
+      Pattern.compile("(\\d{1,9}(?:\\.\\d{1,9}){0,3})(?:/(\\d{1,9}))?");
   private static final Pattern V6 =
       Pattern.compile("(?!.*\\p{XDigit}{5})([\\p{XDigit}:.]{2,45})(?:/(0|[1-9]\\d{0,2}))?");
 

@@ -75,9 +75,11 @@ public sealed interface Json {
   }
 
   /** Refuses a text that is too long for a json or a jsonb. */
- static void checkLength(long characters) { JsonText.checkLength(characters); }
+  static void checkLength(long characters) {
+    JsonText.checkLength(characters);
+  }
 
- /** Makes an array without holding many elements as objects at once. */
+  /** Makes an array without holding many elements as objects at once. */
   static Json arrayOf(Iterable<Json> elements) {
     return JsonText.array(elements);
   }

@@ -63,19 +63,25 @@ final class JsonText {
   }
 
   /** Checks the text of a json, which may hold numbers and escapes that jsonb cannot. */
-static String validated(String text) {
- checkLength(text.length());
- try (JsonParser parser = FACTORY.createParser(text)) {
-   do {
-     if (parser.nextToken() == null) { throw invalid(); }
-     checkDepth(parser.getParsingContext().getNestingDepth() - 1);
-   } while (!parser.getParsingContext().inRoot());
-   if (parser.nextToken() != null) { throw invalid(); }
-   return text;
- } catch (IOException e) { throw invalid(); }
-}
+  static String validated(String text) {
+    checkLength(text.length());
+    try (JsonParser parser = FACTORY.createParser(text)) {
+      do {
+        if (parser.nextToken() == null) {
+          throw invalid();
+        }
+        checkDepth(parser.getParsingContext().getNestingDepth() - 1);
+      } while (!parser.getParsingContext().inRoot());
+      if (parser.nextToken() != null) {
+        throw invalid();
+      }
+      return text;
+    } catch (IOException e) {
+      throw invalid();
+    }
+  }
 
-static Json parseWhole(String text) {
+  static Json parseWhole(String text) {
     return parse(text, true);
   }
 

@@ -43,7 +43,9 @@ public final class TextFormat {
               text.startsWith("\\x") ? parseHex(text.substring(2)) : parseEscapedBytes(text);
           case UUID -> parseUuid(text);
           case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.parse(type.kind(), text, zone);
-          case JSON -> JsonText.validated(text); case JSONB -> Json.parse(text); case INET -> Inet.parse(text);
+          case JSON -> JsonText.validated(text);
+          case JSONB -> Json.parse(text);
+          case INET -> Inet.parse(text);
           case ENUM -> type.asEnum().parse(text);
           case ARRAY -> ArrayText.parse(type, text, zone);
           case INTERVAL -> IntervalText.parse(text, !(zone instanceof OriginalTimes));
@@ -60,7 +62,8 @@ public final class TextFormat {
       case REAL, DOUBLE ->
           FloatText.format((Number) value, decimalDigits(type), !(zone instanceof OriginalTimes));
       case BYTEA -> "\\x" + HexFormat.of().formatHex(((Bytes) value).array());
-      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DateTimeText.format(type.kind(), (Long) value, zone);
+      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+          DateTimeText.format(type.kind(), (Long) value, zone);
       case INTERVAL -> IntervalText.format((Interval) value);
       case ARRAY -> ArrayText.format(type, (ArrayValue) value, zone);
     };

@@ -40,13 +40,13 @@ public record Type(
   public static final Type TIMESTAMP = of(Kind.TIMESTAMP);
   public static final Type TIMESTAMPTZ = of(Kind.TIMESTAMPTZ);
   public static final Type TIME = of(Kind.TIME);
- public static final Type JSON = of(Kind.JSON);
- public static final Type JSONB = of(Kind.JSONB);
- public static final Type INET = of(Kind.INET);
+  public static final Type JSON = of(Kind.JSON);
+  public static final Type JSONB = of(Kind.JSONB);
+  public static final Type INET = of(Kind.INET);
   public static final Type INTERVAL = of(Kind.INTERVAL);
   public static final Type UNKNOWN = of(Kind.UNKNOWN);
   public static final Type NAME = TEXT.as(Alias.NAME);
-  
+
   public static final Type VOID = TEXT.as(Alias.VOID);
   public static final Type OID = BIGINT.as(Alias.OID);
   public static final Type INT2VECTOR = SMALLINT.array().as(Alias.INT2VECTOR);
@@ -91,9 +91,12 @@ public record Type(
     JSONB("jsonb", "jsonb", 3802, 3807, -1),
     @WireTag(0x78cf57)
     INTERVAL("interval", "interval", 1186, 1187, 16),
-@WireTag(0x6b1e93) TIME("time without time zone", "time", 1083, 1183, 8),
-@WireTag(0x92b7a1) JSON("json", "json", 114, 199, -1),
-@WireTag(0xc40d7f) INET("inet", "inet", 869, 1041, -1),
+    @WireTag(0x6b1e93)
+    TIME("time without time zone", "time", 1083, 1183, 8),
+    @WireTag(0x92b7a1)
+    JSON("json", "json", 114, 199, -1),
+    @WireTag(0xc40d7f)
+    INET("inet", "inet", 869, 1041, -1),
     /** Any enum. Its name and number are in the type's definition. */
     @WireTag(0x3e91a7)
     ENUM("anyenum", "anyenum", 3500, 1009, 4),
@@ -132,7 +135,7 @@ public record Type(
   public enum Alias {
     @WireTag(0x1c44e0)
     NAME(19, 1003, 64),
-    
+
     @WireTag(0x6d03f2)
     VOID(2278, 1009, 4),
     @WireTag(0xe458b3)
@@ -284,7 +287,8 @@ public record Type(
     if (length < 0) {
       return kind == Kind.CHAR ? kind.catalogName : kind.sqlName;
     }
-    if (hasClock()) { return kind.sqlName.replaceFirst(" ", "(" + length + ") ");
+    if (hasClock()) {
+      return kind.sqlName.replaceFirst(" ", "(" + length + ") ");
     }
     return kind.sqlName + "(" + length + (kind == Kind.NUMERIC ? "," + scale : "") + ")";
   }
@@ -319,14 +323,20 @@ public record Type(
   }
 
   /** Returns whether values have a time of day, whose precision is the type's length. */
-public boolean hasClock() { return isTimestamp() || kind == Kind.TIME; }
+  public boolean hasClock() {
+    return isTimestamp() || kind == Kind.TIME;
+  }
 
-public boolean isJson() { return kind == Kind.JSON || kind == Kind.JSONB; }
+  public boolean isJson() {
+    return kind == Kind.JSON || kind == Kind.JSONB;
+  }
 
-/** Returns whether SQL can compare values, and so sort, group and index them. */
-public boolean isComparable() { return scalar().kind != Kind.JSON; }
+  /** Returns whether SQL can compare values, and so sort, group and index them. */
+  public boolean isComparable() {
+    return scalar().kind != Kind.JSON;
+  }
 
-/** Returns whether values are held as a {@code long}. */
+  /** Returns whether values are held as a {@code long}. */
   public boolean isLong() {
     return isInteger() || hasClock() || kind == Kind.DATE;
   }

@@ -37,10 +37,8 @@ final class TypeNames {
           "cidr",
           "circle",
           "daterange",
-          
           "int4range",
           "int8range",
-          
           "jsonpath",
           "line",
           "lseg",
@@ -55,9 +53,7 @@ final class TypeNames {
           "point",
           "polygon",
           "regclass",
-          
           "time with time zone",
-          
           "timetz",
           "tsquery",
           "tsrange",

@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  * The stored form, the order and the limits of values.
  *
  * <p>A boolean is a {@link Boolean}. Every integer is a {@link Long}, as is a date (days since
- * 2000-01-01), a timestamp (microseconds since then) and a time (microseconds since midnight). A json is its text. A numeric is a {@link BigDecimal} whose
- * scale is not negative. The others are {@link Float}, {@link Double}, {@link String}, {@link
- * Bytes}, {@link UUID}, {@link Json}, {@link Interval}, {@link Inet}, {@link ArrayValue} and {@link
- * EnumType.Label}. NULL is null.
+ * 2000-01-01), a timestamp (microseconds since then) and a time (microseconds since midnight). A
+ * json is its text. A numeric is a {@link BigDecimal} whose scale is not negative. The others are
+ * {@link Float}, {@link Double}, {@link String}, {@link Bytes}, {@link UUID}, {@link Json}, {@link
+ * Interval}, {@link Inet}, {@link ArrayValue} and {@link EnumType.Label}. NULL is null.
  */
 public final class Values {
   private Values() {}
@@ -47,7 +47,8 @@ public final class Values {
                 .put(digits)
                 .array();
           }
-          case TEXT, VARCHAR, CHAR, UNKNOWN, JSON, JSONB -> value.toString().getBytes(UTF_8); case INET -> ((Inet) value).stored();
+          case TEXT, VARCHAR, CHAR, UNKNOWN, JSON, JSONB -> value.toString().getBytes(UTF_8);
+          case INET -> ((Inet) value).stored();
           case REAL, DOUBLE, BYTEA, UUID, INTERVAL -> BinaryFormat.format(type, value);
           case ENUM -> ((EnumType.Label) value).position().array();
           case ARRAY -> ArrayFormats.encode(type.scalar(), (ArrayValue) value);
@@ -86,12 +87,14 @@ public final class Values {
     LargeWork.expect(length);
     return switch (type.kind()) {
       case BOOLEAN -> bytes[from] != 0;
-      case SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> readLong(bytes, from, length);
+      case SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+          readLong(bytes, from, length);
       case NUMERIC ->
           new BigDecimal(
               new BigInteger(bytes, from + Short.BYTES, length - Short.BYTES),
               (int) readLong(bytes, from, Short.BYTES));
-      case TEXT, VARCHAR, CHAR, UNKNOWN, JSON -> new String(bytes, from, length, UTF_8); case INET -> Inet.ofStored(bytes, from, length);
+      case TEXT, VARCHAR, CHAR, UNKNOWN, JSON -> new String(bytes, from, length, UTF_8);
+      case INET -> Inet.ofStored(bytes, from, length);
       case JSONB -> Json.parse(new String(bytes, from, length, UTF_8));
       case ENUM -> type.asEnum().decode(bytes, from, length);
       case ARRAY -> ArrayFormats.decode(type.scalar(), bytes, from, length);

@@ -104,6 +104,10 @@ public final class ReadPoint implements AutoCloseable {
     return this;
   }
 
+  long stamp() {
+    return stamp;
+  }
+
   boolean wasRead() {
     return !read.isEmpty();
   }

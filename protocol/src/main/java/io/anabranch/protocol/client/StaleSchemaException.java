@@ -6,7 +6,7 @@ import io.anabranch.model.schema.Schema;
 public final class StaleSchemaException extends RuntimeException {
   private final transient Schema schema;
 
-  StaleSchemaException(Schema schema) {
+  public StaleSchemaException(Schema schema) {
     super("the schema is now at version " + schema.version(), null, false, false);
     this.schema = schema;
   }

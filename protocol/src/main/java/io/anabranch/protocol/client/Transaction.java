@@ -11,7 +11,6 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.sql.Arguments;
-import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.CommitRequests.Commit;
 import io.anabranch.protocol.sql.CommitRequests.Turn;
 import io.anabranch.protocol.sql.Deferral;
@@ -27,11 +26,9 @@ import io.anabranch.protocol.sql.StatementRequests.AwaitTranslation;
 import io.anabranch.protocol.sql.StatementRequests.Execute;
 import io.anabranch.protocol.sql.StatementRequests.GiveWay;
 import io.anabranch.protocol.sql.StatementRequests.Origin;
-import io.anabranch.protocol.sql.StatementRequests.ReadSeen;
 import io.anabranch.protocol.sql.StatementRequests.Rewind;
 import io.anabranch.protocol.sql.StatementRequests.Ride;
 import io.anabranch.protocol.sql.StatementRequests.Rollback;
-import io.anabranch.protocol.sql.StatementRequests.Seen;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.StatementRequests.Translated;
@@ -39,7 +36,6 @@ import io.anabranch.protocol.sql.TransactionId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,14 +47,12 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A transaction at READ COMMITTED over any shards. A statement that fails is undone, and leaves the
- * transaction usable. It is for one thread.
+ * A transaction over any shards. A statement that fails is undone, and leaves the transaction
+ * usable. It is for one thread.
  */
 public final class Transaction {
   /** Undoing only frees locks early, so the caller waits no longer. The router goes on trying. */
   static final Duration UNDO_WAIT = Duration.ofSeconds(1);
-
-  private static final int TRIES_AT_ONE_INSTANT = 3;
 
   /** What a statement's shards may return together before room must be made for it. */
   private static final int SMALL_RESULT_BYTES = 1 << 20;
@@ -78,31 +72,15 @@ public final class Transaction {
     AT_ONCE_WITHOUT_WAITS
   }
 
-  /** The transaction's part on one shard. */
-  private static final class Part {
-    long token;
-    int lastSent;
-    int keepThrough;
-    long lockWaitNanos;
-    boolean large;
-    boolean ahead;
-
-    /** The first step that wrote or locked something, or none. */
-    int firstEffect = Integer.MAX_VALUE;
-
-    boolean hasEffects() {
-      return firstEffect <= keepThrough;
-    }
-  }
-
   private final ShardSession session;
   private final ClusterClient cluster;
   private final TransactionId id;
-  private final SortedMap<Integer, Part> parts = new TreeMap<>();
+  private final Parts parts;
   private final Map<Integer, Ride> riding = new HashMap<>(0);
   private long firstVersion = Long.MAX_VALUE;
   private final WriteNotes notes;
   private final PendingKeys keys = new PendingKeys();
+  private @Nullable Long snapshot;
   private boolean inParts;
   private Deferral deferral = Deferral.AS_DECLARED;
 
@@ -120,6 +98,7 @@ public final class Transaction {
     this.session = session;
     this.cluster = session.cluster();
     this.id = id;
+    this.parts = new Parts(cluster, id);
     this.notes = new WriteNotes(cluster, session.database(), id);
   }
 
@@ -146,6 +125,11 @@ public final class Transaction {
     return start(plan, shards, null, plan.operation().table());
   }
 
+  /** Makes it fail with 40001 where it would take a row that was written after the point. */
+  public void readsAt(ReadPoint point) {
+    snapshot = point.stamp();
+  }
+
   /** Notes that later statements may hold values that were made or read in this schema. */
   public void dependsOn(long schemaVersion) {
     firstVersion = Math.min(firstVersion, schemaVersion);
@@ -161,7 +145,7 @@ public final class Transaction {
     }
     session.cancellation().check();
     if (point != null && plan.operation().findsAndLocks()) {
-      return () -> atPoint(plan, shards, point);
+      return () -> new RowSearch(this, session, cluster).atPoint(plan, shards, point);
     }
     if (!session.earlierWriters().isEmpty()) {
       if (plan.operation() instanceof Operation.Update && shards.size() == 1) {
@@ -177,10 +161,11 @@ public final class Transaction {
     }
     if (!plan.operation().locks()) {
       int number = ++steps;
-      return () -> used(plan, session.query(plan, shards, point, shard -> step(shard, number)));
+      return () ->
+          used(plan, session.query(plan, shards, point, shard -> parts.step(shard, number)));
     }
     if (shards.size() > 1 && plan.operation().findsAndLocks()) {
-      return () -> findAndLock(plan, shards);
+      return () -> new RowSearch(this, session, cluster).findAndLock(plan, shards);
     }
     return plan.operation() instanceof Operation.Insert insert && insert.onConflict() == null
         ? insert(plan, shards, loads)
@@ -209,7 +194,7 @@ public final class Transaction {
     };
   }
 
-  private Result lockInTurn(Plan plan, Map<Integer, Arguments> shards) {
+  Result lockInTurn(Plan plan, Map<Integer, Arguments> shards) {
     return lock(plan, shards, null, Sending.IN_TURN).await();
   }
 
@@ -242,7 +227,7 @@ public final class Transaction {
     if (plan.operation().table() != null && !(plan.operation() instanceof Operation.Select)) {
       written.merge(plan.operation().table(), Range.singleton(number), Range::span);
     }
-    var origin = new Origin(Math.min(firstVersion, plan.schemaVersion()), loads);
+    var origin = new Origin(Math.min(firstVersion, plan.schemaVersion()), loads, snapshot);
     var requests = new TreeMap<Integer, Execute>();
     shards.forEach((shard, arguments) -> {
       Statement statement =
@@ -250,7 +235,7 @@ public final class Transaction {
       requests.put(
           shard,
           new Execute(
-              step(shard, number),
+              parts.step(shard, number),
               sending == Sending.AT_ONCE_WITHOUT_WAITS ? statement.impatient() : statement,
               origin,
               deferral,
@@ -302,7 +287,7 @@ public final class Transaction {
     inParts = false;
     for (int shard : shards) {
       try {
-        if (join(shard).hasEffects()) {
+        if (parts.join(shard).hasEffects()) {
           execute(Plan.CHECK_KEYS, Map.of(shard, Plan.CHECK_KEYS.arguments(List.of(), environment)))
               .close();
         }
@@ -314,10 +299,10 @@ public final class Transaction {
 
   /** A commit may take its session's advisory locks, and must not be refused. */
   private Stake stake(Plan plan, int shard) {
-    if (parts.containsKey(shard) || plan.operation() instanceof Operation.Advisory) {
+    if (parts.byShard().containsKey(shard) || plan.operation() instanceof Operation.Advisory) {
       return Stake.HERE;
     }
-    return parts.isEmpty() ? Stake.NONE : Stake.ELSEWHERE;
+    return parts.byShard().isEmpty() ? Stake.NONE : Stake.ELSEWHERE;
   }
 
   /** Has a shard that the last statement ran on remember it, if it is committed. */
@@ -343,13 +328,15 @@ public final class Transaction {
     keys.rolledBack();
     int number = ++steps;
     var calls = new ArrayList<CompletableFuture<Done>>();
-    parts.forEach((shard, part) -> {
-      if (part.lastSent > mark) {
-        part.keepThrough = Math.min(part.keepThrough, mark);
-        part.firstEffect = part.hasEffects() ? part.firstEffect : Integer.MAX_VALUE;
-        calls.add(cluster.router().call(shard, new Rewind(step(shard, number))));
-      }
-    });
+    parts
+        .byShard()
+        .forEach((shard, part) -> {
+          if (part.lastSent > mark) {
+            part.keepThrough = Math.min(part.keepThrough, mark);
+            part.firstEffect = part.hasEffects() ? part.firstEffect : Integer.MAX_VALUE;
+            calls.add(cluster.router().call(shard, new Rewind(parts.step(shard, number))));
+          }
+        });
     cluster.awaitAtMost(UNDO_WAIT, calls);
   }
 
@@ -358,11 +345,13 @@ public final class Transaction {
     checkDeferredKeys();
     int number = ++steps;
     var participants = new TreeMap<Integer, Step>();
-    parts.forEach((shard, part) -> {
-      if (part.hasEffects()) {
-        participants.put(shard, step(shard, number));
-      }
-    });
+    parts
+        .byShard()
+        .forEach((shard, part) -> {
+          if (part.hasEffects()) {
+            participants.put(shard, parts.step(shard, number));
+          }
+        });
     boolean outcomeKnown = false;
     try {
       notes.send();
@@ -396,27 +385,29 @@ public final class Transaction {
    */
   public void ride(long switchId, Map<Integer, Map<TableId, List<Bytes>>> firstRows) {
     int number = ++steps;
-    firstRows.keySet().forEach(this::join);
+    firstRows.keySet().forEach(parts::join);
     var calls = new ArrayList<CompletableFuture<Done>>();
-    parts.forEach((shard, part) -> {
-      if (part.hasEffects() || firstRows.containsKey(shard)) {
-        var ride =
-            new Ride(
-                step(shard, number),
-                session.database().id(),
-                switchId,
-                firstRows.getOrDefault(shard, Map.of()),
-                cluster.seen(shard));
-        riding.put(shard, ride);
-        calls.add(cluster.router().call(shard, ride));
-      }
-    });
+    parts
+        .byShard()
+        .forEach((shard, part) -> {
+          if (part.hasEffects() || firstRows.containsKey(shard)) {
+            var ride =
+                new Ride(
+                    parts.step(shard, number),
+                    session.database().id(),
+                    switchId,
+                    firstRows.getOrDefault(shard, Map.of()),
+                    cluster.seen(shard));
+            riding.put(shard, ride);
+            calls.add(cluster.router().call(shard, ride));
+          }
+        });
     calls.forEach(cluster::await);
   }
 
   /** Returns what any thread can run to have it fail on each shard where it holds another up. */
   public Runnable givingWay() {
-    List<Integer> shards = List.copyOf(parts.keySet());
+    List<Integer> shards = List.copyOf(parts.byShard().keySet());
     return () -> shards.forEach(shard -> cluster.router().call(shard, new GiveWay(id), UNDO_WAIT));
   }
 
@@ -437,7 +428,7 @@ public final class Transaction {
         .forEach(receipt -> positions.put(receipt.getKey(), receipt.getValue()));
     session.committed(positions);
 
-    riding.keySet().forEach(this::leave);
+    riding.keySet().forEach(parts::leave);
     riding.clear();
     end(true);
   }
@@ -447,22 +438,14 @@ public final class Transaction {
     end(riding.isEmpty());
   }
 
-  /** Returns the shard on which others are most likely to wait for its rows. */
-  private int hottest(Set<Integer> shards) {
-    return Collections.max(
-        shards,
-        Comparator.<Integer, Boolean>comparing(shard -> join(shard).ahead)
-            .thenComparingLong(shard -> join(shard).lockWaitNanos));
-  }
-
   private void commit(SortedMap<Integer, Step> participants) {
     List<Integer> large =
-        participants.keySet().stream().filter(shard -> join(shard).large).toList();
+        participants.keySet().stream().filter(shard -> parts.join(shard).large).toList();
     awaitTranslation(large, participants);
     session.committed(
-        new Coordinator(cluster, id, participants).commit(hottest(participants.keySet())));
+        new Coordinator(cluster, id, participants).commit(parts.hottest(participants.keySet())));
 
-    participants.keySet().forEach(this::leave);
+    participants.keySet().forEach(parts::leave);
     large.forEach(shard -> cluster.awaitDrain(shard, id));
   }
 
@@ -492,68 +475,14 @@ public final class Transaction {
     session.ended(id);
     session.earlierWriters().remove(id);
     var calls = new ArrayList<CompletableFuture<Done>>();
-    for (int shard : List.copyOf(parts.keySet())) {
+    for (int shard : List.copyOf(parts.byShard().keySet())) {
       calls.add(cluster.router().call(shard, new Rollback(id)));
-      leave(shard);
+      parts.leave(shard);
     }
     cluster.awaitAtMost(UNDO_WAIT, calls);
     if (outcomeKnown) {
       cluster.slots().giveBack(id);
     }
-  }
-
-  /**
-   * Runs an update, a delete or a locking select on the rows that its shards had at one instant.
-   */
-  private Result findAndLock(Plan plan, Map<Integer, Arguments> shards) {
-    for (int tries = 0; tries < TRIES_AT_ONE_INSTANT; tries++) {
-      try {
-        return atOneInstant(plan, shards);
-      } catch (SqlException e) {
-        if (!StatementRequests.isRowLeft(e)) {
-          throw e;
-        }
-      }
-    }
-
-    // Rows leave their shards faster than an instant is chosen. Taking each shard as it is found
-    // catches them, but may meet part of a transaction, so it serves only to hold them still.
-    int before = mark();
-    try {
-      lockInTurn(plan.lockingOnly(), shardByShard(shards));
-      return atOneInstant(plan, shards);
-    } catch (RuntimeException e) {
-      rollbackTo(before);
-      throw e;
-    }
-  }
-
-  private Result atOneInstant(Plan plan, Map<Integer, Arguments> shards) {
-    try (ReadPoint point = session.readPoint(plan, shards)) {
-      return atPoint(plan, shards, point);
-    }
-  }
-
-  private Result atPoint(Plan plan, Map<Integer, Arguments> shards, ReadPoint point) {
-    Map<Integer, Arguments> begun = point.findingRows(shards);
-    if (shards.size() > 1) {
-      point.fenceEarly(session.database(), plan.schemaVersion(), shards.keySet());
-    }
-    return lockInTurn(plan, begun);
-  }
-
-  /** Notes where each later shard stands now, so that it can tell if a row leaves it meanwhile. */
-  private Map<Integer, Arguments> shardByShard(Map<Integer, Arguments> shards) {
-    var started = new TreeMap<>(shards);
-    var calls = new TreeMap<Integer, CompletableFuture<Seen>>();
-    for (int shard : started.tailMap(started.firstKey(), false).keySet()) {
-      calls.put(shard, cluster.router().call(shard, new ReadSeen()));
-    }
-    calls.forEach((shard, call) -> {
-      var begun = new Begun.OnLowerShards(session.cancellation().await(call).logIndex());
-      started.computeIfPresent(shard, (_, arguments) -> arguments.begun(begun));
-    });
-    return started;
   }
 
   private Result finish(
@@ -593,7 +522,7 @@ public final class Transaction {
     cluster.awaitAtMost(UNDO_WAIT, List.copyOf(calls.values()));
     calls.forEach((shard, call) -> {
       if (call.state() == Future.State.FAILED && Sheddable.isSaturated(call.exceptionNow())) {
-        leave(shard);
+        parts.leave(shard);
       }
     });
   }
@@ -616,7 +545,7 @@ public final class Transaction {
     }
     cluster.saw(shard, answer.seen());
     Page page = session.database().pageOf(shard, answer.reply());
-    Part part = join(shard);
+    Parts.Part part = parts.join(shard);
     part.token = answer.token();
     part.lockWaitNanos = answer.lockWaitNanos();
     part.large |= answer.large();
@@ -664,18 +593,10 @@ public final class Transaction {
   }
 
   private CompletableFuture<Answer> send(int shard, Execute request) {
-    join(shard).lastSent = request.step().number();
+    parts.join(shard).lastSent = request.step().number();
     return cluster
         .throttle(shard)
         .send(request.statement(), request.stake(), (stake, _) -> request.with(stake), () -> false);
-  }
-
-  /** A part with nothing to keep needs no token, and so outlives a change of its shard's leader. */
-  private Step step(int shard, int number) {
-    Part part = parts.get(shard);
-    return part == null || !part.hasEffects()
-        ? new Step(id, 0, number, 0)
-        : new Step(id, part.token, number, part.keepThrough);
   }
 
   private Result used(Plan plan, Result result) {
@@ -683,19 +604,5 @@ public final class Transaction {
       dependsOn(plan.schemaVersion());
     }
     return result;
-  }
-
-  private Part join(int shard) {
-    return parts.computeIfAbsent(
-        shard,
-        _ -> {
-          cluster.keepAlives().add(new KeepAlives.Place(shard, null), id);
-          return new Part();
-        });
-  }
-
-  private void leave(int shard) {
-    parts.remove(shard);
-    cluster.keepAlives().remove(new KeepAlives.Place(shard, null), id);
   }
 }

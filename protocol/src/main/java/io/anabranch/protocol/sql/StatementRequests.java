@@ -270,8 +270,9 @@ public final class StatementRequests {
    * @param firstVersion the schema version on which its transaction first used any table
    * @param loads its table, if it only inserts rows that cannot be made again. The shard then
    *     translates them, where it would otherwise say that the statement is stale.
+   * @param snapshot the stamp as of which its transaction reads, at REPEATABLE READ
    */
-  public record Origin(long firstVersion, @Nullable TableId loads) {}
+  public record Origin(long firstVersion, @Nullable TableId loads, @Nullable Long snapshot) {}
 
   /**
    * Writes or locks rows in a transaction.

@@ -1,6 +1,5 @@
 package io.anabranch.query.bind;
 
-import java.util.StringJoiner;
 import com.google.common.collect.Lists;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,9 @@ record Aggregates(Names names, Binder binder) {
   private static final Set<String> OF_ALL_VALUES =
       Set.of(
           "array_agg",
-          "json_agg", "json_object_agg", "jsonb_agg",
+          "json_agg",
+          "json_object_agg",
+          "jsonb_agg",
           "jsonb_object_agg",
           "percentile_cont",
           "percentile_disc",
@@ -80,8 +82,10 @@ record Aggregates(Names names, Binder binder) {
           slots.register(value.type().unlimited().array()),
           (rows, _) -> ArrayValue.of(Lists.transform(rows, List::getFirst)));
     }
-    if (call.name().startsWith("json_")) { return writtenJson(call, arguments); }
- Expr.Parameter each = slots.register(value.type());
+    if (call.name().startsWith("json_")) {
+      return writtenJson(call, arguments);
+    }
+    Expr.Parameter each = slots.register(value.type());
     var asJson = new Formula(Typing.function("to_jsonb", List.of(each)));
     int position = arguments.size() - 1;
     BiFunction<List<Object>, Execution, Json> json =
@@ -104,25 +108,34 @@ record Aggregates(Names names, Binder binder) {
   }
 
   /** Each row is built as an array or an object of its own, and those are joined as text. */
-private AggregateCall writtenJson(Term.Call call, List<Expr> arguments) {
- boolean keyed = arguments.size() == 2;
- List<Expr.Parameter> each = arguments.stream().map(argument -> names.slots().register(argument.type())).toList();
- var alone = new Formula(Typing.function(keyed ? "json_build_object" : "json_build_array", List.copyOf(each)));
- return ofAll(call, arguments, names.slots().register(Type.JSON), (rows, execution) -> {
-   var whole = keyed ? new StringJoiner(", ", "{ ", " }") : new StringJoiner(", ", "[", "]");
-   String beforeArray = "";
-   for (List<Object> row : rows) {
-     execution.load(each, row.subList(0, each.size()));
-     String built = String.valueOf(alone.evaluate(execution));
-     whole.add((row.getFirst() instanceof ArrayValue ? beforeArray : "") + built.substring(1, built.length() - 1));
-     Json.checkLength(whole.length());
-     beforeArray = "\n ";
-   }
-   return whole.toString();
- });
-}
+  private AggregateCall writtenJson(Term.Call call, List<Expr> arguments) {
+    boolean keyed = arguments.size() == 2;
+    List<Expr.Parameter> each =
+        arguments.stream().map(argument -> names.slots().register(argument.type())).toList();
+    var alone =
+        new Formula(
+            Typing.function(keyed ? "json_build_object" : "json_build_array", List.copyOf(each)));
+    return ofAll(
+        call,
+        arguments,
+        names.slots().register(Type.JSON),
+        (rows, execution) -> {
+          var whole = keyed ? new StringJoiner(", ", "{ ", " }") : new StringJoiner(", ", "[", "]");
+          String beforeArray = "";
+          for (List<Object> row : rows) {
+            execution.load(each, row.subList(0, each.size()));
+            String built = String.valueOf(alone.evaluate(execution));
+            whole.add(
+                (row.getFirst() instanceof ArrayValue ? beforeArray : "")
+                    + built.substring(1, built.length() - 1));
+            Json.checkLength(whole.length());
+            beforeArray = "\n ";
+          }
+          return whole.toString();
+        });
+  }
 
-private AggregateCall plain(Term.Call call, Aggregate aggregate) {
+  private AggregateCall plain(Term.Call call, Aggregate aggregate) {
     Expr.Parameter result = names.slots().register(aggregate.type());
     Expr value = Objects.requireNonNullElse(aggregate.argument(), Exprs.TRUE);
     if (!call.orderBy().isEmpty()) {
@@ -172,7 +185,11 @@ private AggregateCall plain(Term.Call call, Aggregate aggregate) {
       throw SqlException.unsupported("percentile_cont of anything but numbers");
     }
     Expr value = continuous ? Typing.cast(given, Type.DOUBLE) : given;
-    var order = new RowOrder(List.of(new RowOrder.Key(0, Typing.requireComparable(value.type()), key.descending(), false)));
+    var order =
+        new RowOrder(
+            List.of(
+                new RowOrder.Key(
+                    0, Typing.requireComparable(value.type()), key.descending(), false)));
     Fold fold =
         Fold.ofAll(
             order,
@@ -227,11 +244,16 @@ private AggregateCall plain(Term.Call call, Aggregate aggregate) {
         position = inputs.size();
         inputs.add(bound);
       }
-      order.add(new RowOrder.Key(position, Typing.requireComparable(bound.type()), key.descending(), key.nullsFirst()));
+      order.add(
+          new RowOrder.Key(
+              position,
+              Typing.requireComparable(bound.type()),
+              key.descending(),
+              key.nullsFirst()));
     }
     if (call.distinct()) {
       RowLists.types(arguments).forEach(Typing::requireComparable);
- order.addAll(RowOrder.ofAll(RowLists.types(arguments)).keys());
+      order.addAll(RowOrder.ofAll(RowLists.types(arguments)).keys());
     }
     return new AggregateCall(
         result,

@@ -12,10 +12,8 @@ import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.TypeName;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -113,7 +111,7 @@ final class GatewayTerms {
       return Exprs.constant(
           Type.TEXT, binder.bind(call.arguments().getFirst()).type().unlimited().sqlName());
     }
-    
+
     if (Windows.builtIn(call.name()).isPresent()) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,
@@ -143,7 +141,6 @@ final class GatewayTerms {
         ? slots.withEffect(function.result(), arguments, body)
         : slots.computed(function.result(), arguments, body);
   }
-
 
   private @Nullable Expr cast(Term.Cast cast) {
     if (cast.type().array()) {

@@ -102,7 +102,8 @@ final class Grouping implements Scope {
                 set.stream()
                     .map(term -> bound.computeIfAbsent(term, _ -> key(term, outputs)))
                     .collect(Collectors.toCollection(HashSet::new)))
-            .toList(); bound.values().forEach(key -> Typing.requireComparable(key.type()));
+            .toList();
+    bound.values().forEach(key -> Typing.requireComparable(key.type()));
   }
 
   /** Rewrites an expression to read a group's keys in place of a row's columns. */

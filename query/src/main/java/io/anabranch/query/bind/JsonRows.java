@@ -1,20 +1,20 @@
 package io.anabranch.query.bind;
 
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import io.anabranch.model.type.WrittenJson;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.type.Json;
 import io.anabranch.model.type.Type;
+import io.anabranch.model.type.WrittenJson;
 import io.anabranch.query.run.Formula;
 import io.anabranch.query.run.RowSource;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that give a row for each element or member of a json or jsonb value. */

@@ -1,11 +1,11 @@
 package io.anabranch.query.bind;
 
-import io.anabranch.model.expr.Typing;
 import com.google.common.collect.Iterables;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Typing;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.run.QueryLimits;
 import io.anabranch.query.run.RowOrder;
@@ -125,7 +125,10 @@ public final class Outputs {
             .map(key -> {
               int column = find(key.value(), "ORDER BY").orElseGet(() -> place(key.value()));
               return new RowOrder.Key(
-                  column, Typing.requireComparable(values.get(column).type()), key.descending(), key.nullsFirst());
+                  column,
+                  Typing.requireComparable(values.get(column).type()),
+                  key.descending(),
+                  key.nullsFirst());
             })
             .toList());
   }

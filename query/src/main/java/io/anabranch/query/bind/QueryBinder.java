@@ -1,10 +1,10 @@
 package io.anabranch.query.bind;
 
-import io.anabranch.model.expr.Typing;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Typing;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.algebra.Definition;
 import io.anabranch.query.algebra.Node;
@@ -286,7 +286,8 @@ public final class QueryBinder {
     }
   }
 
-  private void checkDistinct(Outputs outputs) { outputs.types().forEach(Typing::requireComparable);
+  private void checkDistinct(Outputs outputs) {
+    outputs.types().forEach(Typing::requireComparable);
     if (outputs.values().size() > outputs.columns().size()) {
       throw new SqlException(
           SqlState.INVALID_COLUMN_REFERENCE,

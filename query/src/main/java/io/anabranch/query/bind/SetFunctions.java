@@ -113,7 +113,11 @@ final class SetFunctions {
                   .toList());
       case String function when function.equals("generate_subscripts") && count == 2 ->
           subscripts(call, name);
-      case String function when JsonRows.NAMES.contains(function) && count == 1 -> { var rows = new JsonRows(function); yield rows.of(input(binder.bindAs(call.arguments().getFirst(), rows.argumentType(), function)), name); }
+      case String function when JsonRows.NAMES.contains(function) && count == 1 -> {
+        var rows = new JsonRows(function);
+        yield rows.of(
+            input(binder.bindAs(call.arguments().getFirst(), rows.argumentType(), function)), name);
+      }
       // There are no partitions and no extensions.
       case String function when function.equals("pg_partition_ancestors") && count == 1 -> {
         var _ = binder.bind(call.arguments().getFirst());

@@ -139,7 +139,8 @@ final class SetOperations {
     names.binding().positions().notePaired(left.columns(), right.columns());
     boolean union = how.kind() == Query.SetKind.UNION;
     if (!how.all() || !union) {
-      names.binding().positions().notePicked(columns, columns); ResultColumn.types(columns).forEach(Typing::requireComparable);
+      names.binding().positions().notePicked(columns, columns);
+      ResultColumn.types(columns).forEach(Typing::requireComparable);
     }
     List<Type> types = ResultColumn.types(columns);
     Node first = converted(left, types);

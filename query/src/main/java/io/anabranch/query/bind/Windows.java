@@ -63,16 +63,19 @@ final class Windows {
         new Ordering(
             window.partitionBy().stream().map(this::key).toList(),
             window.orderBy().stream()
-                .map(key ->
-                    new Index.Part(key(key.value()), key.descending(), key.nullsFirst()))
+                .map(key -> new Index.Part(key(key.value()), key.descending(), key.nullsFirst()))
                 .toList()),
         call);
     return call.result();
   }
 
-  private Expr key(Term term) { Expr key = binder.bind(term); Typing.requireComparable(key.type()); return key; }
+  private Expr key(Term term) {
+    Expr key = binder.bind(term);
+    Typing.requireComparable(key.type());
+    return key;
+  }
 
-UnaryOperator<Node> steps(UnaryOperator<Expr> overGroups) {
+  UnaryOperator<Node> steps(UnaryOperator<Expr> overGroups) {
     ListMultimap<Ordering, WindowCall> grouped = LinkedListMultimap.create();
     calls.forEach((ordering, call) -> grouped.put(ordering.map(overGroups), call.map(overGroups)));
     return input -> {

@@ -94,6 +94,7 @@ final class KeyTables {
   /** Deletes or updates a child, as its key's action says. */
   void act(Link link, Duty.Vacated duty, Bytes key, Bytes row) {
     TableAccess children = access(link.child());
+    children.requireAsInSnapshot(key);
     written.add(link.child());
     if (duty.isDelete() && duty.action() == ForeignKey.Action.CASCADE) {
       children.lockRow(key, LockMode.UPDATE);

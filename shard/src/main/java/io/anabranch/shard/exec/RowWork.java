@@ -84,6 +84,7 @@ final class RowWork {
             && !returns
             && !plan.assignsShardKey()
             && !plan.hasVolatileCondition()
+            && transaction.snapshot() == null
             && !transaction.autocommit();
   }
 
@@ -254,6 +255,7 @@ final class RowWork {
       output(row);
       return true;
     }
+    table.requireAsInSnapshot(inTheWay);
     if (onConflict.assignments().isEmpty()) {
       return false;
     }

@@ -199,16 +199,19 @@ final class RunningStatement extends RunningStep {
 
   private void find(Compiler.OnTable compiled, View view) {
     TableId table = compiled.plan().source().table();
+    // A transaction with a snapshot follows no row: it fails where one has changed.
     candidates =
-        new Candidates(
-            transactions.moveHistory(),
-            term.shard()
-                .role()
-                .followFeed(statement.database(), view.database(), table, view.snapshot()),
-            statement.database(),
-            table,
-            statement.arguments().begun(),
-            view);
+        transaction.snapshot() != null
+            ? null
+            : new Candidates(
+                transactions.moveHistory(),
+                term.shard()
+                    .role()
+                    .followFeed(statement.database(), view.database(), table, view.snapshot()),
+                statement.database(),
+                table,
+                statement.arguments().begun(),
+                view);
     Scan.Slice all;
     try (Snapshot store = view.snapshot().get()) {
       all = reads.atOnce(view, store, statement, compiled, transaction);
@@ -341,6 +344,7 @@ final class RunningStatement extends RunningStep {
 
   private boolean takeCandidate(RowWork rows) {
     Candidate candidate = found.get(next);
+    rows.table().requireAsInSnapshot(candidate.key());
     Bytes key =
         candidates == null ? candidate.key() : candidates.follow(candidate.key(), rows.table());
     if (lastKey != null && !lastKey.equals(key)) {

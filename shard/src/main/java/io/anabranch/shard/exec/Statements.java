@@ -88,7 +88,7 @@ public final class Statements {
                     reads,
                     transaction,
                     request.statement(),
-                    new StatementRequests.Origin(version, null),
+                    new StatementRequests.Origin(version, null, null),
                     Deferral.NONE,
                     true)
                 .start()
@@ -106,6 +106,7 @@ public final class Statements {
     if (transaction.answers().statement() == null) {
       // A write's answer tells what it found. Asking while it waits holds a hot row no longer.
       CompletableFuture<Void> ledAtStart = term.confirmBrief();
+      transaction.readsAt(request.origin().snapshot());
       RunningStep running = stepFor(request, transaction);
       transaction
           .answers()

@@ -200,6 +200,7 @@ public final class Applier {
       long epochMillis) {
     origins.next(stamp, id);
     StagedWrites staged = state.staged().get(id);
+    versions.committed(stamp, database, changes, staged);
     if (staged != null) {
       return large.commit(batch, id, stamp, staged, epochMillis);
     }

@@ -1,8 +1,10 @@
 package io.anabranch.shard.state;
 
+import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.role.Database;
+import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.store.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,7 +54,12 @@ public final class Versions {
 
   private final NavigableMap<Long, Kept> byFirstStamp = new TreeMap<>();
   private final Map<TransactionId, Awaited> awaited = new HashMap<>();
+  private final RecentWrites writes = new RecentWrites();
   private long newestTakenAtIndex = -1;
+
+  public RecentWrites writes() {
+    return writes;
+  }
 
   /** Returns the version that shows a stamp below the shard's, if it is still kept. */
   public @Nullable Version find(long stamp) {
@@ -104,6 +111,7 @@ public final class Versions {
         drop(kept);
       }
     }
+    writes.forgetThrough(byFirstStamp.isEmpty() ? Long.MAX_VALUE : byFirstStamp.firstKey());
   }
 
   /** Drops everything, because the store is about to show another place in the log. */
@@ -111,6 +119,7 @@ public final class Versions {
     List.copyOf(byFirstStamp.values()).forEach(this::drop);
     List<Awaited> unanswered = List.copyOf(awaited.values());
     awaited.clear();
+    writes.forgetThrough(Long.MAX_VALUE);
     newestTakenAtIndex = -1;
     // Whoever waits looks for its version again, and finds it gone.
     unanswered.forEach(each -> each.stampIfCommitted().complete(OptionalLong.empty()));
@@ -136,6 +145,18 @@ public final class Versions {
     byFirstStamp.put(
         first, new Kept(new Version(index, first, snapshot, databases, undecided), last));
     newestTakenAtIndex = index;
+  }
+
+  /** Notes a commit, for the transactions that write as of a version. */
+  void committed(
+      long stamp, DatabaseId database, List<RowChange> changes, @Nullable StagedWrites staged) {
+    if (byFirstStamp.isEmpty()) {
+      return;
+    }
+    writes.add(stamp, database, changes);
+    if (staged != null && staged.hasWrites()) {
+      writes.add(stamp, staged);
+    }
   }
 
   /** Tells the versions in which a transaction was prepared what became of it. */

@@ -63,7 +63,9 @@ public final class CrossedSwaps {
   public boolean mayGoOn(Statement statement, @Nullable ShardTransaction transaction) {
     boolean underWay =
         statement.arguments().begun() != null
-            || (transaction != null && transaction.ranOn(statement.schemaVersion()));
+            || (transaction != null
+                && (transaction.snapshot() != null
+                    || transaction.ranOn(statement.schemaVersion())));
     if (!underWay) {
       return false;
     }
@@ -71,7 +73,7 @@ public final class CrossedSwaps {
     return table != null && isUnchanged(statement.database(), table, statement.schemaVersion());
   }
 
-  private boolean isUnchanged(DatabaseId database, TableId table, long sinceVersion) {
+  boolean isUnchanged(DatabaseId database, TableId table, long sinceVersion) {
     DatabaseSwitches.History history = term.state().switchesOf(database).history();
     Schema schema = term.database(database).schema();
     long changedAt =

@@ -62,6 +62,7 @@ public final class ShardTransaction {
   private final Staging staging = new Staging(memory);
   private final Answers answers = new Answers();
   private final SaveState saveState = new SaveState();
+  private @Nullable Long snapshot;
   private long lastSchemaVersion = -1;
   private final Set<TableId> tables = new LinkedHashSet<>();
   private final List<Translation> missedSwaps = new ArrayList<>(0);
@@ -256,6 +257,15 @@ public final class ShardTransaction {
 
   public void statementFinished() {
     statement = null;
+  }
+
+  public void readsAt(@Nullable Long stamp) {
+    snapshot = stamp;
+  }
+
+  /** Returns the stamp of its snapshot, if it runs at REPEATABLE READ. */
+  public @Nullable Long snapshot() {
+    return snapshot;
   }
 
   public void runsOn(long schemaVersion) {

@@ -163,6 +163,14 @@ public final class TableAccess {
         && committed.table().isFed(key);
   }
 
+  /** Fails if the transaction has a snapshot, and another has written the row since. */
+  public void requireAsInSnapshot(Bytes key) {
+    Long stamp = transaction.snapshot();
+    if (stamp != null) {
+      new FirstUpdater(transactions, term, transaction.database(), stamp).require(this, key);
+    }
+  }
+
   /** Locks a row. One that earlier writers have released is busy until they are logged. */
   public void lockRow(Bytes key, LockMode mode) {
     LockKey row = LockKey.row(transaction.database(), table, key);

@@ -1,6 +1,5 @@
 package io.anabranch.sql.edit;
 
-import io.anabranch.model.type.Type;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -20,6 +19,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.model.type.EnumType;
+import io.anabranch.model.type.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -177,11 +177,21 @@ final class TableDraft {
         shardKey == null ? new ColumnId(0) : shardKey);
   }
 
-  private static void requireIndexable(Type type) { if (!type.isComparable()) { throw new SqlException(SqlState.UNDEFINED_OBJECT, "data type " + type + " has no default operator class for access method \"btree\"", null, "Use jsonb, or index a part of the value."); } }
+  private static void requireIndexable(Type type) {
+    if (!type.isComparable()) {
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT,
+          "data type " + type + " has no default operator class for access method \"btree\"",
+          null,
+          "Use jsonb, or index a part of the value.");
+    }
+  }
 
-private Table toTable(List<Column> stored, Table.PrimaryKey key, ColumnId spreadBy) {
-stored.stream().filter(column -> key.columns().contains(column.id())).forEach(column -> requireIndexable(column.type()));
-indexes.forEach(index -> index.parts().forEach(part -> requireIndexable(part.value().type())));
+  private Table toTable(List<Column> stored, Table.PrimaryKey key, ColumnId spreadBy) {
+    stored.stream()
+        .filter(column -> key.columns().contains(column.id()))
+        .forEach(column -> requireIndexable(column.type()));
+    indexes.forEach(index -> index.parts().forEach(part -> requireIndexable(part.value().type())));
     return new Table(
         id,
         name,

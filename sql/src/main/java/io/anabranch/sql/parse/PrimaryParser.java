@@ -130,7 +130,8 @@ final class PrimaryParser {
     String type =
         switch (name) {
           case "current_timestamp" -> "timestamptz";
-          case "localtime" -> "time"; case "localtimestamp" -> "timestamp";
+          case "localtime" -> "time";
+          case "localtimestamp" -> "timestamp";
           default -> throw SqlException.unsupported(name + " with a precision");
         };
     return new Term.Cast(Term.Call.of(name, List.of()), new TypeName(type, List.of(digits), false));

@@ -244,6 +244,76 @@ class OneInstantTest {
   }
 
   @Test
+  void aRepeatableReadWritesOnlyTheTablesThatAMergeLeftAlone() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE fees (id int PRIMARY KEY, amount int)",
+        "CREATE TABLE notes (id int PRIMARY KEY, n int)",
+        "INSERT INTO fees VALUES (1, 5)",
+        "INSERT INTO notes VALUES (1, 0)");
+    cluster.ok("branch", "create", "fees");
+    cluster.execute("fees", "ALTER TABLE fees ALTER amount TYPE bigint USING amount * 100");
+    try (Connection writer = cluster.connect(PRODUCTION)) {
+      execute(writer, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+      cluster.merge("fees");
+      execute(
+          writer,
+          "INSERT INTO notes SELECT n, 0 FROM generate_series(2, 9) n",
+          "UPDATE notes SET n = (SELECT amount FROM fees)",
+          "SAVEPOINT s");
+      for (String write : List.of("UPDATE fees SET amount = 6", "INSERT INTO fees VALUES (2, 6)")) {
+        assertFails("40001", "schema", () -> execute(writer, write));
+        execute(writer, "ROLLBACK TO s");
+      }
+      assertThat(query(writer, "SELECT sum(n + amount) FROM notes, fees")).containsExactly("90");
+      execute(writer, "COMMIT");
+      assertThat(query(writer, "SELECT sum(n), max(amount) FROM notes, fees"))
+          .containsExactly("45|500");
+    }
+  }
+
+  @Test
+  void aRepeatableReadCascadesToNoChildThatItCannotSee() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE carts (id int PRIMARY KEY)",
+        "CREATE TABLE items (cart int REFERENCES carts ON DELETE CASCADE, n int)",
+        "INSERT INTO carts VALUES (1), (2)",
+        "INSERT INTO items VALUES (1, 1), (2, 1)");
+    try (Connection writer = cluster.connect(PRODUCTION)) {
+      execute(writer, "BEGIN ISOLATION LEVEL REPEATABLE READ", "DELETE FROM carts WHERE id = 1");
+      cluster.execute(PRODUCTION, "INSERT INTO items VALUES (2, 2)");
+      assertThat(query(writer, "SELECT * FROM items")).containsExactly("2|1");
+      assertFails("40001", "concurrent update", () -> execute(writer, "DELETE FROM carts"));
+    }
+  }
+
+  @Test
+  void aRepeatableReadOnABranchOverwritesNothingThatWasFedSince() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE stock (id int PRIMARY KEY, n int)",
+        "INSERT INTO stock VALUES (1, 1), (2, 1), (3, 1)");
+    cluster.ok("branch", "create", "stock");
+    try (Connection writer = cluster.connect("stock")) {
+      execute(writer, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT 1");
+      cluster.execute(
+          PRODUCTION, "UPDATE stock SET n = 5 WHERE id = 2", "DELETE FROM stock WHERE id = 3");
+      cluster.ok("branch", "wait", "stock");
+      execute(writer, "UPDATE stock SET n = n + 1 WHERE id = 1", "SAVEPOINT s");
+      assertFails(
+          "40001",
+          "concurrent update",
+          () -> execute(writer, "UPDATE stock SET n = 2 WHERE id = 2"));
+      execute(writer, "ROLLBACK TO s");
+      assertFails(
+          "40001",
+          "concurrent delete",
+          () -> execute(writer, "UPDATE stock SET n = 2 WHERE id = 3"));
+    }
+  }
+
+  @Test
   void aRepeatableReadKeepsItsRowsAndItsSchemaAcrossAMerge() throws SQLException {
     cluster.execute(
         PRODUCTION,
@@ -268,6 +338,15 @@ class OneInstantTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"TRUNCATE accounts", "CREATE TABLE refused (id int PRIMARY KEY)"})
+  void aRepeatableReadRefusesWhatIgnoresItsSnapshot(String command) throws SQLException {
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+      assertFails("0A000", "REPEATABLE READ", () -> execute(connection, command));
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "UPDATE accounts SET balance = 0",
@@ -275,14 +354,10 @@ class OneInstantTest {
         "SELECT * FROM accounts FOR UPDATE",
         "CREATE TABLE refused (id int PRIMARY KEY)"
       })
-  void aRepeatableReadRefusesToWrite(String write) throws SQLException {
+  void aReadOnlyRepeatableReadRefusesToWrite(String write) throws SQLException {
     try (Connection connection = cluster.connect(PRODUCTION)) {
-      execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ");
-      assertFails("0A000", "REPEATABLE READ", () -> execute(connection, write));
-      execute(connection, "ROLLBACK", "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+      execute(connection, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
       assertFails("25006", "read-only", () -> execute(connection, write));
-      execute(connection, "ROLLBACK", "SET default_transaction_isolation = 'repeatable read'");
-      assertFails("0A000", "REPEATABLE READ", () -> execute(connection, write));
     }
   }
 
