@@ -44,6 +44,8 @@ public final class ChangeScript {
     SchemaChange restated = types.restate(change);
     var foreignKeys =
         new ForeignKeyScript(schema, change.applyTo(schema), restated.tables(), script);
+    var definitions = new DefinitionScript(schema, change, script);
+    definitions.disown();
     foreignKeys.drop();
     for (TableChange table : restated.tables()) {
       switch (table) {
@@ -59,20 +61,23 @@ public final class ChangeScript {
     Renames renames =
         new Renames(
             Stream.concat(
-                types.names(),
+                Stream.concat(types.names(), definitions.names()),
                 Stream.of(schema, change.applyTo(schema))
                     .flatMap(each -> each.tables().stream())
                     .flatMap(ChangeScript::names)));
     altered.forEach(table -> table.addRenames(renames, foreignKeys::isKept));
     types.addRenames(renames);
+    definitions.addRenames(renames);
     renames.run();
     types.createAndAlter();
+    definitions.createAndAlter();
     altered.forEach(table -> table.changeColumns(restated));
     altered.forEach(TableScript::addRules);
     created.forEach(table ->
         SqlPrinter.createTable(table)
             .forEach(sql -> script.add(new MergeResult.Change("table " + table.name(), sql))));
     foreignKeys.add();
+    definitions.finish();
     types.drop();
     namespaces.stream().filter(each -> !each.created()).forEach(this::namespace);
     Set<Long> remade =

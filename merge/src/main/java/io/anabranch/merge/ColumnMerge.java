@@ -74,19 +74,35 @@ final class ColumnMerge {
           "One side changed its type, and the other dropped its generation expression.",
           Clash.START_AGAIN);
     }
-    return new Column(
-        id,
-        Clash.pick("name", base.name(), ours.name(), theirs.name()),
-        converted.type(),
-        Clash.pick("nullability", base.notNull(), ours.notNull(), theirs.notNull()),
-        defaultValue(base, converted),
-        generated ? converted.generated() : null,
-        Clash.pick(
-                "identity",
-                Optional.ofNullable(base.identity()),
-                Optional.ofNullable(ours.identity()),
-                Optional.ofNullable(theirs.identity()))
-            .orElse(null));
+    var merged =
+        new Column(
+            id,
+            Clash.pick("name", base.name(), ours.name(), theirs.name()),
+            converted.type(),
+            Clash.pick("nullability", base.notNull(), ours.notNull(), theirs.notNull()),
+            defaultValue(base, converted),
+            generated ? converted.generated() : null,
+            Clash.pick(
+                    "identity",
+                    Optional.ofNullable(base.identity()),
+                    Optional.ofNullable(ours.identity()),
+                    Optional.ofNullable(theirs.identity()))
+                .orElse(null),
+            Clash.pick(
+                    "domain",
+                    Optional.ofNullable(base.domain()),
+                    Optional.ofNullable(ours.domain()),
+                    Optional.ofNullable(theirs.domain()))
+                .orElse(null));
+    if (merged.identity() != null
+        && merged.identity().kind() != Column.Identity.Kind.SERIAL
+        && (merged.defaultValue() != null || !merged.notNull() || !merged.type().isInteger())) {
+      throw new Clash(
+          "One side made it an identity column, which it cannot be after the other's edits.",
+          Clash.START_AGAIN);
+    }
+    return merged.withNotNull(
+        merged.notNull() || (merged.domain() != null && merged.domain().notNull()));
   }
 
   private @Nullable Expr defaultValue(Column base, Column converted) {

@@ -102,7 +102,7 @@ final class ColumnScript {
     if (old.generated() != null && column.generated() == null) {
       alone(column, alter + " DROP EXPRESSION");
     }
-    if (old.identity() != null && column.identity() == null) {
+    if (old.identity() != null && !old.identity().equals(column.identity())) {
       alone(
           column,
           alter
@@ -156,13 +156,15 @@ final class ColumnScript {
         column.generated() != null
             || (Typing.canAssign(old.type(), column.type())
                 && Expressions.alike(value(column), Binder.assign(old.reference(), column)));
-    if (!plain || !old.type().equals(column.type())) {
+    if (!plain
+        || !old.type().equals(column.type())
+        || !SqlPrinter.type(old).equals(SqlPrinter.type(column))) {
       action(
           column,
           "ALTER COLUMN "
               + Names.quote(column.name())
               + " TYPE "
-              + column.type().sqlName()
+              + SqlPrinter.type(column)
               + (plain ? "" : using(column)));
     }
   }
@@ -198,6 +200,14 @@ final class ColumnScript {
         .filter(old -> old.notNull() != column.notNull())
         .isPresent()) {
       alone(column, alter + (column.notNull() ? " SET NOT NULL" : " DROP NOT NULL"));
+    }
+    Column.Identity identity = column.identity();
+    if (identity != null
+        && before
+            .findColumn(column.id())
+            .filter(old -> !identity.equals(old.identity()))
+            .isPresent()) {
+      alone(column, alter + " ADD " + SqlPrinter.identity(identity));
     }
   }
 

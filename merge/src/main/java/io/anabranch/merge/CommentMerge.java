@@ -50,7 +50,7 @@ final class CommentMerge {
   static String name(SchemaObject object) {
     String owner =
         switch (object.kind()) {
-          case TYPE, TABLE, INDEX -> "";
+          case TYPE, TABLE, INDEX, SEQUENCE, DOMAIN, VIEW -> "";
           case COLUMN, CONSTRAINT -> Objects.requireNonNull(object.table()).name() + ".";
         };
     return "comment on "

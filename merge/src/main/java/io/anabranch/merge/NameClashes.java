@@ -122,7 +122,7 @@ final class NameClashes {
     return Stream.concat(
         Stream.of(new Named(table.primaryKey().name(), () -> SqlPrinter.primaryKey(table)))
             .filter(_ -> table.hasPrimaryKey()),
-        Rule.allOf(table).stream()
+        Rule.declaredIn(table).stream()
             .filter(wanted)
             .map(rule -> new Named(rule.name(), () -> rule.sql(table))));
   }

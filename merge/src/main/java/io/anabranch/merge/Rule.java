@@ -50,6 +50,13 @@ sealed interface Rule {
         .toList();
   }
 
+  /** Leaves out the checks that follow from a column's domain. */
+  static List<Rule> declaredIn(Table table) {
+    return allOf(table).stream()
+        .filter(rule -> !(rule instanceof OfCheck(Check check)) || check.isOfTable())
+        .toList();
+  }
+
   /** Finds the same rule, by id, in another version of its table. */
   default Optional<Rule> in(Table table) {
     return allOf(table).stream()

@@ -41,7 +41,7 @@ final class TableScript {
     this.name = before.name();
     this.oldKeyName = before.primaryKey().name();
     this.remade =
-        Rule.allOf(before).stream()
+        Rule.declaredIn(before).stream()
             .filter(old -> old.in(after).filter(rule -> !followsTypes(old, rule)).isPresent())
             .map(Rule::id)
             .collect(Collectors.toUnmodifiableSet());
@@ -90,7 +90,7 @@ final class TableScript {
   }
 
   void addRules() {
-    for (Rule rule : Rule.allOf(after)) {
+    for (Rule rule : Rule.declaredIn(after)) {
       if (rule.isValid() && kept(rule, before).filter(old -> !old.isValid()).isPresent()) {
         add(rule.object(after), alter("VALIDATE CONSTRAINT " + Names.quote(rule.name())));
       }
@@ -133,7 +133,7 @@ final class TableScript {
                     alter("RENAME CONSTRAINT " + fromTo(from, to))));
       }
     }
-    for (Rule old : Rule.allOf(before)) {
+    for (Rule old : Rule.declaredIn(before)) {
       kept(old, after)
           .ifPresent(rule ->
               renames.add(
@@ -191,7 +191,7 @@ final class TableScript {
   }
 
   private List<Rule> onlyIn(Table table, Table other) {
-    return Rule.allOf(table).stream().filter(rule -> kept(rule, other).isEmpty()).toList();
+    return Rule.declaredIn(table).stream().filter(rule -> kept(rule, other).isEmpty()).toList();
   }
 
   private String alter(String action) {

@@ -121,8 +121,7 @@ public final class HiddenKeys {
   }
 
   static boolean hasSerialKey(Table table) {
-    return table.primaryKey().columns().stream()
-        .anyMatch(id -> table.column(id).identity() != null);
+    return table.primaryKey().columns().stream().anyMatch(id -> table.column(id).isCounted());
   }
 
   private static boolean isInsert(Bytes note) {

@@ -80,6 +80,7 @@ public final class CopyIn {
   private final List<Column> columns;
   private final int[] positions;
   private final RowBatch.Target target;
+  private final Schema schema;
   private final Plan plan;
   private final Zone zone;
 
@@ -88,7 +89,7 @@ public final class CopyIn {
 
   /** Takes whether it is all of its transaction, which it then commits. */
   public CopyIn(Session session, Copy.In statement, boolean alone) {
-    Schema schema = session.refreshSchema();
+    this.schema = session.refreshSchema();
     this.session = session;
     this.options = statement.options();
     if (session.work().newTable(statement.table()).isPresent()) {
@@ -125,7 +126,7 @@ public final class CopyIn {
                 .map(column ->
                     columns.contains(column)
                         ? new Expr.Constant(column.type(), null)
-                        : Defaults.of(column, slots))
+                        : Defaults.of(column, schema, slots))
                 .toList());
     try (memory;
         delivery;

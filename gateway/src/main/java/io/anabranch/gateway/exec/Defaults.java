@@ -2,34 +2,54 @@ package io.anabranch.gateway.exec;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.session.Counter;
+import io.anabranch.gateway.session.Session;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Sequence;
+import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Type;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.query.run.Slots;
 import io.anabranch.sql.bind.Binder;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** Gives a column its value in a row that names none. */
 public final class Defaults {
   private Defaults() {}
 
   /** Returns the default. A generated column's is NULL, since the shard computes it. */
-  public static Expr of(Column column, Slots slots) {
+  public static Expr of(Column column, Schema schema, Slots slots) {
     if (column.identity() != null) {
-      return slots.computed(
-          column.type(),
-          execution ->
-              Exchange.of(execution)
-                  .session()
-                  .services()
-                  .counters()
-                  .next(
-                      Exchange.of(execution).session().databaseId(),
-                      column,
-                      Exchange.of(execution).session().cancellation()));
+      return drawn(column.type(), database -> Counter.of(database, column), slots);
     }
+    return SequenceCalls.replace(
+        stored(column),
+        call -> {
+          Sequence sequence = schema.find(Sequence.class, SequenceCalls.nameIn(call)).orElseThrow();
+          return drawn(Type.BIGINT, database -> Counter.of(database, sequence, schema), slots);
+        });
+  }
+
+  private static Expr drawn(Type type, Function<DatabaseId, Counter> counter, Slots slots) {
+    Map<DatabaseId, Counter> known = new ConcurrentHashMap<>(1);
+    return slots.computed(
+        type,
+        execution -> {
+          Session session = Exchange.of(execution).session();
+          return session.draws().next(known.computeIfAbsent(session.databaseId(), counter));
+        });
+  }
+
+  /** Returns the default of a column that is not counted, which a shard can compute. */
+  public static Expr stored(Column column) {
     return column.defaultValue() == null
         ? new Expr.Constant(column.type(), null)
         : Binder.assign(column.defaultValue(), column);

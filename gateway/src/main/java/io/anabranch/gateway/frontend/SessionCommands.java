@@ -159,9 +159,7 @@ final class SessionCommands {
     }
   }
 
-  /**
-   * Only ALL has anything to discard: plans follow the schema, and there are no temporary objects.
-   */
+  /** Plans follow the schema, and there are no temporary objects. */
   private String discard(String what) {
     if (what.equals("ALL")) {
       work.requireNoBlock("DISCARD ALL");
@@ -175,6 +173,9 @@ final class SessionCommands {
       work.resetSettings();
       session.advisoryLocks().unlockAll();
       work.commit();
+    }
+    if (what.equals("ALL") || what.equals("SEQUENCES")) {
+      session.draws().forget();
     }
     return "DISCARD " + what;
   }

@@ -67,6 +67,8 @@ final class Descriptions {
     return switch (object.kind()) {
       case TYPE -> new Description(oid, "pg_type", 0, text);
       case TABLE, INDEX -> new Description(oid, "pg_class", 0, text);
+      case SEQUENCE, VIEW -> new Description(oid, "pg_class", 0, text);
+      case DOMAIN -> new Description(oid, "pg_type", 0, text);
       case CONSTRAINT -> new Description(oid, "pg_constraint", 0, text);
       case COLUMN -> {
         Table table = Objects.requireNonNull(object.table());

@@ -9,9 +9,7 @@ import static io.anabranch.model.type.Type.TEXT;
 import com.google.common.math.DoubleMath;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Setting;
-import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.EnumType;
@@ -41,7 +39,6 @@ public final class SystemFunctions {
               "|",
               "pg_.*_size",
               "has_.*_privilege",
-              "nextval|currval|lastval",
               "(stddev|var|covar)_(pop|samp)|stddev|variance|corr|regr_.*|bit_(and|or|xor)",
               "array_(fill|to_json)",
               "json_(object|strip_nulls)|jsonb?_(to|populate)_record(set)?|row_to_json",
@@ -50,7 +47,7 @@ public final class SystemFunctions {
 
   private static final Pattern WITH_EFFECT =
       Pattern.compile(
-          "pg_(try_)?advisory_.*|pg_(cancel|terminate)_backend|setval|set_config|pg_sleep");
+          "pg_(try_)?advisory_.*|pg_(cancel|terminate)_backend|(set|next|curr|last)val|set_config|pg_sleep");
 
   static {
     defineSessionFunctions();
@@ -221,27 +218,15 @@ public final class SystemFunctions {
         2,
         call -> {
           Table table = relation(call).orElseThrow(() -> missingRelation(call)).table();
-          String name = call.catalog().sequenceName(table.column(call.text(1)));
+          String name =
+              SequenceFunctions.ownedBy(table.column(call.text(1)), call.catalog().schema())
+                  .orElse(null);
           return name == null ? null : SqlPrinter.qualified(table, name);
         });
-    define(
-        "setval",
-        BIGINT,
-        List.of(TEXT, BIGINT, BOOLEAN),
-        2,
-        call -> {
-          Session session = call.session();
-          session.work().requireWritable("setval()");
-          session.work().requireNoDdl();
-          Column column =
-              relation(call).map(Catalog.Rel::counted).orElseThrow(() -> missingRelation(call));
-          session
-              .services()
-              .counters()
-              .skipTo(
-                  session.databaseId(), column, call.number(1), !call.arguments().contains(false));
-          return call.number(1);
-        });
+    define("setval", BIGINT, List.of(TEXT, BIGINT, BOOLEAN), 2, SequenceFunctions::set);
+    define("nextval", BIGINT, List.of(TEXT), 1, SequenceFunctions::next);
+    define("currval", BIGINT, List.of(TEXT), 1, SequenceFunctions::current);
+    define("lastval", BIGINT, List.of(), 0, call -> call.session().draws().last());
   }
 
   private static void defineCatalogFunctions() {

@@ -60,7 +60,7 @@ final class InsertPlanner {
         insert,
         names,
         planning.table(insert.table().name()),
-        column -> Defaults.of(column, planning.slots()));
+        column -> Defaults.of(column, planning.schema(), planning.slots()));
   }
 
   InsertPlanner(

@@ -184,7 +184,7 @@ final class NewTablePlanner {
 
   private Expr defaultOf(Column column) {
     return column.identity() == null
-        ? Defaults.of(column, names.binding().slots())
+        ? Defaults.of(column, planning.schema(), names.binding().slots())
         : names
             .binding()
             .slots()

@@ -18,7 +18,6 @@ import io.anabranch.query.bind.Names;
 import io.anabranch.query.bind.Outputs;
 import io.anabranch.query.run.RowOrder;
 import io.anabranch.query.run.RowSource;
-import io.anabranch.query.run.Slots;
 import io.anabranch.sql.bind.Assignments;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
@@ -192,9 +191,9 @@ final class WritePlanner {
   }
 
   private static Expr defaultOf(Column column) {
-    if (column.identity() != null) {
+    if (column.isCounted()) {
       throw SqlException.unsupported("setting a serial or identity column to DEFAULT in an update");
     }
-    return Defaults.of(column, new Slots(0));
+    return Defaults.stored(column);
   }
 }

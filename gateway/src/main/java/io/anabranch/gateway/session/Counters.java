@@ -2,34 +2,25 @@ package io.anabranch.gateway.session;
 
 import com.google.common.cache.CacheBuilder;
 import io.anabranch.base.Scheduler;
-import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
-import io.anabranch.model.schema.Column;
-import io.anabranch.model.schema.ColumnId;
-import io.anabranch.model.type.Type;
-import io.anabranch.model.type.Values;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.ClusterClient;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
 
 /**
- * Hands out the values of serial and identity columns, from blocks leased from a shard.
- *
- * <p>A branch keeps receiving production's rows, so its own values start near the far end of the
- * column's type, where production's will not meet them.
+ * Hands out the values of sequences and of serial and identity columns, from blocks leased from a
+ * shard.
  */
 public final class Counters {
   private static final long SMALLEST_BLOCK = 32;
   private static final long LARGEST_BLOCK = 1 << 16;
   private static final long BUSY_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** The type is part of the key so that widening moves a branch's values along. */
-  private record Key(DatabaseId database, ColumnId column, Type type) {}
+  /** The whole counter is part of the key, so that a new definition gets a new block. */
+  private record Key(DatabaseId database, Counter counter) {}
 
-  /** A run of ordinals: the nth value of a column is start + n * increment. */
+  /** A run of positions. */
   private static final class Block {
     CompletableFuture<?> lease = CompletableFuture.completedFuture(null);
     long next;
@@ -48,65 +39,32 @@ public final class Counters {
     this.scheduler = scheduler;
   }
 
-  public long next(DatabaseId database, Column column, Cancellation cancellation) {
-    Column.Identity identity = Objects.requireNonNull(column.identity());
-    Key key = new Key(database, column.id(), column.type());
-    return value(column, identity, nextOrdinal(key, identity, cancellation));
-  }
-
-  /** Returns the nth value, from 0, that a counter gives if nothing is skipped. */
-  static long nthValue(DatabaseId database, Column column, int n) {
-    Column.Identity identity = Objects.requireNonNull(column.identity());
-    Key key = new Key(database, column.id(), column.type());
-    return value(column, identity, firstOrdinal(key, identity) + n);
-  }
-
-  private static long value(Column column, Column.Identity identity, long ordinal) {
-    try {
-      long value =
-          Math.addExact(identity.start(), Math.multiplyExact(ordinal, identity.increment()));
-      return (Long) Values.fit(column.type(), value, false);
-    } catch (ArithmeticException | SqlException e) {
-      throw new SqlException(
-          SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
-          "the counter of column \""
-              + column.name()
-              + "\" has reached the end of type "
-              + column.type().sqlName());
-    }
+  long next(DatabaseId database, Counter counter, Cancellation cancellation) {
+    return counter.valueAt(nextPosition(new Key(database, counter), cancellation));
   }
 
   /**
-   * Moves a counter on to a value, or just past it if it is taken. A counter never goes back, and
-   * other gateways finish the blocks that they hold.
+   * Moves a counter on. It never goes back, and other gateways finish the blocks that they hold.
    */
-  public void skipTo(DatabaseId database, Column column, long value, boolean taken) {
-    Column.Identity identity = Objects.requireNonNull(column.identity());
-    long distance =
-        com.google.common.math.LongMath.saturatedSubtract(
-            Values.fitInteger(column.type(), value), identity.start());
-    long ordinal =
-        taken
-            ? Math.floorDiv(distance, identity.increment())
-            : Math.ceilDiv(distance, identity.increment()) - 1;
-    if (ordinal >= 0) {
-      cluster
-          .database(database)
-          .lease(column.id().value(), Math.min(ordinal, Long.MAX_VALUE / 2), 1);
+  void skipTo(DatabaseId database, Counter counter, long position) {
+    if (position > counter.floor()) {
+      cluster.database(database).lease(counter.id(), position - counter.stride(), counter.stride());
     }
-    blocks.remove(new Key(database, column.id(), column.type()));
+    blocks.remove(new Key(database, counter));
   }
 
-  private long nextOrdinal(Key key, Column.Identity identity, Cancellation cancellation) {
+  private long nextPosition(Key key, Cancellation cancellation) {
     Block block = blocks.computeIfAbsent(key, _ -> new Block());
     while (true) {
       CompletableFuture<?> lease;
       synchronized (block) {
         if (block.next < block.end) {
-          return block.next++;
+          long position = block.next;
+          block.next += key.counter().stride();
+          return position;
         }
         if (block.lease.isDone()) {
-          block.lease = lease(key, identity, block);
+          block.lease = lease(key, block);
         }
         lease = block.lease;
       }
@@ -115,23 +73,23 @@ public final class Counters {
   }
 
   /** Fills a block on a thread of its own, so that each statement that waits can be cancelled. */
-  private CompletableFuture<?> lease(Key key, Column.Identity identity, Block block) {
-    boolean busy =
-        block.size > 0
-            && scheduler.nanos() - block.leasedAtNanos < BUSY_NANOS
-            && key.type().kind() != Type.Kind.SMALLINT;
+  private CompletableFuture<?> lease(Key key, Block block) {
+    boolean busy = block.size > 0 && scheduler.nanos() - block.leasedAtNanos < BUSY_NANOS;
     long size =
-        busy ? Math.min(4 * block.size, LARGEST_BLOCK) : Math.max(block.size / 2, SMALLEST_BLOCK);
+        Math.min(
+            key.counter().largestBlock(),
+            busy
+                ? Math.min(4 * block.size, LARGEST_BLOCK)
+                : Math.max(block.size / 2, SMALLEST_BLOCK));
+    long positions = size * key.counter().stride();
     return scheduler.spawnVirtual(
         "counter-lease",
         () -> {
           long first =
-              cluster
-                  .database(key.database())
-                  .lease(key.column().value(), firstOrdinal(asItIs(key), identity), size);
+              cluster.database(key.database()).lease(key.counter().id(), floorOf(key), positions);
           synchronized (block) {
             block.next = first;
-            block.end = first + size;
+            block.end = first + positions;
             block.size = size;
             block.leasedAtNanos = scheduler.nanos();
           }
@@ -143,32 +101,15 @@ public final class Counters {
    * The statement may be planned on a stale schema. A counter never goes back, so the start of a
    * type that the column no longer has could leave it no value.
    */
-  private Key asItIs(Key key) {
-    if (key.database().equals(DatabaseId.PRODUCTION)) {
-      return key;
-    }
-    return cluster.database(key.database()).refreshSchema().tables().stream()
-        .flatMap(table -> table.findColumn(key.column()).stream())
-        .filter(column -> column.type().isInteger() && column.type().size() < key.type().size())
-        .findFirst()
-        .map(column -> new Key(key.database(), key.column(), column.type()))
-        .orElse(key);
-  }
-
-  private static long firstOrdinal(Key key, Column.Identity identity) {
-    if (key.database().equals(DatabaseId.PRODUCTION)) {
-      return 0;
-    }
-    // The bigint start is below 2^53, so that JavaScript clients read the values exactly.
-    long branchStart =
-        switch (key.type().kind()) {
-          case SMALLINT -> 30_000L;
-          case INTEGER -> 2_000_000_000L;
-          default -> 8_000_000_000_000_000L;
-        };
-    return Math.max(
-        0,
-        (Long.signum(identity.increment()) * branchStart - identity.start()) / identity.increment()
-            + 1);
+  private long floorOf(Key key) {
+    long floor = key.counter().floor();
+    return key.database().equals(DatabaseId.PRODUCTION)
+        ? floor
+        : Counter.find(
+                key.database(),
+                key.counter().id(),
+                cluster.database(key.database()).refreshSchema())
+            .map(now -> Math.min(floor, now.floor()))
+            .orElse(floor);
   }
 }

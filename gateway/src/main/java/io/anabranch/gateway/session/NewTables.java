@@ -75,12 +75,12 @@ public final class NewTables {
   }
 
   /** A column is known by its names, since it gets its id only at the commit. */
-  private record Counter(String table, String column) {}
+  private record Counted(String table, String column) {}
 
   private final Session session;
   private final List<Row> versions = new ArrayList<>();
   private final Map<String, Table> written = new LinkedHashMap<>();
-  private final Multiset<Counter> drawn = HashMultiset.create();
+  private final Multiset<Counted> drawn = HashMultiset.create();
   private int steps;
   private long bytes;
 
@@ -106,17 +106,21 @@ public final class NewTables {
 
   /** Returns the next value of a serial or identity column. */
   public long next(Table table, Column column) {
-    int nth = drawn.add(new Counter(table.name(), column.name()), 1);
-    return Counters.nthValue(session.databaseId(), column, nth);
+    int nth = drawn.add(new Counted(table.name(), column.name()), 1);
+    Counter counter = Counter.of(session.databaseId(), column);
+    return session.draws().note(counter, counter.valueAt(counter.floor() + nth));
   }
 
   /** Moves the counters of a table that has its ids past the values that were drawn here. */
   void advanceCounters(Table table) {
     for (Column column : table.columns()) {
-      int count = drawn.count(new Counter(table.name(), column.name()));
+      int count = drawn.count(new Counted(table.name(), column.name()));
       if (count > 0 && column.identity() != null) {
-        long last = Counters.nthValue(session.databaseId(), column, count - 1);
-        session.services().counters().skipTo(session.databaseId(), column, last, true);
+        Counter counter = Counter.of(session.databaseId(), column);
+        session
+            .services()
+            .counters()
+            .skipTo(session.databaseId(), counter, counter.floor() + count);
       }
     }
   }

@@ -5,6 +5,7 @@ import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Schema;
@@ -52,7 +53,7 @@ final class PendingDdl {
   private record Preview(Schema base, SchemaEditor editor) {}
 
   /** Ids for a schema that is only looked at, far above any that the catalog issues. */
-  private static final long UNISSUED_IDS = 1 << 30;
+  static final long UNISSUED_IDS = 1 << 30;
 
   private static final int MOST_BYTES = 1 << 20;
 
@@ -88,6 +89,9 @@ final class PendingDdl {
   }
 
   void clear() {
+    if (bytes > 0) {
+      session.draws().ddlEnded();
+    }
     statements.clear();
     newTables.clear();
     bytes = 0;
@@ -103,6 +107,9 @@ final class PendingDdl {
     if (reshaped((Ddl) statement.statement()).stream()
         .anyMatch(name -> newTables.written().stream().anyMatch(name::standsFor))) {
       throw afterWriting();
+    }
+    if (statement.statement() instanceof Ddl.RenameSequence && session.draws().anyUnissued()) {
+      throw mixed("renaming a sequence after using a new one in the same transaction");
     }
     count(statement.text().length());
     var collected =
@@ -220,6 +227,10 @@ final class PendingDdl {
     return previewOn(session.database().schema()).editor().types();
   }
 
+  List<Definition> definitions() {
+    return previewOn(session.database().schema()).editor().definitions();
+  }
+
   boolean hasNamespace(String name) {
     return isEmpty()
         ? session.refreshSchema().namespaces().contains(name)
@@ -258,8 +269,9 @@ final class PendingDdl {
     return boarded.get();
   }
 
+  /** Returns whether its new tables or sequences hold anything, which must commit with them. */
   boolean hasRows() {
-    return !newTables.written().isEmpty();
+    return !newTables.written().isEmpty() || session.draws().anyUnissued();
   }
 
   private void board(Transaction transaction, DdlRequests.Boarding boarding) {
@@ -273,6 +285,7 @@ final class PendingDdl {
         new FirstRows(
             session.database().schema(), change, session.services().cluster().shardCount());
     newTables.written().forEach(table -> rows.add(table, newTables, session.settings().zone()));
+    session.draws().issue(rows.schema());
     session.advisoryLocks().bindTo(transaction);
     transaction.noteDdl(rows.schema(), rows.tables());
     transaction.ride(boarding.switchId(), rows.byShard());

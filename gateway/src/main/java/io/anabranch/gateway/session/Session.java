@@ -28,6 +28,7 @@ public final class Session {
   private final Work work;
   private final Isolation isolation;
   private final AdvisoryLocks advisoryLocks;
+  private final Draws draws = new Draws(this);
   private volatile Activity activity = Activity.NONE;
 
   public Session(
@@ -123,6 +124,10 @@ public final class Session {
 
   public AdvisoryLocks advisoryLocks() {
     return advisoryLocks;
+  }
+
+  public Draws draws() {
+    return draws;
   }
 
   public Isolation isolation() {

@@ -362,9 +362,11 @@ public final class Work {
     return ddl.isEmpty() ? Optional.empty() : ddl.created(name);
   }
 
-  /** Returns a schema with the enum types that this transaction's DDL will leave. */
+  /** Returns a schema with the enums and definitions that this transaction's DDL will leave. */
   public Schema withOwnTypes(Schema schema) {
-    return ddl.isEmpty() ? schema : schema.withTypes(ddl.types());
+    return ddl.isEmpty()
+        ? schema
+        : schema.withTypes(ddl.types()).withDefinitions(ddl.definitions());
   }
 
   public NewTables newTables() {

@@ -1,6 +1,10 @@
 package io.anabranch.model.change;
 
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Domain;
 import io.anabranch.model.schema.SchemaObject;
+import io.anabranch.model.schema.Sequence;
+import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
 import java.util.Collections;
 import java.util.HashSet;
@@ -21,6 +25,9 @@ public final class Footprint {
 
   private final Set<String> names = new HashSet<>();
 
+  /** Columns know their sequences and domains by name. */
+  private final Set<String> usedNames = new HashSet<>();
+
   private Footprint() {}
 
   public static Footprint of(SchemaChange... changes) {
@@ -35,7 +42,9 @@ public final class Footprint {
     return !Collections.disjoint(objects, other.objects)
         || !Collections.disjoint(objects, other.used)
         || !Collections.disjoint(used, other.objects)
-        || !Collections.disjoint(names, other.names);
+        || !Collections.disjoint(names, other.names)
+        || !Collections.disjoint(names, other.usedNames)
+        || !Collections.disjoint(usedNames, other.names);
   }
 
   private void add(SchemaChange change) {
@@ -55,6 +64,9 @@ public final class Footprint {
     }
     for (DefinitionChange definition : change.definitions()) {
       objects.add(definition.id());
+      if (definition.after() instanceof Sequence sequence && sequence.owner() != null) {
+        used.add(sequence.owner().value());
+      }
       definition.versions().forEach(version -> names.add(version.name()));
     }
     change.comments().forEach(comment -> objects.add(comment.object()));
@@ -65,5 +77,9 @@ public final class Footprint {
     EnumVersions.usedBy(table).forEach(type -> used.add(type.id()));
     table.foreignKeys().forEach(key -> used.add(key.parent().value()));
     table.relationNames().forEach(names::add);
+    for (Column column : table.columns()) {
+      SequenceCalls.usedBy(column).forEach(usedNames::add);
+      Stream.ofNullable(column.domain()).map(Domain::name).forEach(usedNames::add);
+    }
   }
 }

@@ -62,7 +62,7 @@ record KeptTable(TableChange.Altered merged, Table stored) {
       Expr value = forward.get(old.id());
       if (value == null) {
         Expr preset =
-            old.defaultValue() == null
+            (old.defaultValue() == null || old.isCounted())
                 ? null
                 : Exprs.pin(
                     old.defaultValue(),

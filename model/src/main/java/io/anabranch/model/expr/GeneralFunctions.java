@@ -11,6 +11,7 @@ import static io.anabranch.model.type.Type.Kind.UUID;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.row.Sharding;
+import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Values;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -76,6 +77,12 @@ final class GeneralFunctions {
         .define("random", DOUBLE)
         .volatility(Volatility.VOLATILE)
         .as(a -> a.random().nextDouble());
+    library
+        .define("nextval", Type.Kind.BIGINT, Type.Kind.TEXT, Type.Kind.TEXT)
+        .volatility(Volatility.VOLATILE)
+        .as(_ -> {
+          throw SqlException.unsupported("drawing from a sequence for rows that exist");
+        });
     library
         .define("gen_random_uuid", UUID)
         .volatility(Volatility.VOLATILE)

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A column of a table.
  *
  * @param generated the expression of a stored generated column, over the same table
+ * @param domain the one that it was declared with, without its id
  */
 public record Column(
     ColumnId id,
@@ -17,9 +18,33 @@ public record Column(
     boolean notNull,
     @Nullable Expr defaultValue,
     @Nullable Expr generated,
-    @Nullable Identity identity) {
-  /** A serial or identity column. Its counter is named by the column's id. */
-  public record Identity(Kind kind, long start, long increment) {
+    @Nullable Identity identity,
+    @Nullable Domain domain) {
+  public Column(
+      ColumnId id,
+      String name,
+      Type type,
+      boolean notNull,
+      @Nullable Expr defaultValue,
+      @Nullable Expr generated,
+      @Nullable Identity identity) {
+    this(id, name, type, notNull, defaultValue, generated, identity, null);
+  }
+
+  /**
+   * A serial or identity column. Its counter is named by the column's id.
+   *
+   * @param sequence its sequence's name, unless that follows from the table's and the column's
+   */
+  public record Identity(Kind kind, long start, long increment, @Nullable String sequence) {
+    public Identity(Kind kind, long start, long increment) {
+      this(kind, start, increment, null);
+    }
+
+    public Identity withSequence(String name) {
+      return new Identity(kind, start, increment, name);
+    }
+
     /** How the column was declared. */
     public enum Kind {
       @WireTag(0x6e22fd)
@@ -41,30 +66,48 @@ public record Column(
   }
 
   public Column withId(ColumnId newId) {
-    return new Column(newId, name, type, notNull, defaultValue, generated, identity);
+    return new Column(newId, name, type, notNull, defaultValue, generated, identity, domain);
   }
 
   public Column withName(String newName) {
-    return new Column(id, newName, type, notNull, defaultValue, generated, identity);
+    return new Column(id, newName, type, notNull, defaultValue, generated, identity, domain);
   }
 
   public Column withType(Type newType) {
-    return new Column(id, name, newType, notNull, defaultValue, generated, identity);
+    return new Column(id, name, newType, notNull, defaultValue, generated, identity, domain);
   }
 
   public Column withNotNull(boolean required) {
-    return new Column(id, name, type, required, defaultValue, generated, identity);
+    return new Column(id, name, type, required, defaultValue, generated, identity, domain);
   }
 
   public Column withDefault(@Nullable Expr value) {
-    return new Column(id, name, type, notNull, value, generated, identity);
+    return new Column(id, name, type, notNull, value, generated, identity, domain);
   }
 
   public Column withGenerated(@Nullable Expr value) {
-    return new Column(id, name, type, notNull, defaultValue, value, identity);
+    return new Column(id, name, type, notNull, defaultValue, value, identity, domain);
   }
 
   public Column withIdentity(@Nullable Identity counter) {
-    return new Column(id, name, type, notNull, defaultValue, generated, counter);
+    return new Column(id, name, type, notNull, defaultValue, generated, counter, domain);
+  }
+
+  public Column withDomain(@Nullable Domain declared) {
+    return new Column(
+        id,
+        name,
+        type,
+        notNull,
+        defaultValue,
+        generated,
+        identity,
+        declared == null ? null : declared.withId(0));
+  }
+
+  /** Returns whether a row that names no value takes one from a counter or a sequence. */
+  public boolean isCounted() {
+    return identity != null
+        || (defaultValue != null && SequenceCalls.usedBy(this).findAny().isPresent());
   }
 }

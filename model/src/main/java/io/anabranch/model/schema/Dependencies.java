@@ -10,7 +10,32 @@ public final class Dependencies {
   private Dependencies() {}
 
   public static Stream<Broken> broken(Schema schema) {
-    return ownerless(schema);
+    return Stream.concat(
+        ownerless(schema),
+        schema.tables().stream()
+            .flatMap(table ->
+                table.columns().stream()
+                    .flatMap(column ->
+                        lacks(column, schema)
+                            .map(reason ->
+                                new Broken(
+                                    "column " + table.name() + "." + column.name(), reason)))));
+  }
+
+  private static Stream<String> lacks(Column column, Schema schema) {
+    return Stream.concat(
+        SequenceCalls.usedBy(column)
+            .filter(name -> schema.find(Sequence.class, name).isEmpty())
+            .map(name -> "draws from the sequence " + name + ", which would be gone or renamed"),
+        Stream.ofNullable(column.domain())
+            .filter(domain ->
+                !domain.base().equals(column.type())
+                    || schema
+                        .find(Domain.class, domain.name())
+                        .filter(found -> found.withId(0).equals(domain))
+                        .isEmpty())
+            .map(domain ->
+                "has the domain " + domain.name() + ", which would be gone or defined otherwise"));
   }
 
   private static Stream<Broken> ownerless(Schema schema) {

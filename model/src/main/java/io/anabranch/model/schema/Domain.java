@@ -58,4 +58,8 @@ public record Domain(
   public Column value() {
     return new Column(VALUE, "value", base, notNull, defaultValue, null, null);
   }
+
+  public Domain withChecks(List<Check> others) {
+    return new Domain(id, name, base, notNull, defaultValue, others);
+  }
 }

@@ -1,22 +1,36 @@
 package io.anabranch.model.schema;
 
 import com.google.common.collect.Streams;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Anything that can have a comment. Ids of all kinds come from one counter, so they never collide.
  *
- * @param table the table that it is or is part of, or null for a type
+ * @param table the table that it is or is part of, or null if there is none
+ * @param namespace its schema, or null for public
  */
-public record SchemaObject(Kind kind, long id, @Nullable Table table, String name) {
+public record SchemaObject(
+    Kind kind, long id, @Nullable Table table, String name, @Nullable String namespace) {
+  private SchemaObject(Kind kind, long id, @Nullable Table table, String name) {
+    this(kind, id, table, name, table == null ? null : table.namespace());
+  }
+
   /** What an object is, by its word in COMMENT ON. */
   public enum Kind {
     TYPE,
     TABLE,
     COLUMN,
     INDEX,
-    CONSTRAINT
+    CONSTRAINT,
+    SEQUENCE,
+    DOMAIN,
+    VIEW;
+
+    public static Kind of(Definition definition) {
+      return valueOf(definition.kind().toUpperCase(Locale.ROOT));
+    }
   }
 
   /** A primary key or unique constraint shares its index's id, but has a comment of its own. */
@@ -25,7 +39,10 @@ public record SchemaObject(Kind kind, long id, @Nullable Table table, String nam
   }
 
   public static Stream<SchemaObject> allOf(Schema schema) {
-    return Stream.concat(
+    return Streams.concat(
+        schema.definitions().stream()
+            .map(each ->
+                new SchemaObject(Kind.of(each), each.id(), null, each.name(), each.namespace())),
         schema.types().stream()
             .map(type -> new SchemaObject(Kind.TYPE, type.id(), null, type.name())),
         schema.tables().stream().flatMap(SchemaObject::allOf));
@@ -49,6 +66,7 @@ public record SchemaObject(Kind kind, long id, @Nullable Table table, String nam
             .map(index ->
                 new SchemaObject(Kind.CONSTRAINT, constraintOf(index.id()), table, index.name())),
         table.checks().stream()
+            .filter(Check::isOfTable)
             .map(check -> new SchemaObject(Kind.CONSTRAINT, check.id(), table, check.name())),
         table.foreignKeys().stream()
             .map(

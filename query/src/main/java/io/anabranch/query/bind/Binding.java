@@ -3,8 +3,10 @@ package io.anabranch.query.bind;
 import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Domain;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.algebra.Variables;
 import io.anabranch.query.run.QueryLimits;
@@ -15,6 +17,7 @@ import io.anabranch.sql.bind.Scope;
 import io.anabranch.sql.syntax.Query;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -143,9 +146,18 @@ public final class Binding {
     return new Binder(
         scope,
         parameters,
-        name -> {
-          namesEnums = true;
-          return database.schema().findType(name);
+        new Binder.Enums() {
+          @Override
+          public Optional<EnumType> findType(String name) {
+            namesEnums = true;
+            return database.schema().findType(name);
+          }
+
+          @Override
+          public Optional<Domain> findDomain(String name) {
+            namesEnums = true;
+            return database.schema().find(Domain.class, name);
+          }
         });
   }
 }

@@ -84,6 +84,14 @@ final class GatewayTerms {
     return isToRegclass(term) ? Term.Call.of("regclassin", List.of(term)) : term;
   }
 
+  /** A function that takes a relation's name looks it up by itself. */
+  private static Term asName(Term term) {
+    return term instanceof Term.Cast(Term.Text name, TypeName type)
+            && type.name().equals("regclass")
+        ? name
+        : shown(term);
+  }
+
   private static boolean isToRegclass(Term term) {
     return term instanceof Term.Call call && call.name().equals("to_regclass");
   }
@@ -131,7 +139,7 @@ final class GatewayTerms {
               Term argument = call.arguments().get(i);
               Type type = function.parameters().get(i);
               return binder.bindAs(
-                  type.isInteger() ? asOid(argument) : argument, type, call.name());
+                  type.isInteger() ? asOid(argument) : asName(argument), type, call.name());
             })
             .toList();
     List<Formula> arguments = Formula.all(bound);

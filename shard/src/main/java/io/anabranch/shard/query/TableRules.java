@@ -42,7 +42,7 @@ public final class TableRules {
   /** No value's form in a key is more than so many times as long as its stored form. */
   private static final int KEY_BYTES_PER_BYTE = 16;
 
-  private record Condition(String name, boolean valid, Evaluator holds) {}
+  private record Condition(Check rule, Evaluator holds) {}
 
   private record Encoder(Index index, EntryEncoder entries) {}
 
@@ -91,9 +91,7 @@ public final class TableRules {
     table.checks().stream()
         .sorted(Comparator.comparing(Check::name))
         .forEach(check ->
-            checks.add(
-                new Condition(
-                    check.name(), check.isValid(), Evaluator.compile(check.condition(), layout))));
+            checks.add(new Condition(check, Evaluator.compile(check.condition(), layout))));
     table
         .indexes()
         .forEach(index ->
@@ -214,9 +212,9 @@ public final class TableRules {
       }
     }
     for (Condition check : checks) {
-      if ((isNew || check.valid())
+      if ((isNew || check.rule().isValid())
           && Boolean.FALSE.equals(check.holds().evaluate(frame.row(row)))) {
-        throw Violations.check(this, check.name(), row);
+        throw Violations.check(this, check.rule(), row);
       }
     }
     List<Encoder> tried = hasShortKeys(row) ? fallible : encoders;

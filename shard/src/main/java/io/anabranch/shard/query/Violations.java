@@ -5,6 +5,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Hidden;
@@ -63,12 +64,11 @@ public final class Violations {
         null);
   }
 
-  static SqlException check(TableRules rules, String check, Bytes row) {
+  static SqlException check(TableRules rules, Check check, Bytes row) {
     return new SqlException(
         SqlState.CHECK_VIOLATION,
-        "new row for relation \"%s\" violates check constraint \"%s\""
-            .formatted(rules.table().name(), check),
-        failingRow(rules, row),
+        check.violation(rules.table().name()),
+        check.isOfTable() ? failingRow(rules, row) : null,
         null);
   }
 

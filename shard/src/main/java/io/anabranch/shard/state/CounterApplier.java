@@ -1,17 +1,21 @@
 package io.anabranch.shard.state;
 
+import io.anabranch.model.change.DefinitionChange;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Sequence;
 import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.shard.state.ShardState.CounterKey;
 import io.anabranch.store.Batch;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
-/** The counters of serial and identity columns, each named by its column's id. */
+/** The counters of sequences and of serial and identity columns, each named by its id. */
 record CounterApplier(ShardState state) {
   /** Returns the first of a run of values that nobody else gets. */
   long lease(Batch batch, ShardRequests.Lease lease) {
@@ -39,6 +43,7 @@ record CounterApplier(ShardState state) {
    * start of that switch both ids name one counter, since gateways learn of the swap one by one.
    */
   void follow(Batch batch, DatabaseId database, SchemaChange change) {
+    followSequences(batch, database, change);
     // A switch that was logged without lineages must still do just what it did then.
     if (change.lineages() == null) {
       return;
@@ -57,6 +62,31 @@ record CounterApplier(ShardState state) {
                         state.counterKey(database, old.column().value()));
               }
             });
+      }
+    }
+  }
+
+  /** So it does to a sequence that both sides created. */
+  private void followSequences(Batch batch, DatabaseId database, SchemaChange change) {
+    if (database.equals(DatabaseId.PRODUCTION)) {
+      return;
+    }
+    Map<String, Long> dropped = new HashMap<>();
+    for (DefinitionChange each : change.definitions()) {
+      if (each.before() instanceof Sequence old && each.after() == null) {
+        dropped.put(old.name(), old.id());
+      }
+    }
+    for (DefinitionChange each : change.definitions()) {
+      if (each.after() instanceof Sequence made
+          && each.before() == null
+          && dropped.containsKey(made.name())) {
+        state
+            .counterAliases()
+            .put(
+                batch,
+                new CounterKey(database, made.id()),
+                state.counterKey(database, dropped.get(made.name())));
       }
     }
   }

@@ -10,6 +10,7 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Domain;
 import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
@@ -56,9 +57,13 @@ public final class Binder {
   private final Enums enums;
   private final AtomicInteger termsBound;
 
-  /** Finds the schema's enum types by name. */
+  /** Finds the schema's enums and domains by name. */
   public interface Enums {
     Optional<EnumType> findType(String name);
+
+    default Optional<Domain> findDomain(String name) {
+      return Optional.empty();
+    }
   }
 
   public Binder(Scope scope, Parameters parameters) {
@@ -150,7 +155,32 @@ public final class Binder {
     return EnumVersions.requireStorable(anyType(name, enums));
   }
 
+  /** Returns the domain that a type's name stands for, if any. */
+  public static Optional<Domain> domain(TypeName name, Enums enums) {
+    Optional<Domain> domain =
+        Type.isBuiltIn(name.name()) ? Optional.empty() : enums.findDomain(name.name());
+    if (domain.isPresent() && name.array()) {
+      throw SqlException.unsupported("an array of a domain");
+    }
+    if (domain.isPresent() && !name.modifiers().isEmpty()) {
+      throw takesNoModifier(name);
+    }
+    return domain;
+  }
+
+  private static SqlException takesNoModifier(TypeName name) {
+    return new SqlException(
+        SqlState.SYNTAX_ERROR, "type modifier is not allowed for type \"" + name.name() + "\"");
+  }
+
   private static Type anyType(TypeName name, Enums enums) {
+    Domain domain = domain(name, enums).orElse(null);
+    if (domain != null) {
+      if (domain.notNull() || !domain.checks().isEmpty()) {
+        throw SqlException.unsupported("a cast to a domain that has constraints");
+      }
+      return domain.base();
+    }
     if (name.array()) {
       return anyType(name.element(), enums).array();
     }
@@ -161,8 +191,7 @@ public final class Binder {
     Optional<EnumType> own =
         Type.isBuiltIn(name.name()) ? Optional.empty() : enums.findType(name.name());
     if (own.isPresent() && !name.modifiers().isEmpty()) {
-      throw new SqlException(
-          SqlState.SYNTAX_ERROR, "type modifier is not allowed for type \"" + name.name() + "\"");
+      throw takesNoModifier(name);
     }
     return own.map(EnumType::asType).orElseGet(() -> Type.named(name.name(), name.modifiers()));
   }
@@ -378,9 +407,9 @@ public final class Binder {
     if (SEQUENCE_FUNCTIONS.contains(name)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          name + " is not supported",
+          name + " is not supported here",
           null,
-          "Use a serial or identity column.");
+          "A column's default can call nextval, with a constant name.");
     }
     Expr result =
         apply(

@@ -7,13 +7,17 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Domain;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.bind.KeptCasts;
 import io.anabranch.sql.bind.Retyping;
 import io.anabranch.sql.syntax.Ddl;
+import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.SequenceOptions;
 import io.anabranch.sql.syntax.TableAction;
 import io.anabranch.sql.syntax.Term;
+import io.anabranch.sql.syntax.TypeName;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -59,31 +63,74 @@ final class ColumnEdits {
       throw new SqlException(
           SqlState.TOO_MANY_COLUMNS, "tables can have at most " + MAX_COLUMNS + " columns");
     }
-    Type type = Binder.type(definition.type(), schema.types());
-    var column =
-        new Column(
-            new ColumnId(schema.newId()),
-            definition.name(),
-            type,
-            definition.notNull(),
-            null,
-            null,
-            definition.identity());
+    Column column =
+        typed(
+            new Column(
+                new ColumnId(schema.newId()),
+                definition.name(),
+                Type.UNKNOWN,
+                definition.notNull(),
+                null,
+                null,
+                definition.identity()),
+            definition.type());
     requireCountable(column);
     table.columns.add(column);
-    requireUsualSequence(column, definition.sequence());
+    new DomainEdits(schema).enforce(table, column);
+    applyOptions(column, definition.sequence());
   }
 
-  private void requireUsualSequence(Column column, Ddl.SequenceOptions options) {
-    if (options.name() != null) {
-      String usual = schema.sequenceNames().get(column.id());
-      if (!options.name().name().equals(usual)) {
-        throw SqlException.unsupported("a SEQUENCE NAME other than " + usual);
-      }
+  /** Gives a column a type, or a domain with its base type and its NOT NULL. */
+  private Column typed(Column column, TypeName name) {
+    return Binder.domain(name, schema.types())
+        .map(domain ->
+            column
+                .withType(domain.base())
+                .withDomain(domain)
+                .withNotNull(column.notNull() || domain.notNull()))
+        .orElseGet(() -> column.withType(Binder.type(name, schema.types())).withDomain(null));
+  }
+
+  private @Nullable Expr defaultOf(Column column, @Nullable Term written) {
+    return written == null && column.domain() != null
+        ? column.domain().defaultValue()
+        : expressions.defaultValue(written, column);
+  }
+
+  private void applyOptions(Column column, SequenceOptions options) {
+    if (column.identity() == null) {
+      return;
     }
-    if (options.maximum() != null && options.maximum() != column.largestCount()) {
+    if (options.number(SequenceOptions.Option.MAXVALUE, column.largestCount())
+        != column.largestCount()) {
       throw SqlException.unsupported("a MAXVALUE other than the type's");
     }
+    if (options.name() != null
+        && !options.name().name().equals(schema.sequenceNames().get(column.id()))) {
+      new SequenceEdits(schema)
+          .claim(new RelationName(table.namespace, options.name().name()), false);
+      table.replace(column.withIdentity(column.identity().withSequence(options.name().name())));
+    }
+  }
+
+  void addIdentity(TableAction.AddIdentity add) {
+    Column old = table.column(add.column());
+    Column column = old.withIdentity(add.identity());
+    requireCountable(column);
+    String obstacle =
+        !old.notNull()
+            ? " must be declared NOT NULL before identity can be added"
+            : isIdentity(old)
+                ? " is already an identity column"
+                : (old.identity() != null || old.defaultValue() != null || old.generated() != null)
+                    ? " already has a default value"
+                    : null;
+    if (obstacle != null) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, table.describe(old.name()) + obstacle);
+    }
+    table.replace(column);
+    applyOptions(column, add.sequence());
   }
 
   /** Gives a declared column its default or generation expression, and its first values. */
@@ -96,11 +143,17 @@ final class ColumnEdits {
       table.lineage.generate(table.column(column.id()));
       return;
     }
-    Expr defaultValue = expressions.defaultValue(definition.defaultValue(), column);
+    Expr defaultValue = defaultOf(column, definition.defaultValue());
     column = column.withDefault(defaultValue);
     table.replace(column);
     if (using != null) {
       backfill.fill(column, using);
+    } else if (defaultValue != null && column.isCounted() && table.origin != null) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "adding a column whose default draws from a sequence is not supported",
+          "Nothing numbers the rows that exist.",
+          "Add the column, and then set its default.");
     } else {
       backfill.fill(column, Retyping.valueOfDefault(column));
     }
@@ -138,6 +191,7 @@ final class ColumnEdits {
     table.checks.removeIf(check -> Exprs.columns(check.condition()).contains(id));
     new ForeignKeyEdits(schema, table).columnDropped(column, cascade);
     table.columns.remove(column);
+    new SequenceEdits(schema).dropOwnedBy(List.of(column), cascade);
   }
 
   void rename(TableAction.RenameColumn rename) {
@@ -148,7 +202,14 @@ final class ColumnEdits {
 
   void setType(TableAction.SetType set) {
     Column old = table.column(set.column());
-    Column column = old.withType(Binder.type(set.type(), schema.types()));
+    Column column = typed(old, set.type());
+    Domain left = old.domain();
+    if (left != null
+        && !left.equals(column.domain())
+        && (left.notNull() || left.defaultValue() != null)) {
+      throw SqlException.unsupported(
+          "changing the type of a column whose domain has a default or NOT NULL");
+    }
     retyped.put(column.id(), column.reference());
     if (!backfill.canRead(old)) {
       throw new SqlException(
@@ -174,7 +235,12 @@ final class ColumnEdits {
           "Column \"" + old.name() + "\" can only be widened.",
           null);
     }
-    table.replace(column.withDefault(defaultValue));
+    table.replace(
+        column.withDefault(
+            defaultValue == null && old.generated() == null
+                ? defaultOf(column, null)
+                : defaultValue));
+    new DomainEdits(schema).enforce(table, column);
   }
 
   /** Types again the expressions that read the columns whose types this statement changed. */
@@ -183,7 +249,8 @@ final class ColumnEdits {
         index.map(expr ->
             StoredExpressions.requireImmutable(
                 KeptCasts.follow(expr, retyped), "index expression")));
-    table.checks.replaceAll(check -> expressions.retyped(check, retyped));
+    table.checks.replaceAll(
+        check -> check.isOfTable() ? expressions.retyped(check, retyped) : check);
     for (Column column : List.copyOf(table.columns)) {
       if (column.generated() != null
           && (retyped.containsKey(column.id())
@@ -212,7 +279,9 @@ final class ColumnEdits {
     if (!set.notNull()) {
       refuseIdentity(column);
     }
-    table.replace(column.withNotNull(set.notNull()));
+    table.replace(
+        column.withNotNull(
+            set.notNull() || (column.domain() != null && column.domain().notNull())));
   }
 
   /** A serial column's counter is its default, so a new default ends it. */
@@ -223,8 +292,7 @@ final class ColumnEdits {
       throw new SqlException(
           SqlState.SYNTAX_ERROR, table.describe(column.name()) + " is a generated column");
     }
-    table.replace(
-        column.withIdentity(null).withDefault(expressions.defaultValue(set.value(), column)));
+    table.replace(column.withIdentity(null).withDefault(defaultOf(column, set.value())));
   }
 
   void dropExpression(TableAction.DropExpression drop) {
@@ -275,7 +343,7 @@ final class ColumnEdits {
   }
 
   private static void requireCountable(Column column) {
-    if (column.identity() != null && !column.type().isInteger()) {
+    if (column.identity() != null && (!column.type().isInteger() || column.domain() != null)) {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE,
           "identity column type must be smallint, integer, or bigint");

@@ -30,6 +30,8 @@ final class CommentTargets {
                   schema.tableOfIndex(target, false, SqlState.UNDEFINED_TABLE).orElseThrow(),
                   target.name())
               .value();
+      case SEQUENCE, DOMAIN, VIEW ->
+          schema.definition(comment.kind(), target, false).orElseThrow().id();
       case CONSTRAINT -> constraint(table(target), comment.part());
     };
   }

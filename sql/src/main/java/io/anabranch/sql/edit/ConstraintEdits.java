@@ -174,6 +174,7 @@ final class ConstraintEdits {
   void drop(TableAction.DropConstraint drop) {
     if (!table.hasConstraint(drop.name())) {
       schema.skipOrThrow(drop.ifExists(), noConstraint(drop.name()));
+      return;
     }
     if (table.hasKeyNamed(drop.name())) {
       table.primaryKey = null;

@@ -2,6 +2,8 @@ package io.anabranch.sql.edit;
 
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Definition;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.sql.parse.Names;
 import io.anabranch.sql.syntax.RelationName;
 import java.nio.charset.StandardCharsets;
@@ -11,8 +13,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +39,17 @@ public final class DefaultNames {
       Stream<Counter> counters, Predicate<RelationName> isRelation) {
     Set<RelationName> taken = new HashSet<>();
     Map<ColumnId, String> names = new HashMap<>();
-    counters
+    List<Counter> unnamed = new ArrayList<>();
+    counters.forEach(counter -> {
+      String given = Objects.requireNonNull(counter.column().identity()).sequence();
+      if (given == null) {
+        unnamed.add(counter);
+      } else {
+        names.put(counter.column().id(), given);
+        taken.add(new RelationName(counter.namespace(), given));
+      }
+    });
+    unnamed.stream()
         .sorted(Comparator.comparingLong(counter -> counter.column().id().value()))
         .forEachOrdered(counter ->
             names.put(
@@ -49,6 +63,28 @@ public final class DefaultNames {
                       return isRelation.test(qualified) || !taken.add(qualified);
                     })));
     return names;
+  }
+
+  /** Names the sequences of a schema's serial and identity columns. */
+  public static Map<ColumnId, String> sequences(Schema schema) {
+    Set<RelationName> taken =
+        Stream.concat(
+                schema.tables().stream()
+                    .flatMap(table ->
+                        table
+                            .relationNames()
+                            .map(name -> new RelationName(table.namespace(), name))),
+                schema.definitions().stream()
+                    .filter(Definition::isRelation)
+                    .map(each -> new RelationName(each.namespace(), each.name())))
+            .collect(Collectors.toSet());
+    return sequences(
+        schema.tables().stream()
+            .flatMap(table ->
+                table.columns().stream()
+                    .filter(column -> column.identity() != null)
+                    .map(column -> new Counter(table.namespace(), table.name(), column))),
+        taken::contains);
   }
 
   static String choose(String table, List<String> columns, String label, Predicate<String> taken) {

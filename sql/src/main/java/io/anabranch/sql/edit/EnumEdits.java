@@ -99,20 +99,21 @@ final class EnumEdits {
         table
             .findUserOf(type)
             .ifPresent(user -> {
-              throw inUse(type, user + " of table " + table.name, drop.cascade());
+              throw inUse(
+                  type.asType().sqlName(), user + " of table " + table.name, drop.cascade());
             });
       }
       schema.types().remove(type);
     }
   }
 
-  private static SqlException inUse(EnumType type, String user, boolean cascade) {
+  static SqlException inUse(String type, String user, boolean cascade) {
     return new SqlException(
         cascade ? SqlState.FEATURE_NOT_SUPPORTED : SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
         cascade
             ? "DROP TYPE ... CASCADE of a type that is in use is not supported"
-            : "cannot drop type " + type.asType() + " because other objects depend on it",
-        user + " depends on type " + type.asType(),
+            : "cannot drop type " + type + " because other objects depend on it",
+        user + " depends on type " + type,
         "Drop or convert that first.");
   }
 
@@ -139,17 +140,19 @@ final class EnumEdits {
         .forEach(table -> table.follow(versions));
   }
 
-  private void requireFree(String name) {
+  void requireFree(String name) {
     if (isTaken(name)) {
       throw TypeDrafts.taken(name);
     }
     if (Type.isBuiltIn(name) || SPECIAL_NAMES.contains(name)) {
-      throw SqlException.unsupported("an enum with the name of the built-in type " + name);
+      throw SqlException.unsupported("a type with the name of the built-in type " + name);
     }
   }
 
   private boolean isTaken(String name) {
-    return schema.types().findType(name).isPresent() || isTable(name);
+    return schema.types().findType(name).isPresent()
+        || schema.types().findDomain(name).isPresent()
+        || isTable(name);
   }
 
   private boolean isTable(String name) {

@@ -102,7 +102,7 @@ final class ForeignKeyEdits {
             "invalid ON %s action for foreign key constraint containing generated column"
                 .formatted(options.onUpdate().writes() ? "UPDATE" : "DELETE"));
       }
-      if (column.identity() != null
+      if (column.isCounted()
           && List.of(options.onUpdate(), options.onDelete())
               .contains(ForeignKey.Action.SET_DEFAULT)) {
         throw SqlException.unsupported("SET DEFAULT of a serial or identity column");

@@ -55,7 +55,7 @@ final class ListedKeys {
 
   /** An ORM knows a row by its id alone, also where the primary key has the shard key before it. */
   private static boolean isId(Column column, Table table) {
-    return column.identity() != null
+    return column.isCounted()
         || (column.name().equals("id") && table.primaryKey().columns().contains(column.id()));
   }
 

@@ -2,7 +2,9 @@ package io.anabranch.sql.edit;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Sequence;
 import io.anabranch.sql.syntax.Ddl;
+import io.anabranch.sql.syntax.RelationName;
 import java.util.List;
 import java.util.Set;
 
@@ -42,7 +44,15 @@ final class NamespaceEdits {
       }
       List<TableDraft> tables =
           schema.tables().stream().filter(table -> name.equals(table.namespace)).toList();
-      if (!tables.isEmpty() && !drop.cascade()) {
+      List<RelationName> sequences =
+          schema.definitions().values().stream()
+              .filter(each ->
+                  each instanceof Sequence sequence
+                      && sequence.owner() == null
+                      && name.equals(each.namespace()))
+              .map(each -> new RelationName(name, each.name()))
+              .toList();
+      if ((!tables.isEmpty() || !sequences.isEmpty()) && !drop.cascade()) {
         throw new SqlException(
             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
             "cannot drop schema " + name + " because other objects depend on it",
@@ -53,6 +63,7 @@ final class NamespaceEdits {
         schema.notice("drop cascades to table " + name + "." + table.name);
       }
       schema.drop(tables, drop.cascade());
+      new SequenceEdits(schema).drop(new Ddl.DropSequence(sequences, false, drop.cascade()));
     }
   }
 }

@@ -10,6 +10,7 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.sql.syntax.RelationName;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -41,7 +43,7 @@ final class SchemaDraft {
 
   SchemaDraft(Schema base, EditContext context) {
     this.context = context;
-    this.types = new TypeDrafts(base.types());
+    this.types = new TypeDrafts(base.types(), definitions.values());
     this.comments = new CommentDrafts(base);
     this.definitionsBefore = base.definitions();
     definitionsBefore.forEach(definition -> definitions.put(definition.id(), definition));
@@ -98,6 +100,8 @@ final class SchemaDraft {
   void drop(List<TableDraft> some, boolean cascade) {
     some.forEach(this::drop);
     some.forEach(table -> new ForeignKeyEdits(this, table).tableDropped(cascade));
+    new SequenceEdits(this)
+        .dropOwnedBy(some.stream().flatMap(table -> table.columns.stream()).toList(), cascade);
   }
 
   private void drop(TableDraft table) {
@@ -186,7 +190,7 @@ final class SchemaDraft {
   }
 
   private void missing(RelationName name, String kind, boolean ifExists, SqlException error) {
-    if (ownerOf(name).isPresent()) {
+    if (isRelation(name)) {
       throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not " + kind);
     }
     if (!ifExists) {
@@ -201,7 +205,7 @@ final class SchemaDraft {
    */
   boolean claim(@Nullable String namespace, String name, boolean ifNotExists) {
     boolean taken = hasRelation(name);
-    if (taken && ownerOf(new RelationName(namespace, name)).isEmpty()) {
+    if (taken && !isRelation(new RelationName(namespace, name))) {
       throw SqlException.unsupported("using the name \"" + name + "\" in two schemas");
     }
     if (taken) {
@@ -222,11 +226,46 @@ final class SchemaDraft {
   }
 
   Map<ColumnId, String> sequenceNames() {
-    return DefaultNames.sequences(counters().stream(), name -> ownerOf(name).isPresent());
+    return DefaultNames.sequences(counters().stream(), this::isRelation);
   }
 
   boolean hasRelation(String name) {
-    return names.ownerOf(name).isPresent();
+    return names.ownerOf(name).isPresent()
+        || definitions.values().stream()
+            .anyMatch(each -> each.isRelation() && each.name().equals(name));
+  }
+
+  /** Returns whether a table, an index or a definition has the name, in just that schema. */
+  boolean isRelation(RelationName name) {
+    return ownerOf(name).isPresent() || named(name).anyMatch(Definition::isRelation);
+  }
+
+  /** Finds a definition. It is absent, with a notice, only under IF EXISTS. */
+  Optional<Definition> definition(SchemaObject.Kind kind, RelationName name, boolean ifExists) {
+    Optional<Definition> found =
+        named(name).filter(each -> SchemaObject.Kind.of(each) == kind).findFirst();
+    String word = kind.name().toLowerCase(Locale.ROOT);
+    if (found.isEmpty()) {
+      missing(
+          name,
+          "a " + word,
+          ifExists,
+          kind == SchemaObject.Kind.DOMAIN
+              ? new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist")
+              : new SqlException(
+                  SqlState.UNDEFINED_TABLE, word + " \"" + name + "\" does not exist"));
+    }
+    return found;
+  }
+
+  private Stream<Definition> named(RelationName name) {
+    return definitions.values().stream()
+        .filter(each ->
+            each.name().equals(name.name()) && Objects.equals(each.namespace(), name.namespace()));
+  }
+
+  void put(Definition definition) {
+    definitions.put(definition.id(), definition);
   }
 
   boolean hasConstraint(String name) {

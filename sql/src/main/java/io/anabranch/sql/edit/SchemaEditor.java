@@ -5,6 +5,7 @@ import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.expr.ConstantBudget;
+import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -97,6 +98,10 @@ public final class SchemaEditor {
     return schema.types().all();
   }
 
+  public List<Definition> definitions() {
+    return List.copyOf(schema.definitions().values());
+  }
+
   private static Ddl ddl(Parsed parsed) {
     return Ddl.of(parsed)
         .orElseThrow(
@@ -120,7 +125,13 @@ public final class SchemaEditor {
           schema.comments().put(new CommentTargets(schema).idOf(comment), comment.text());
       case Ddl.CreateSchema create -> new NamespaceEdits(schema).create(create);
       case Ddl.DropSchema drop -> new NamespaceEdits(schema).drop(drop);
-      case Ddl.RetypeSequence retype -> new SequenceEdits(schema).retype(retype);
+      case Ddl.CreateSequence create -> new SequenceEdits(schema).create(create);
+      case Ddl.AlterSequence alter -> new SequenceEdits(schema).alter(alter);
+      case Ddl.DropSequence drop -> new SequenceEdits(schema).drop(drop);
+      case Ddl.CreateDomain create -> new DomainEdits(schema).create(create);
+      case Ddl.AddDomainCheck add -> new DomainEdits(schema).addCheck(add);
+      case Ddl.DropDomainCheck drop -> new DomainEdits(schema).dropCheck(drop);
+      case Ddl.DropDomain drop -> new DomainEdits(schema).drop(drop);
       case Ddl.RenameSequence rename -> new SequenceEdits(schema).rename(rename);
       case Ddl.DropTable drop ->
           schema.drop(

@@ -27,20 +27,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions that a table keeps, with the limits that PostgreSQL puts on each kind. */
 final class StoredExpressions {
-  private static final Scope NO_COLUMNS =
-      _ -> {
-        throw new SqlException(
-            SqlState.FEATURE_NOT_SUPPORTED, "cannot use column reference in DEFAULT expression");
-      };
 
   private final TableDraft table;
   private final Environment environment;
   private final Binder.Enums enums;
+  private final Scope ofDefault;
 
   StoredExpressions(TableDraft table, SchemaDraft schema) {
     this.table = table;
     this.environment = schema.context().environment();
     this.enums = schema.types();
+    this.ofDefault = new DefaultScope(schema);
   }
 
   /** Returns null for no default, which DEFAULT NULL also is. */
@@ -48,7 +45,7 @@ final class StoredExpressions {
     if (term == null || term instanceof Term.Null) {
       return null;
     }
-    Expr value = new Binder(NO_COLUMNS, Parameters.none(), enums).bindOpen(term);
+    Expr value = new Binder(ofDefault, Parameters.none(), enums).bindOpen(term);
     // A quoted literal is read without the column's limits, which apply only to what is stored.
     Expr written =
         value.type().equals(Type.UNKNOWN)

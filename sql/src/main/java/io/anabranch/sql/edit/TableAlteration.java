@@ -73,6 +73,7 @@ final class TableAlteration {
       case TableAction.SetDefault set -> columns.setDefault(set);
       case TableAction.DropExpression drop -> columns.dropExpression(drop);
       case TableAction.DropIdentity drop -> columns.dropIdentity(drop);
+      case TableAction.AddIdentity add -> columns.addIdentity(add);
       case TableAction.AddConstraint add -> newConstraints.add(add.constraint());
       case TableAction.ValidateConstraint validate -> constraints.validate(validate.name());
       case TableAction.AlterConstraint alter -> constraints.alter(alter);

@@ -118,7 +118,7 @@ final class TableDraft {
   Stream<String> constraintNames() {
     return Streams.concat(
         Stream.ofNullable(primaryKey).map(Table.PrimaryKey::name),
-        checks.stream().map(Check::name),
+        checks.stream().filter(Check::isOfTable).map(Check::name),
         foreignKeys.stream().map(ForeignKey::name),
         indexes.stream().filter(Index::constraint).map(Index::name));
   }

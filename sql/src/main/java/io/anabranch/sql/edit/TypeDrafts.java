@@ -3,8 +3,11 @@ package io.anabranch.sql.edit;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.TypeChange;
+import io.anabranch.model.schema.Definition;
+import io.anabranch.model.schema.Domain;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.sql.bind.Binder;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +18,11 @@ final class TypeDrafts implements Binder.Enums {
   private final List<EnumType> base;
   private final Map<String, EnumType> byName = new HashMap<>();
 
-  TypeDrafts(List<EnumType> base) {
+  private final Collection<Definition> definitions;
+
+  /** Takes a live view of the definitions, among which are the domains. */
+  TypeDrafts(List<EnumType> base, Collection<Definition> definitions) {
+    this.definitions = definitions;
     this.base = base;
     base.forEach(this::add);
   }
@@ -23,6 +30,14 @@ final class TypeDrafts implements Binder.Enums {
   @Override
   public Optional<EnumType> findType(String name) {
     return Optional.ofNullable(byName.get(name));
+  }
+
+  @Override
+  public Optional<Domain> findDomain(String name) {
+    return definitions.stream()
+        .filter(each -> each instanceof Domain && each.name().equals(name))
+        .map(Domain.class::cast)
+        .findFirst();
   }
 
   void add(EnumType type) {
@@ -35,7 +50,7 @@ final class TypeDrafts implements Binder.Enums {
 
   /** In PostgreSQL each table is a type too, so it cannot have an enum's name. */
   void requireFree(String name) {
-    if (byName.containsKey(name)) {
+    if (byName.containsKey(name) || findDomain(name).isPresent()) {
       throw taken(name);
     }
   }

@@ -48,7 +48,7 @@ public final class UpdateRules {
       Column column = table.column(assignment.column());
       requireNoKey(column, table);
       if (assignment.value().calls("nextval")
-          || (assignment.value() instanceof Term.Default && column.identity() != null)) {
+          || (assignment.value() instanceof Term.Default && column.isCounted())) {
         throw refusal(
             "an UPDATE that draws a serial value",
             "Compute the value from the row, or use gen_random_uuid().");

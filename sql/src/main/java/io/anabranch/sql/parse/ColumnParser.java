@@ -4,12 +4,13 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Column;
 import io.anabranch.sql.syntax.Ddl;
-import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.SequenceOptions;
+import io.anabranch.sql.syntax.TableAction;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.TypeName;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +38,7 @@ final class ColumnParser {
   private @Nullable Term defaultValue;
   private @Nullable Term generated;
   private Column.@Nullable Identity identity;
-  private @Nullable RelationName sequenceName;
-  private @Nullable Long maximum;
+  private SequenceOptions sequence = SequenceOptions.NONE;
 
   /** Makes a parser that adds the constraints it reads to the list. */
   ColumnParser(Tokens in, List<Ddl.Constraint> constraints) {
@@ -95,7 +95,18 @@ final class ColumnParser {
   }
 
   Ddl.ColumnDefinition column() {
-    String name = in.name();
+    return column(in.name());
+  }
+
+  /** Reads what follows ADD GENERATED. */
+  TableAction addedIdentity(String column) {
+    generated(column);
+    in.require(identity != null);
+    return new TableAction.AddIdentity(column, Objects.requireNonNull(identity), sequence);
+  }
+
+  /** Reads a definition after its name. */
+  Ddl.ColumnDefinition column(String name) {
     TypeName type = new TypeParser(in).type();
     String counted = SERIAL_TYPES.get(type.name());
     if (counted != null) {
@@ -106,13 +117,7 @@ final class ColumnParser {
       attribute(name);
     }
     return new Ddl.ColumnDefinition(
-        name,
-        type,
-        Boolean.TRUE.equals(notNull),
-        defaultValue,
-        generated,
-        identity,
-        new Ddl.SequenceOptions(sequenceName, maximum));
+        name, type, Boolean.TRUE.equals(notNull), defaultValue, generated, identity, sequence);
   }
 
   /** Reads COLLATE, if it is there and asks for the order by bytes that all text has. */
@@ -187,32 +192,12 @@ final class ColumnParser {
   }
 
   private Column.Identity counter(Column.Identity.Kind kind) {
-    long start = 1;
-    long increment = 1;
-    if (in.accept("(")) {
-      do {
-        in.refuse("CYCLE", "OWNED BY", "RESTART", "AS");
-        if (in.accept("start")) {
-          in.accept("with");
-          start = in.integer();
-        } else if (in.accept("increment")) {
-          in.accept("by");
-          increment = in.integer();
-        } else if (in.accept("sequence", "name")) {
-          sequenceName = in.relation();
-        } else if (in.accept("maxvalue")) {
-          maximum = in.integer();
-        } else if (in.atAny("minvalue", "cache")) {
-          String option = in.next().value().toUpperCase(Locale.ROOT);
-          if (in.integer() != 1) {
-            throw SqlException.unsupported(option + " other than 1");
-          }
-        } else {
-          in.expect("no");
-          in.require(in.acceptAny("minvalue", "maxvalue", "cycle"));
-        }
-      } while (!in.accept(")"));
+    sequence = new SequenceParser(in).ofIdentity();
+    if (sequence.number(SequenceOptions.Option.MINVALUE, 1) != 1) {
+      throw SqlException.unsupported("MINVALUE other than 1");
     }
+    long start = sequence.number(SequenceOptions.Option.START, 1);
+    long increment = sequence.number(SequenceOptions.Option.INCREMENT, 1);
     if (increment < 0) {
       throw SqlException.unsupported("an identity that counts down");
     }

@@ -21,6 +21,8 @@ final class CommentParser {
       case "type" -> on(Kind.TYPE, in.relation(), "");
       case "table" -> on(Kind.TABLE, in.relation(), "");
       case "index" -> on(Kind.INDEX, in.relation(), "");
+      case "sequence", "domain", "view" ->
+          on(Kind.valueOf(word.toUpperCase(Locale.ROOT)), in.relation(), "");
       case "column" -> column();
       case "constraint" -> {
         String name = in.name();

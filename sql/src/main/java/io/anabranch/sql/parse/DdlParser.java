@@ -31,6 +31,12 @@ final class DdlParser {
   }
 
   Ddl create() {
+    if (in.accept("sequence")) {
+      return new SequenceParser(in).create();
+    }
+    if (in.accept("domain")) {
+      return new DomainParser(in).create();
+    }
     if (in.accept("table")) {
       return createTable();
     }
@@ -49,6 +55,12 @@ final class DdlParser {
   }
 
   Ddl drop() {
+    if (in.accept("sequence")) {
+      return new SequenceParser(in).drop();
+    }
+    if (in.accept("domain")) {
+      return new DomainParser(in).drop();
+    }
     if (in.accept("schema")) {
       boolean ifExists = ifExists();
       return new Ddl.DropSchema(in.list(in::name), ifExists, in.cascade());
@@ -70,7 +82,10 @@ final class DdlParser {
 
   Ddl alter() {
     if (in.accept("sequence")) {
-      return alterSequence();
+      return new SequenceParser(in).alter();
+    }
+    if (in.accept("domain")) {
+      return new DomainParser(in).alter();
     }
     if (in.accept("type")) {
       return new EnumParser(in).alter();
@@ -91,22 +106,6 @@ final class DdlParser {
     RelationName name = in.relation();
     return new Ddl.AlterTable(
         name, ifExists, in.accept("rename") ? List.of(rename()) : in.list(this::action));
-  }
-
-  private Ddl alterSequence() {
-    boolean ifExists = ifExists();
-    RelationName name = in.relation();
-    if (in.accept("rename", "to")) {
-      return new Ddl.RenameSequence(name, ifExists, in.name());
-    }
-    if (!in.accept("as")) {
-      throw unsupportedObject("ALTER SEQUENCE ...");
-    }
-    TypeName type = new TypeParser(in).type();
-    if (!in.atStatementEnd()) {
-      throw unsupportedObject("ALTER SEQUENCE ...");
-    }
-    return new Ddl.RetypeSequence(name, ifExists, type);
   }
 
   private Ddl createSchema() {
@@ -293,7 +292,10 @@ final class DdlParser {
     if (in.accept("drop", "identity")) {
       return new TableAction.DropIdentity(column, ifExists());
     }
-    in.refuse("ADD GENERATED", "SET GENERATED", "SET STATISTICS", "SET STORAGE", "SET COMPRESSION");
+    if (in.accept("add", "generated")) {
+      return new ColumnParser(in, new ArrayList<>()).addedIdentity(column);
+    }
+    in.refuse("SET GENERATED", "SET STATISTICS", "SET STORAGE", "SET COMPRESSION");
     in.require(in.atAny("set", "reset", "restart"));
     throw unsupportedObject("ALTER COLUMN ...");
   }

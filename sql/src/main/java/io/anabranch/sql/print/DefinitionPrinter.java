@@ -13,6 +13,7 @@ import io.anabranch.sql.parse.Names;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the objects of a schema that store no rows. */
 public final class DefinitionPrinter {
@@ -32,8 +33,26 @@ public final class DefinitionPrinter {
 
   /** Returns its name, with its schema unless that is public. */
   public static String name(Definition definition) {
-    String namespace = definition.namespace();
-    return (namespace == null ? "" : Names.quote(namespace) + ".") + Names.quote(definition.name());
+    return name(definition.namespace(), definition.name());
+  }
+
+  static String name(@Nullable String namespace, String name) {
+    return (namespace == null ? "" : Names.quote(namespace) + ".") + Names.quote(name);
+  }
+
+  /** Returns the statements that make what a schema's tables may use. */
+  static List<String> beforeTables(Schema schema) {
+    return Stream.concat(
+            schema.all(Domain.class).stream().map(DefinitionPrinter::create),
+            schema.all(Sequence.class).stream().flatMap(sequence -> create(sequence).stream()))
+        .toList();
+  }
+
+  static List<String> afterTables(Schema schema) {
+    return schema.all(Sequence.class).stream()
+        .filter(sequence -> sequence.owner() != null)
+        .map(sequence -> ownership(sequence, schema))
+        .toList();
   }
 
   /** Leaves out the owner, whose table may need the sequence first. */

@@ -3,6 +3,7 @@ package io.anabranch.sql.print;
 import io.anabranch.model.expr.ArrayTyping;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Retyping;
@@ -44,6 +45,12 @@ final class ExpressionPrinter {
       case Expr.ColumnRef reference -> Names.quote(table.column(reference.column()).name());
       case Expr.Parameter parameter -> "$" + (parameter.index() + 1);
       case Expr.Cast cast -> operand(cast.operand()) + "::" + cast.type().sqlName();
+      case Expr.Call call when SequenceCalls.is(call) ->
+          "nextval(%s::regclass)"
+              .formatted(
+                  SqlPrinter.literal(
+                      DefinitionPrinter.name(
+                          SequenceCalls.namespaceIn(call), SequenceCalls.nameIn(call))));
       case Expr.Call call -> call(call, operands);
       case Expr.Compare compare -> infix(compare.comparison().symbol(), operands);
       case Expr.And _ -> infix("AND", operands);

@@ -5,10 +5,13 @@ import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.SchemaObject;
+import io.anabranch.model.schema.Sequence;
+import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.model.type.EnumType;
@@ -18,6 +21,7 @@ import io.anabranch.sql.parse.Names;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -40,7 +44,9 @@ public final class SqlPrinter {
                         .map(name -> "CREATE SCHEMA " + identifier(name))
                         .toList())),
             Stream.of(lines(schema.types().stream().map(SqlPrinter::createType).toList())),
+            Stream.of(lines(DefinitionPrinter.beforeTables(schema))),
             tables(schema).stream(),
+            Stream.of(lines(DefinitionPrinter.afterTables(schema))),
             Stream.of(lines(Reference.allOf(schema).stream().map(KeyPrinter::add).toList())),
             Stream.of(lines(comments)))
         .filter(part -> !part.isEmpty())
@@ -51,11 +57,24 @@ public final class SqlPrinter {
   public static String table(Schema schema, Table table) {
     return schema(
             new Schema(0, List.of(table.withForeignKeys(List.of())))
-                .withTypes(EnumVersions.usedBy(table).distinct().toList()))
+                .withTypes(EnumVersions.usedBy(table).distinct().toList())
+                .withDefinitions(usedBy(table, schema)))
         + lines(
             table.foreignKeys().stream()
                 .map(key -> KeyPrinter.add(new Reference(table, key, schema.table(key.parent()))))
                 .toList());
+  }
+
+  private static List<Definition> usedBy(Table table, Schema schema) {
+    return table.columns().stream()
+        .<Definition>flatMap(column ->
+            Stream.concat(
+                Stream.ofNullable(column.domain()),
+                SequenceCalls.usedBy(column)
+                    .flatMap(name -> schema.find(Sequence.class, name).stream())
+                    .map(sequence -> sequence.withOwner(null))))
+        .distinct()
+        .toList();
   }
 
   public static String createType(EnumType type) {
@@ -75,6 +94,7 @@ public final class SqlPrinter {
         switch (object.kind()) {
           case TYPE, TABLE, INDEX ->
               object.table() == null ? name : nameBeside(object.table(), object.name());
+          case SEQUENCE, DOMAIN, VIEW -> DefinitionPrinter.name(object.namespace(), object.name());
           case COLUMN -> table + "." + name;
           case CONSTRAINT -> name + " ON " + table;
         };
@@ -167,7 +187,9 @@ public final class SqlPrinter {
         Stream.of(
                 table.visibleColumns().stream().map(column -> column(table, column)),
                 key,
-                table.validChecks().stream().map(check -> check(table, check)))
+                table.validChecks().stream()
+                    .filter(Check::isOfTable)
+                    .map(check -> check(table, check)))
             .flatMap(part -> part);
     List<String> statements = new ArrayList<>();
     statements.add(
@@ -210,7 +232,7 @@ public final class SqlPrinter {
     }
     return name
         + " "
-        + column.type().sqlName()
+        + type(column)
         + (column.notNull() ? " NOT NULL" : "")
         + (column.defaultValue() == null
             ? ""
@@ -218,6 +240,13 @@ public final class SqlPrinter {
         + (column.generated() == null
             ? ""
             : " GENERATED ALWAYS AS (" + assigned(column.generated(), table) + ") STORED");
+  }
+
+  /** Returns a column's domain, or else its type. */
+  public static String type(Column column) {
+    return column.domain() == null
+        ? column.type().sqlName()
+        : DefinitionPrinter.name(column.domain());
   }
 
   /** A bare DEFAULT ends at a keyword, so a condition needs parentheses. */
@@ -235,15 +264,19 @@ public final class SqlPrinter {
         default -> "bigserial";
       };
     }
-    String options =
-        identity.start() == 1 && identity.increment() == 1
-            ? ""
-            : " (START WITH " + identity.start() + " INCREMENT BY " + identity.increment() + ")";
-    return type.sqlName()
-        + " GENERATED "
-        + identity.kind().name().replace('_', ' ')
-        + " AS IDENTITY"
-        + options;
+    return type.sqlName() + " " + identity(identity);
+  }
+
+  /** Returns GENERATED ... AS IDENTITY. */
+  public static String identity(Column.Identity identity) {
+    var options = new StringJoiner(" ", " (", ")").setEmptyValue("");
+    if (identity.sequence() != null) {
+      options.add("SEQUENCE NAME " + identifier(identity.sequence()));
+    }
+    if (identity.start() != 1 || identity.increment() != 1) {
+      options.add("START WITH " + identity.start() + " INCREMENT BY " + identity.increment());
+    }
+    return "GENERATED " + identity.kind().name().replace('_', ' ') + " AS IDENTITY" + options;
   }
 
   public static String primaryKey(Table table) {

@@ -16,7 +16,12 @@ public sealed interface Ddl extends Statement {
       case CreateTable _ -> "CREATE TABLE";
       case CreateSchema _ -> "CREATE SCHEMA";
       case DropSchema _ -> "DROP SCHEMA";
-      case RetypeSequence _, RenameSequence _ -> "ALTER SEQUENCE";
+      case CreateSequence _ -> "CREATE SEQUENCE";
+      case AlterSequence _, RenameSequence _ -> "ALTER SEQUENCE";
+      case DropSequence _ -> "DROP SEQUENCE";
+      case CreateDomain _ -> "CREATE DOMAIN";
+      case AddDomainCheck _, DropDomainCheck _ -> "ALTER DOMAIN";
+      case DropDomain _ -> "DROP DOMAIN";
       case DropTable _ -> "DROP TABLE";
       case AlterTable _ -> "ALTER TABLE";
       case CreateIndex _ -> "CREATE INDEX";
@@ -58,10 +63,31 @@ public sealed interface Ddl extends Statement {
   /** DROP SCHEMA. */
   record DropSchema(List<String> names, boolean ifExists, boolean cascade) implements Ddl {}
 
-  /** ALTER SEQUENCE ... AS, which follows the widening of a serial or identity column. */
-  record RetypeSequence(RelationName name, boolean ifExists, TypeName type) implements Ddl {}
+  /** CREATE SEQUENCE. */
+  record CreateSequence(RelationName name, boolean ifNotExists, SequenceOptions options)
+      implements Ddl {}
 
-  /** ALTER SEQUENCE ... RENAME TO, which follows the renaming of its table or column. */
+  /** ALTER SEQUENCE with options. */
+  record AlterSequence(RelationName name, boolean ifExists, SequenceOptions options)
+      implements Ddl {}
+
+  /** DROP SEQUENCE. */
+  record DropSequence(List<RelationName> names, boolean ifExists, boolean cascade) implements Ddl {}
+
+  /** CREATE DOMAIN, which is written like a column. */
+  record CreateDomain(RelationName name, ColumnDefinition like, List<CheckCondition> checks)
+      implements Ddl {}
+
+  /** ALTER DOMAIN ... ADD CHECK. */
+  record AddDomainCheck(RelationName domain, CheckCondition check) implements Ddl {}
+
+  /** ALTER DOMAIN ... DROP CONSTRAINT. */
+  record DropDomainCheck(RelationName domain, boolean ifExists, String name) implements Ddl {}
+
+  /** DROP DOMAIN. */
+  record DropDomain(List<RelationName> names, boolean ifExists, boolean cascade) implements Ddl {}
+
+  /** ALTER SEQUENCE ... RENAME TO. */
   record RenameSequence(RelationName name, boolean ifExists, String newName) implements Ddl {}
 
   /** DROP TABLE. */
@@ -134,9 +160,6 @@ public sealed interface Ddl extends Statement {
       @Nullable Term generated,
       Column.@Nullable Identity identity,
       SequenceOptions sequence) {}
-
-  /** What an identity column says of its sequence, which must be what it would get anyway. */
-  record SequenceOptions(@Nullable RelationName name, @Nullable Long maximum) {}
 
   /** A constraint, whose name is null when none was written. */
   sealed interface Constraint {

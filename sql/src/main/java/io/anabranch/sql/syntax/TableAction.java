@@ -1,5 +1,6 @@
 package io.anabranch.sql.syntax;
 
+import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ForeignKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,10 @@ public sealed interface TableAction {
 
   /** DROP EXPRESSION, which makes a generated column an ordinary one. */
   record DropExpression(String column, boolean ifExists) implements TableAction {}
+
+  /** ADD GENERATED ... AS IDENTITY. */
+  record AddIdentity(String column, Column.Identity identity, SequenceOptions sequence)
+      implements TableAction {}
 
   /** DROP IDENTITY. */
   record DropIdentity(String column, boolean ifExists) implements TableAction {}

@@ -44,6 +44,8 @@ class StatementsMatchPostgresTest {
         "copy",
         "catalogs",
         "enums",
+        "sequences",
+        "domains",
         "schemas"
       })
   void psqlPrintsTheSame(String script) throws Exception {

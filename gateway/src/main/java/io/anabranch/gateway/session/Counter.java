@@ -1,0 +1,151 @@
+package io.anabranch.gateway.session;
+
+import com.google.common.math.LongMath;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Sequence;
+import io.anabranch.model.schema.SequenceCalls;
+import io.anabranch.protocol.DatabaseId;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * How a sequence or a serial or identity column makes its values of the positions that a shard
+ * leases. A column's positions count its values. A sequence's are the values, so that none repeats
+ * whatever is altered.
+ *
+ * <p>A branch keeps receiving production's rows, so its own values start near the far end of the
+ * type, where production's will not meet them.
+ *
+ * @param origin the value at position 0
+ * @param unit how much the value grows with each position
+ * @param stride how many positions one value takes
+ * @param floor the least position
+ */
+public record Counter(
+    long id,
+    String name,
+    boolean isSequence,
+    Sequence.Range range,
+    long origin,
+    long unit,
+    long stride,
+    long floor) {
+  public static Counter of(DatabaseId database, Column column) {
+    Column.Identity identity = Objects.requireNonNull(column.identity());
+    var range =
+        new Sequence.Range(
+            column.type(),
+            identity.start(),
+            identity.increment(),
+            -column.largestCount() - 1,
+            column.largestCount());
+    return new Counter(
+        column.id().value(),
+        column.name(),
+        false,
+        range,
+        identity.start(),
+        identity.increment(),
+        1,
+        skipped(database, range, range.maximum()));
+  }
+
+  public static Counter of(DatabaseId database, Sequence sequence, Schema schema) {
+    Sequence.Range range = sequence.range();
+    long end =
+        database.equals(DatabaseId.PRODUCTION)
+            ? range.maximum()
+            : schema.tables().stream()
+                .flatMap(table -> table.columns().stream())
+                .filter(column ->
+                    column.type().isInteger()
+                        && (column.id().equals(sequence.owner())
+                            || SequenceCalls.usedBy(column).anyMatch(sequence.name()::equals)))
+                .mapToLong(Column::largestCount)
+                .reduce(range.maximum(), Math::min);
+    long skipped = skipped(database, range, end);
+    long first =
+        skipped == 0
+            ? range.minimum()
+            : LongMath.saturatedAdd(
+                range.start(), LongMath.saturatedMultiply(skipped, range.increment()));
+    return new Counter(
+        sequence.id(),
+        sequence.name(),
+        true,
+        range,
+        0,
+        1,
+        range.increment(),
+        Math.max(first, sequence.floor()));
+  }
+
+  /** Returns the counter with an id, as a schema defines it. */
+  public static Optional<Counter> find(DatabaseId database, long id, Schema schema) {
+    var column = new ColumnId(id);
+    return schema
+        .findDefinition(id)
+        .map(sequence -> of(database, (Sequence) sequence, schema))
+        .or(() ->
+            schema
+                .tableOf(column)
+                .map(table -> table.column(column))
+                .filter(found -> found.identity() != null)
+                .map(found -> of(database, found)));
+  }
+
+  /** Returns how many values a database leaves to production, if it can use none above the end. */
+  private static long skipped(DatabaseId database, Sequence.Range range, long end) {
+    if (database.equals(DatabaseId.PRODUCTION)) {
+      return 0;
+    }
+    // The bigint start is below 2^53, so that JavaScript clients read the values exactly.
+    long branchStart =
+        end == Short.MAX_VALUE
+            ? 30_000L
+            : end == Integer.MAX_VALUE
+                ? 2_000_000_000L
+                : end == Long.MAX_VALUE
+                    ? 8_000_000_000_000_000L
+                    : end - (end - range.start()) / 16 - 1;
+    return Math.max(0, (branchStart - range.start()) / range.increment() + 1);
+  }
+
+  long valueAt(long position) {
+    if (position > Math.floorDiv(range.maximum() - origin, unit)) {
+      throw new SqlException(
+          SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+          isSequence
+              ? "nextval: reached maximum value of sequence \"%s\" (%d)"
+                  .formatted(name, range.maximum())
+              : "the counter of column \"%s\" has reached the end of type %s"
+                  .formatted(name, range.type()));
+    }
+    return origin + position * unit;
+  }
+
+  /** Returns the first position that is left after setval. */
+  long positionAfter(long value, boolean taken) {
+    if (value < range.minimum() || value > range.maximum()) {
+      throw new SqlException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          isSequence
+              ? "setval: value %d is out of bounds for sequence \"%s\" (%d..%d)"
+                  .formatted(value, name, range.minimum(), range.maximum())
+              : range.type() + " out of range");
+    }
+    long distance = LongMath.saturatedSubtract(value, origin);
+    return taken
+        ? LongMath.saturatedAdd(Math.floorDiv(distance, unit), stride)
+        : Math.ceilDiv(distance, unit);
+  }
+
+  /** Returns the most values that one gateway may hold, and lose when it stops. */
+  long largestBlock() {
+    return Math.max(1, ((range.maximum() - range.start()) / range.increment()) / 1000);
+  }
+}

@@ -1,0 +1,123 @@
+package io.anabranch.gateway.session;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Sequence;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The values that one session takes from counters. */
+public final class Draws {
+  private final Session session;
+
+  /** What currval gives, by the counter's id, or by its name while it has none. */
+  private final Map<Object, Long> latest = new HashMap<>();
+
+  /**
+   * The next positions of the sequences that the open transaction creates, which no shard knows.
+   */
+  private final Map<String, Long> unissued = new HashMap<>();
+
+  /** The key of the counter that was drawn from last. */
+  private @Nullable Object last;
+
+  Draws(Session session) {
+    this.session = session;
+  }
+
+  public long next(Counter counter) {
+    long value;
+    if (isUnissued(counter)) {
+      long position = Math.max(counter.floor(), unissued.getOrDefault(counter.name(), 0L));
+      value = counter.valueAt(position);
+      unissued.put(counter.name(), counter.positionAfter(value, true));
+    } else {
+      value =
+          session.services().counters().next(session.databaseId(), counter, session.cancellation());
+    }
+    return note(counter, value);
+  }
+
+  /** Carries out setval. */
+  public void skipTo(Counter counter, long value, boolean taken) {
+    long position = counter.positionAfter(value, taken);
+    if (isUnissued(counter)) {
+      unissued.merge(counter.name(), position, Math::max);
+    } else {
+      session.services().counters().skipTo(session.databaseId(), counter, position);
+    }
+    if (taken) {
+      latest.put(keyOf(counter), value);
+    }
+  }
+
+  public long current(Counter counter, String name) {
+    return known(latest.get(keyOf(counter)), "currval of sequence \"" + name + "\"");
+  }
+
+  public long last() {
+    return known(latest.get(last), "lastval");
+  }
+
+  /** Carries out DISCARD SEQUENCES. */
+  public void forget() {
+    latest.clear();
+    last = null;
+  }
+
+  long note(Counter counter, long value) {
+    last = keyOf(counter);
+    latest.put(last, value);
+    return value;
+  }
+
+  /** Returns whether a sequence that the open transaction creates has been drawn from or set. */
+  boolean anyUnissued() {
+    return !unissued.isEmpty();
+  }
+
+  /** Moves those sequences on, now that the transaction's schema has its ids. */
+  void issue(Schema schema) {
+    unissued.forEach((name, position) ->
+        schema
+            .find(Sequence.class, name)
+            .ifPresent(sequence -> {
+              session
+                  .services()
+                  .counters()
+                  .skipTo(
+                      session.databaseId(),
+                      Counter.of(session.databaseId(), sequence, schema),
+                      position);
+              latest.computeIfAbsent(sequence.id(), _ -> latest.get(name));
+            }));
+  }
+
+  void ddlEnded() {
+    unissued.clear();
+    latest.keySet().removeIf(key -> !(key instanceof Long id) || id > PendingDdl.UNISSUED_IDS);
+  }
+
+  private static boolean isUnissued(Counter counter) {
+    boolean unissued = counter.id() > PendingDdl.UNISSUED_IDS;
+    if (unissued && !counter.isSequence()) {
+      throw PendingDdl.mixed(
+          "using the sequence of a serial or identity column in the transaction that creates it");
+    }
+    return unissued;
+  }
+
+  private static Object keyOf(Counter counter) {
+    return counter.isSequence() && isUnissued(counter) ? counter.name() : (Object) counter.id();
+  }
+
+  private static long known(@Nullable Long value, String what) {
+    if (value == null) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, what + " is not yet defined in this session");
+    }
+    return value;
+  }
+}

@@ -1,0 +1,103 @@
+package io.anabranch.system.edits;
+
+import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.testkit.cluster.TestCluster;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Sequences and domains across branches, merges, reverts and restarts. */
+class DefinitionsTest {
+  private static final String CREATE =
+      "CREATE SEQUENCE @_ids; CREATE TABLE @ (id int PRIMARY KEY DEFAULT nextval('@_ids'), v int)";
+  private static final String INSERT = "INSERT INTO @ (v) SELECT generate_series(1, 40)";
+
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
+  private final Tables t = new Tables(cluster);
+
+  @Test
+  void noValueRepeatsAcrossBranchesAMergeAndACrash() throws SQLException {
+    String merged = t.branch("merged", CREATE, INSERT);
+    String twin = t.branch("twin", CREATE, INSERT);
+    t.merge(merged);
+    t.run(PRODUCTION, INSERT);
+    assertThat(t.read(PRODUCTION, "SELECT max(id) FROM @")).containsExactly("40");
+    assertThat(t.control.rebase(twin)).isTrue();
+    t.run(twin, INSERT);
+    t.run(merged, INSERT);
+    cluster.killAll();
+    cluster.up();
+    t.run(
+        PRODUCTION,
+        "ALTER SEQUENCE @_ids INCREMENT 7",
+        INSERT,
+        "ALTER SEQUENCE @_ids INCREMENT 1",
+        "SELECT setval('@_ids', 1)",
+        INSERT);
+
+    assertThat(t.read(twin, "SELECT count(*) FROM @")).containsExactly("200");
+    assertThat(t.read(merged, "SELECT count(*) FROM @")).containsExactly("200");
+    t.fails(PRODUCTION, "ALTER SEQUENCE @_ids RESTART", "0A000", "never gives a value twice");
+  }
+
+  @Test
+  void aRevertBringsASequenceBackWhereItStood() throws SQLException {
+    t.run(
+        PRODUCTION,
+        "CREATE SEQUENCE @_ids; CREATE TABLE @ (k int PRIMARY KEY, n int DEFAULT nextval('@_ids')); ALTER SEQUENCE @_ids OWNED BY @.n",
+        "INSERT INTO @ VALUES (1)");
+    String drop = t.branch("drop", "ALTER TABLE @ DROP n");
+    assertThat(t.diff(drop)).contains("DROP SEQUENCE @_ids");
+    t.merge(drop);
+    t.run(PRODUCTION, "INSERT INTO @ VALUES (2)");
+    t.fails(PRODUCTION, "SELECT nextval('@_ids')", "42P01", "@_ids");
+
+    assertThat(t.control.revert(drop, List.of(), false)).isEmpty();
+    t.run(PRODUCTION, "INSERT INTO @ VALUES (3)");
+    assertThat(
+            t.read(
+                PRODUCTION,
+                "SELECT CASE WHEN n > 1 THEN 2 ELSE coalesce(n, 0) END FROM @ ORDER BY k"))
+        .containsExactly("1", "0", "2");
+  }
+
+  @Test
+  void aRevertLeavesWhatALaterTableUses() throws SQLException {
+    String create = t.branch("create", "CREATE SEQUENCE @_ids");
+    t.merge(create);
+    t.run(PRODUCTION, "CREATE TABLE @ (id int DEFAULT nextval('@_ids'))");
+
+    assertThat(cluster.run("merge", "revert", create).output()).contains("draws from the sequence");
+    t.fails(
+        PRODUCTION,
+        "ALTER TABLE @ ADD n int DEFAULT nextval('@_ids')",
+        "0A000",
+        "Nothing numbers the rows");
+  }
+
+  @Test
+  void aRowThatBreaksADomainsNewCheckBlocksItsMerge() throws SQLException {
+    t.run(
+        PRODUCTION,
+        "CREATE DOMAIN @_d AS int; CREATE TABLE @ (k int PRIMARY KEY, v @_d)",
+        "INSERT INTO @ VALUES (1, 1)");
+    String edit = "ALTER DOMAIN @_d ADD CONSTRAINT positive CHECK (value > 0)";
+    String branch = t.branch("check", edit);
+    assertThat(t.diff(branch)).containsExactly(edit);
+    t.run(PRODUCTION, "INSERT INTO @ VALUES (2, 0)");
+    assertThat(t.control.merge(branch)).isFalse();
+    t.run(PRODUCTION, "DELETE FROM @ WHERE k = 2");
+    t.merge(branch);
+    t.fails(
+        PRODUCTION,
+        "UPDATE @ SET v = 0",
+        "23514",
+        "value for domain @_d violates check constraint \"positive\"");
+
+    assertThat(t.control.revert(branch, List.of(), false)).isEmpty();
+    t.run(PRODUCTION, "UPDATE @ SET v = 0");
+  }
+}

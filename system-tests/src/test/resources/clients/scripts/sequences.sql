@@ -1,0 +1,79 @@
+SELECT lastval();
+CREATE SEQUENCE numbers;
+CREATE SEQUENCE numbers;
+CREATE SEQUENCE IF NOT EXISTS numbers;
+CREATE TABLE numbers (id int PRIMARY KEY);
+SELECT currval('numbers');
+SELECT nextval('numbers'), nextval('public.numbers'::regclass), currval('numbers'), lastval();
+SELECT nextval('numbers') FROM generate_series(1, 3);
+SELECT nextval('numbers') WHERE false;
+SELECT setval('numbers', 1000), nextval('numbers');
+SELECT setval('numbers', 2000, false), nextval('numbers');
+SELECT setval('numbers', 0);
+SELECT nextval('missing');
+BEGIN READ ONLY;
+SELECT nextval('numbers');
+ROLLBACK;
+
+CREATE SEQUENCE "By Fifty" AS integer INCREMENT 50 START 7 CACHE 10 NO CYCLE;
+SELECT min(n), max(n), count(DISTINCT n) FROM (SELECT nextval('"By Fifty"') AS n FROM generate_series(1, 200)) s;
+SELECT setval('"By Fifty"', 1000003), nextval('"By Fifty"');
+CREATE SEQUENCE few MINVALUE 0 MAXVALUE 2;
+SELECT nextval('few') FROM generate_series(1, 3);
+SELECT nextval('few');
+CREATE SEQUENCE bad AS text;
+CREATE SEQUENCE bad INCREMENT 0;
+CREATE SEQUENCE bad START 5 MAXVALUE 4;
+CREATE SEQUENCE bad AS smallint MAXVALUE 40000;
+CREATE SEQUENCE bad START 1 START 2;
+ALTER SEQUENCE few NO MAXVALUE;
+SELECT nextval('few') > 2;
+
+-- Defaults draw from sequences, and follow their names.
+CREATE TABLE tickets (id int PRIMARY KEY DEFAULT nextval('numbers'), label text DEFAULT 'T-' || lpad(nextval('"By Fifty"'::regclass)::text, 9, '0'), n int);
+INSERT INTO tickets (n) VALUES (1), (2) RETURNING *;
+COPY tickets (n) FROM stdin;
+3
+\.
+ALTER SEQUENCE few RENAME TO several;
+INSERT INTO tickets (id, n) SELECT nextval('numbers'), n + 3 FROM tickets WHERE n = 1;
+SELECT * FROM tickets ORDER BY id;
+SELECT count(DISTINCT nextval('several')) FROM tickets;
+UPDATE tickets SET n = nextval('several');
+SELECT count(DISTINCT n) FROM tickets;
+SELECT id FROM tickets WHERE id = currval('numbers');
+SELECT nextval('tickets');
+DROP SEQUENCE tickets;
+DROP TABLE numbers;
+DROP SEQUENCE numbers;
+DELETE FROM tickets;
+ALTER SEQUENCE numbers RENAME TO ticket_ids;
+ALTER SEQUENCE ticket_ids OWNED BY public.tickets.id;
+COMMENT ON SEQUENCE ticket_ids IS 'ids';
+SELECT pg_get_serial_sequence('tickets', 'id');
+DROP SEQUENCE "By Fifty" CASCADE;
+INSERT INTO tickets DEFAULT VALUES RETURNING id > 2004, label;
+DELETE FROM tickets;
+DROP TABLE tickets;
+DROP SEQUENCE ticket_ids;
+DROP SEQUENCE IF EXISTS ticket_ids, several;
+
+-- A transaction can use the sequence that it creates.
+BEGIN;
+CREATE SEQUENCE early START 10;
+CREATE TABLE drawn_early (id bigint PRIMARY KEY DEFAULT nextval('early'));
+INSERT INTO drawn_early VALUES (DEFAULT), (nextval('early'));
+COMMIT;
+INSERT INTO drawn_early DEFAULT VALUES RETURNING id;
+
+-- So do the sequences of columns work.
+CREATE TABLE numbered (id int NOT NULL, other serial, plain int);
+ALTER TABLE numbered ALTER plain ADD GENERATED ALWAYS AS IDENTITY;
+ALTER TABLE numbered ALTER other ADD GENERATED ALWAYS AS IDENTITY;
+ALTER TABLE numbered ALTER id ADD GENERATED ALWAYS AS IDENTITY (SEQUENCE NAME public.former_id_seq START WITH 5 INCREMENT BY 1 NO MINVALUE NO MAXVALUE CACHE 1);
+CREATE SEQUENCE numbered_other_seq;
+SELECT nextval('former_id_seq'), nextval(pg_get_serial_sequence('numbered', 'other'));
+INSERT INTO numbered DEFAULT VALUES RETURNING *;
+SELECT currval('former_id_seq'), lastval();
+DISCARD SEQUENCES;
+SELECT lastval();
