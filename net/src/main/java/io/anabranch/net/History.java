@@ -12,6 +12,15 @@ public interface History {
   boolean holds(Mark mark);
 
   /**
+   * Returns whether such a leader is shown to hold every commit of a log that ends at the mark,
+   * which need not be committed itself. An ordinary election loses no commit.
+   */
+  default boolean covers(Mark end) {
+    long start = startTerm();
+    return holds(end) || (start > 0 && start <= end.term() && end.term() < latest().term());
+  }
+
+  /**
    * Returns, on such a leader, the term in which the group last started from its disks alone, or by
    * an override. Only there can it have left an earlier history. It is 0 if that is forgotten.
    */

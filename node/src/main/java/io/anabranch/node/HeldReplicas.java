@@ -5,12 +5,14 @@ import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.Done;
+import io.anabranch.net.Mark;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
 import io.anabranch.net.layout.ForgottenMove;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.control.LayoutRequests;
 import io.anabranch.shard.ShardServer;
+import io.anabranch.store.Storage;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +21,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -33,6 +36,7 @@ final class HeldReplicas implements AutoCloseable {
   private static final Duration RETRY = Duration.ofSeconds(2);
 
   private final NodeRuntime node;
+  private final Storage storage;
   private final Scheduler scheduler;
   private final IntFunction<ShardServer> opener;
   private final Router router;
@@ -40,8 +44,13 @@ final class HeldReplicas implements AutoCloseable {
   private final CompletableFuture<Done> following;
   private volatile boolean closed;
 
-  HeldReplicas(NodeRuntime node, List<ShardServer> opened, IntFunction<ShardServer> opener) {
+  HeldReplicas(
+      NodeRuntime node,
+      Storage storage,
+      List<ShardServer> opened,
+      IntFunction<ShardServer> opener) {
     this.node = node;
+    this.storage = storage;
     this.opener = opener;
     scheduler = node.scheduler();
     router =
@@ -146,12 +155,13 @@ final class HeldReplicas implements AutoCloseable {
     if (!Files.exists(folder)) {
       return true;
     }
-    var question = new LayoutRequests.ReadMembership(ShardServer.committedIn(folder));
+    Optional<Mark> last = ShardServer.lastEntryIn(folder, storage, scheduler);
+    var question = new LayoutRequests.ReadMembership(last.orElse(Mark.START));
     LayoutRequests.Members group = scheduler.await(router.call(shard, question, RETRY));
     if (group.membership().all().contains(node.transport().self())) {
       return false;
     }
-    if (!group.hasEntry()) {
+    if (last.isEmpty() || !group.hasAll()) {
       setAside(shard, folder);
       return true;
     }
@@ -171,7 +181,7 @@ final class HeldReplicas implements AutoCloseable {
     DurableFiles.createFolder(aside);
     DurableFiles.move(folder, kept);
     LOG.error(
-        "Shard {} has moved, but lacks commits that its files here hold. They are kept in {}",
+        "Shard {} has moved, but may lack commits that its files here hold. They are kept in {}",
         shard,
         kept);
   }

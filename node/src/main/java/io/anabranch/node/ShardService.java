@@ -63,6 +63,7 @@ record ShardService(
     var held =
         new HeldReplicas(
             node,
+            storage,
             starting.stream().map(scheduler::await).toList(),
             shard -> start(node, shard, storage));
     if (followers && node.config().cluster() == Cluster.PRODUCTION) {

@@ -17,7 +17,6 @@ import io.anabranch.raft.RaftException.Reason;
 import io.anabranch.raft.log.Disk;
 import io.anabranch.raft.log.Entry;
 import io.anabranch.raft.log.FolderDisk;
-import io.anabranch.raft.log.Position;
 import io.anabranch.raft.log.RaftLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -78,11 +77,14 @@ public final class Raft<R> implements RaftGroup<R> {
     }
   }
 
-  /** Returns the last entry that a closed replica had saved as committed. Blocks. */
-  public static Mark committedIn(Path folder) throws IOException {
-    Position last =
-        RaftLog.ballotOn(new FolderDisk(folder.resolve(LOG_FOLDER))).savedLandmarks().last();
-    return new Mark(last.term(), last.index());
+  /**
+   * Returns the last entry of a closed replica, committed or not. Nothing is known if its log is
+   * damaged, or ends before what its state has applied. Blocks.
+   */
+  public static Optional<Mark> lastEntryIn(Path folder, long appliedIndex) throws IOException {
+    return RaftLog.endOn(new FolderDisk(folder.resolve(LOG_FOLDER)))
+        .filter(last -> last.index() >= appliedIndex)
+        .map(last -> new Mark(last.term(), last.index()));
   }
 
   /** Opens a replica whose log lies on the given disk, as a simulation does. */

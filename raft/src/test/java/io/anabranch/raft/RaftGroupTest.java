@@ -10,6 +10,7 @@ import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.base.Wire;
+import io.anabranch.net.Mark;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.memory.MemoryNetwork;
@@ -246,6 +247,49 @@ class RaftGroupTest {
     write(7);
     network.lose((_, _) -> false);
     awaitEverywhere(7);
+  }
+
+  @Test
+  void laterLeaderCoversAnEndThatNeverCommitted() throws IOException {
+    start(3);
+    write(1);
+    Member old = leader();
+    network.lose((from, to) -> from.equals(old.config.self()) || to.equals(old.config.self()));
+    var lost = old.group.propose(old.leading, Bytes.utf8("lost"));
+    until(lost::isDone);
+    old.crash();
+    until(() -> old.leading == 0);
+    write(2);
+    Mark end = Raft.lastEntryIn(old.config.folder(), old.appliedIndex()).orElseThrow();
+    assertThat(leader().group.history().holds(end)).isFalse();
+    assertThat(leader().group.history().covers(end)).isTrue();
+  }
+
+  @Test
+  void groupThatWasPutBackDoesNotCoverLaterCommitsOfTheSameTerm() throws IOException {
+    start(1);
+    write(1);
+    Member lone = leader();
+    Path own = lone.config.folder();
+    Path copy = Files.createDirectories(folder.resolve("copy/log"));
+    for (Path file : Folders.list(own.resolve("log"))) {
+      Files.copy(file, copy.resolve(file.getFileName()));
+    }
+    Member.State early = lone.state;
+    write(2);
+    lone.crash();
+    Mark copied = Raft.lastEntryIn(copy.getParent(), early.applied()).orElseThrow();
+    Mark end = Raft.lastEntryIn(own, lone.appliedIndex()).orElseThrow();
+    assertThat(Raft.lastEntryIn(copy.getParent(), lone.appliedIndex())).isEmpty();
+
+    lone.wipe();
+    Files.move(copy.getParent(), own);
+    lone.state = early;
+    lone.open();
+    until(() -> lone.group.status().caughtUp() && lone.leading == lone.group.status().term());
+    write(3);
+    assertThat(lone.group.history().covers(copied)).isTrue();
+    assertThat(lone.group.history().covers(end)).isFalse();
   }
 
   @Test

@@ -162,14 +162,18 @@ public final class ShardServer implements AutoCloseable {
             Set.of(kind),
             (_, request) ->
                 ifLeading(raft().readBarrier(status().term()))
-                    .thenCompose(_ -> hasEntry(request.committed()))
-                    .thenApply(has -> new LayoutRequests.Members(raft().membership(), has))));
+                    .thenCompose(_ -> covers(request.lastEntry()))
+                    .thenApply(all -> new LayoutRequests.Members(raft().membership(), all))));
   }
 
-  private CompletableFuture<Boolean> hasEntry(Mark committed) {
+  /** Only a leader that still leads says no. */
+  private CompletableFuture<Boolean> covers(Mark lastEntry) {
+    if (raft().history().covers(lastEntry)) {
+      return CompletableFuture.completedFuture(true);
+    }
     return raft()
         .history()
-        .objection(committed)
+        .objection(lastEntry)
         .map(objection ->
             objection.thenApply(reason -> {
               if (reason instanceof CallException.HistoryLost) {
@@ -180,9 +184,18 @@ public final class ShardServer implements AutoCloseable {
         .orElse(CompletableFuture.completedFuture(true));
   }
 
-  /** Returns the last entry that a closed replica had saved as committed. Blocks. */
-  public static Mark committedIn(Path folder) throws IOException {
-    return Raft.committedIn(folder.resolve(Replica.RAFT_FOLDER));
+  /** Returns the last entry that a closed replica holds, unless damage hides that. Blocks. */
+  public static Optional<Mark> lastEntryIn(Path folder, Storage storage, Scheduler scheduler)
+      throws IOException {
+    Loop loop = scheduler.loop("closed-shard");
+    var folders = new StoreFolders(folder, storage, loop);
+    long applied;
+    try (loop) {
+      applied = scheduler.await(CompletableFuture.supplyAsync(folders::readAppliedIndex, loop));
+    }
+    return folders.holdsDamaged()
+        ? Optional.empty()
+        : Raft.lastEntryIn(folder.resolve(Replica.RAFT_FOLDER), applied);
   }
 
   private <T> CompletableFuture<T> ifLeading(CompletableFuture<T> answer) {

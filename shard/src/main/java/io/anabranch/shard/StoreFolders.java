@@ -57,6 +57,16 @@ final class StoreFolders {
     return openNewest();
   }
 
+  /** Opens the store only for a moment. */
+  long readAppliedIndex() {
+    Store store = open();
+    try {
+      return store.appliedIndex();
+    } finally {
+      store.abandon();
+    }
+  }
+
   private Store openNewest() {
     try {
       DurableFiles.createFolder(parent);

@@ -30,11 +30,11 @@ public final class LayoutRequests {
   /** Null until the voters have settled. */
   public record Reconfigured(@Nullable Membership settled) {}
 
-  /** Asks a shard's leader for its members, and whether it has an entry that was committed. */
-  public record ReadMembership(Mark committed) implements Request<Members> {}
+  /** Asks a shard's leader for its members, and whether it has all that a former one holds. */
+  public record ReadMembership(Mark lastEntry) implements Request<Members> {}
 
-  /** A group lacks the entry only if it was put back, or an operator has accepted a loss. */
-  public record Members(Membership membership, boolean hasEntry) {}
+  /** A group lacks a commit only if it was put back, or an operator has accepted a loss. */
+  public record Members(Membership membership, boolean hasAll) {}
 
   /** Asks a shard node how full it is. */
   public record ReadRoom() implements Request<Room> {}

@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -112,10 +113,11 @@ public final class RaftLog {
     diskLoop = scheduler.loop("raft-disk-" + config.group());
   }
 
-  /** Reads the ballot of a log that is not open. */
-  public static Ballot ballotOn(Disk disk) throws IOException {
+  /** Returns the furthest that a closed log has reached, or nothing if damage hides that. */
+  public static Optional<Position> endOn(Disk disk) throws IOException {
     try (var file = new BallotFile(disk)) {
-      return file.ballot();
+      Position committed = file.ballot().savedLandmarks().last();
+      return Segments.endOn(disk).map(end -> end.reaches(committed) ? end : committed);
     }
   }
 

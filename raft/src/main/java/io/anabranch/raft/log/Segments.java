@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +42,7 @@ final class Segments implements Closeable {
     this.disk = disk;
     this.scheduler = scheduler;
     this.segmentBytes = segmentBytes;
-    List<String> names = disk.list().stream().filter(name -> name.endsWith(SUFFIX)).toList();
+    List<String> names = namesOn(disk);
     nextNumber = names.isEmpty() ? 0 : Long.parseLong(names.getLast().replace(SUFFIX, "")) + 1;
     if (recover(names, applied)) {
       if (!replaceable) {
@@ -58,6 +59,23 @@ final class Segments implements Closeable {
         disk.delete(name);
       }
     }
+  }
+
+  /** Returns the last entry of a closed log, or nothing if its newest segment is damaged. */
+  static Optional<Position> endOn(Disk disk) throws IOException {
+    List<String> names = namesOn(disk);
+    if (names.isEmpty()) {
+      return Optional.of(Position.START);
+    }
+    try (Disk.File file = disk.open(names.getLast())) {
+      return Optional.ofNullable(Segment.recover(names.getLast(), file))
+          .filter(segment -> !segment.damaged())
+          .map(segment -> segment.terms().last());
+    }
+  }
+
+  private static List<String> namesOn(Disk disk) throws IOException {
+    return disk.list().stream().filter(name -> name.endsWith(SUFFIX)).toList();
   }
 
   /** Links segments from the newest back, and returns whether synced entries were lost. */
