@@ -97,11 +97,19 @@ public final class Catalog implements AutoCloseable {
 
     DdlRequests.DdlProgress run(Peer gateway, DdlRequests.RunDdl request) {
       boolean production = request.database().equals(DatabaseId.PRODUCTION);
-      (production ? staleness.lookAgain() : staleness.awaitProblem())
-          .ifPresent(stale -> {
-            throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, stale);
-          });
+      refuseFor(production ? staleness.lookAgain() : staleness.awaitProblem());
       return ddl.run(gateway, request);
+    }
+
+    boolean pauseBriefly(Peer gateway, DdlRequests.PauseBriefly request) {
+      refuseFor(staleness.awaitProblem());
+      return ddl.pauseBriefly(gateway, request);
+    }
+
+    private static void refuseFor(Optional<String> problem) {
+      problem.ifPresent(stale -> {
+        throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, stale);
+      });
     }
   }
 
@@ -156,6 +164,10 @@ public final class Catalog implements AutoCloseable {
         DdlRequests.RunDdl.class,
         GATEWAYS,
         (office, gateway, request) -> office.run(gateway, request));
+    catalog.serve(
+        DdlRequests.PauseBriefly.class,
+        Set.of(NodeKind.BRANCH_GATEWAY),
+        (office, gateway, request) -> office.pauseBriefly(gateway, request));
     catalog.serve(
         DdlRequests.CancelDdl.class,
         GATEWAYS,

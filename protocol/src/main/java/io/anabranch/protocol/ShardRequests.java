@@ -42,6 +42,9 @@ public final class ShardRequests {
   /** The first of the leased numbers. */
   public record Leased(long first) {}
 
+  /** Asks where a counter's next lease would start, and logs nothing. */
+  public record ReadCounter(DatabaseId database, long counterId) implements Request<Leased> {}
+
   /** A small document that the catalog leaves on shards, so that gateways can do without it. */
   public record Notice(long version, Bytes content) {
     public static final Notice NONE = new Notice(0, Bytes.EMPTY);

@@ -56,6 +56,11 @@ public record BranchDatabase(Branch branch, boolean mirrorIsWhole, ClashWatch cl
   }
 
   @Override
+  public long pausedAt() {
+    return branch.paused() ? branch.cutId() : 0;
+  }
+
+  @Override
   public int rowCost(TableId table) {
     // One more tree lists the rows of production that the branch has replaced.
     int trees = branch.overlay().rows().placement(table).treeCount() + 1;

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * shards ignore whatever an earlier run or leader still has in flight.
  */
 final class BranchDriver {
+  private static final Duration LONGEST_BRIEF_PAUSE = Duration.ofSeconds(20);
   private static final int QUIET_TRIES = 3;
   private static final int MAX_DOUBLINGS = 6;
 
@@ -245,6 +246,25 @@ final class BranchDriver {
 
   void pause() {
     noticeLostPause();
+    pauseShards();
+    finish(Branch.Phase.PAUSED);
+  }
+
+  /** The gateway cancels this task once it has its snapshot. Every run ends by resuming. */
+  void pauseBriefly() {
+    if (term.state().branch(id).phase() == Branch.Phase.LIVE) {
+      try {
+        pauseShards();
+      } catch (Stopped stopped) {
+        throw stayLive(stopped.failure());
+      }
+      term.awaitUntil(state -> state.isCancelled(task), LONGEST_BRIEF_PAUSE);
+      shards.askAll(new BranchRequests.Resume(id, nextStep()));
+    }
+    term.update(draft -> draft.end(task.done()));
+  }
+
+  private void pauseShards() {
     var patience = new Patience(leader.scheduler(), Patience.LIMIT);
     for (int tries = 1; term.state().branch(id).phase() != Branch.Phase.PAUSED; tries++) {
       leader.checkCancelled(task);
@@ -269,7 +289,6 @@ final class BranchDriver {
       }
       backOff(tries);
     }
-    finish(Branch.Phase.PAUSED);
   }
 
   /** A shard that was put back from a copy may feed a branch that the catalog has paused. */

@@ -22,6 +22,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.control.DdlRequests.Boarding;
 import io.anabranch.protocol.control.DdlRequests.CancelDdl;
 import io.anabranch.protocol.control.DdlRequests.DdlProgress;
+import io.anabranch.protocol.control.DdlRequests.PauseBriefly;
 import io.anabranch.protocol.control.DdlRequests.RiderPrepared;
 import io.anabranch.protocol.control.DdlRequests.RunDdl;
 import io.anabranch.protocol.control.DdlRequests.Statement;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Takes schema changes from gateways. */
 public final class DdlService {
@@ -76,6 +78,23 @@ public final class DdlService {
     return new DdlProgress(true, 0, 0, result.schemaVersion(), result.notices(), null);
   }
 
+  public boolean pauseBriefly(Peer gateway, PauseBriefly request) {
+    String id = taskId(gateway, request.database(), request.id());
+    term.confirm();
+    term.update(draft -> {
+      if (!draft.state().knowsTask(id)) {
+        Branch branch = branch(draft.state(), request.database());
+        enqueue(draft, () -> new Task(id, branch, request.user(), new Task.PauseBriefly()));
+        draft.audit(request.user(), "branch.pause", branch.name(), "for the start of a dump");
+      }
+    });
+    Task.Result result = term.state().results().get(id);
+    if (result != null && result.failure() != null) {
+      throw result.failure().toSqlException();
+    }
+    return result != null;
+  }
+
   public Done riderPrepared(Peer gateway, RiderPrepared request) {
     String id = taskId(gateway, request.database(), request.id());
     term.update(draft ->
@@ -116,22 +135,27 @@ public final class DdlService {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "one schema change may hold at most " + MAX_CHARACTERS + " characters of DDL");
     }
+    enqueue(
+        draft,
+        () ->
+            new Task(
+                id,
+                request.database(),
+                editableName(draft.state(), request.database()),
+                request.user(),
+                new Task.RunDdl(
+                    texts,
+                    Environment.DEFAULT.timeZone(),
+                    zones,
+                    request.rides(),
+                    request.statements().stream().map(Statement::placement).toList(),
+                    request.statements().stream().anyMatch(Statement::migration)),
+                false));
+  }
+
+  private static void enqueue(Draft draft, Supplier<Task> task) {
     try {
-      Guards.enqueue(
-          draft,
-          new Task(
-              id,
-              request.database(),
-              editableName(draft.state(), request.database()),
-              request.user(),
-              new Task.RunDdl(
-                  texts,
-                  Environment.DEFAULT.timeZone(),
-                  zones,
-                  request.rides(),
-                  request.statements().stream().map(Statement::placement).toList(),
-                  request.statements().stream().anyMatch(Statement::migration)),
-              false));
+      Guards.enqueue(draft, task.get());
     } catch (ApiException refusal) {
       throw new SqlException(SqlState.OBJECT_IN_USE, refusal.problem().message());
     }
@@ -141,15 +165,20 @@ public final class DdlService {
     if (database.equals(DatabaseId.PRODUCTION)) {
       return CatalogState.PRODUCTION_NAME;
     }
-    Branch branch = state.branches().get(database);
-    if (branch == null || branch.phase() == Branch.Phase.DROPPING) {
-      throw new SqlException(SqlState.INVALID_CATALOG_NAME, "this branch has been dropped");
-    }
+    Branch branch = branch(state, database);
     if (branch.isLocked()) {
       throw BranchRequests.Lock.refusal(branch.name());
     }
     Guards.requireNoMergeUnderWay(state, branch);
     return branch.name();
+  }
+
+  private static Branch branch(CatalogState state, DatabaseId database) {
+    Branch branch = state.branches().get(database);
+    if (branch == null || branch.phase() == Branch.Phase.DROPPING) {
+      throw new SqlException(SqlState.INVALID_CATALOG_NAME, "this branch has been dropped");
+    }
+    return branch;
   }
 
   /** A cancelled task lives on until every shard has heard, but any later attempt of it aborts. */

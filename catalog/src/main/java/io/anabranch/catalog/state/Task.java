@@ -38,6 +38,10 @@ public record Task(
   @WireTag(0x0e2077)
   public record Pause() implements Command {}
 
+  /** Holds the branch at a cut while a gateway takes a snapshot, and leaves its phase as it is. */
+  @WireTag(0x0e2078)
+  public record PauseBriefly() implements Command {}
+
   /** Feeds the branch again. */
   @WireTag(0xddf6a5)
   public record Resume() implements Command {}

@@ -71,6 +71,10 @@ final class NamedObjects implements AutoCloseable {
     return find(statements, name, SqlState.INVALID_SQL_STATEMENT_NAME, "prepared statement");
   }
 
+  Optional<PreparedStatement> findStatement(String name) {
+    return Optional.ofNullable(statements.get(name)).map(Entry::object);
+  }
+
   Portal portal(String name) {
     return find(portals, name, SqlState.INVALID_CURSOR_NAME, "portal");
   }

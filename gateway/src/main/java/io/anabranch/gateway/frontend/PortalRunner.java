@@ -26,6 +26,7 @@ import io.anabranch.sql.syntax.Statement;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Executes portals, for both the simple and the extended protocol, and sends what they give. */
@@ -46,6 +47,7 @@ final class PortalRunner {
   private final NamedObjects objects;
   private final Batch batch;
   private final Cursors cursors;
+  private final NamedStatements named;
 
   PortalRunner(
       Session session,
@@ -61,6 +63,7 @@ final class PortalRunner {
     this.output = output;
     this.plans = new PlanRunner(session);
     this.cursors = new Cursors(session, objects, plans);
+    this.named = new NamedStatements(session, objects);
     this.commands = new SessionCommands(session, objects, batch);
   }
 
@@ -112,15 +115,25 @@ final class PortalRunner {
   boolean givesRows(SharedStatement statement) {
     return sendsRowsOfPlan(statement)
         ? statement.plan(session).columns() != null
-        : cursors.fetchedBy(statement.statement()).isPresent();
+        : columnsOfAnother(statement.statement()).isPresent();
   }
 
   /** Returns the columns to tell the client, of a statement that gives rows. */
   List<ResultColumn> columnsOf(PreparedStatement statement) {
     SharedStatement shared = Objects.requireNonNull(statement.shared);
-    return cursors
-        .fetchedBy(shared.statement())
+    return columnsOfAnother(shared.statement())
         .orElseGet(() -> statement.describe(shared.plan(session)));
+  }
+
+  /** Returns the columns that a FETCH or an EXECUTE would now give. */
+  private Optional<List<ResultColumn>> columnsOfAnother(Statement statement) {
+    return cursors
+        .fetchedBy(statement)
+        .or(() ->
+            named
+                .executedBy(statement)
+                .filter(prepared -> givesRows(Objects.requireNonNull(prepared.shared)))
+                .map(this::columnsOf));
   }
 
   private static boolean sendsRowsOfPlan(SharedStatement statement) {
@@ -221,6 +234,10 @@ final class PortalRunner {
     if (statement.statement() instanceof SessionStatement.Fetch fetch) {
       batch.noteStatement();
       return cursors.fetch(fetch);
+    }
+    if (statement.statement() instanceof SessionStatement.Execute execute) {
+      Portal bound = named.bind(execute);
+      return start(bound, Objects.requireNonNull(bound.statement.shared), alone);
     }
     if (statement.statement() instanceof SessionStatement command && !statement.isPlanned()) {
       return new Portal.Started(Outcome.done(commands.run(command, portal)));

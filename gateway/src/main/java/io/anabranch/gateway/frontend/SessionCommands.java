@@ -6,6 +6,7 @@ import io.anabranch.gateway.plan.Planner;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.gateway.session.Work;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.sql.syntax.SessionStatement;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,9 @@ final class SessionCommands {
               });
       case SessionStatement.Discard discard -> discard(discard.what().toUpperCase(Locale.ROOT));
       case SessionStatement.Tidy tidy -> tidy(tidy);
+      case SessionStatement.Lock lock -> lock(lock);
+      case SessionStatement.Prepare prepare ->
+          tagged("PREPARE", () -> new NamedStatements(session, objects).prepare(prepare));
       case SessionStatement.Deallocate deallocate -> deallocate(deallocate.name());
       case SessionStatement.Close(String name) -> {
         var _ = objects.portal(name);
@@ -77,6 +81,7 @@ final class SessionCommands {
       case SessionStatement.Show _,
           SessionStatement.Explain _,
           SessionStatement.Declare _,
+          SessionStatement.Execute _,
           SessionStatement.Fetch _ ->
           throw new IllegalArgumentException("a statement about rows is no command");
     };
@@ -189,6 +194,19 @@ final class SessionCommands {
       named.getValue().forEach(Planner.table(work.visibleSchema(), named.getKey())::column);
     }
     return tidy.tag();
+  }
+
+  /**
+   * A merge waits for no lock, but a snapshot keeps its tables as they were, which serves as well.
+   */
+  private String lock(SessionStatement.Lock lock) {
+    session.isolation().statementStarts(false);
+    Schema held = session.isolation().transactionSchema();
+    if (held == null) {
+      throw SqlException.unsupported("LOCK at isolation level READ COMMITTED");
+    }
+    lock.tables().forEach(name -> Planner.table(held, name));
+    return "LOCK TABLE";
   }
 
   private String deallocate(@Nullable String name) {

@@ -17,6 +17,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.query.run.Execution;
 import io.anabranch.sql.edit.DefaultNames;
+import io.anabranch.sql.print.FullNames;
 import io.anabranch.sql.print.KeyPrinter;
 import io.anabranch.sql.print.SqlPrinter;
 import io.anabranch.sql.syntax.RelationName;
@@ -46,9 +47,10 @@ final class Catalog {
       @Nullable Column counted,
       String name,
       long tablespace,
-      boolean linked) {
+      boolean linked,
+      int checks) {
     Rel(Table table, @Nullable Key key, @Nullable Column counted, String name) {
-      this(table, key, counted, name, 0, false);
+      this(table, key, counted, name, 0, false, 0);
     }
 
     static Rel of(Table table) {
@@ -67,6 +69,10 @@ final class Catalog {
       return key != null
           ? key.oid()
           : counted != null ? Oids.of(counted.id()) : Oids.of(table.id());
+    }
+
+    boolean isNamed(RelationName given) {
+      return name.equals(given.name()) && Objects.equals(table.namespace(), given.namespace());
     }
 
     /** Returns its name as a regclass prints. */
@@ -117,10 +123,13 @@ final class Catalog {
       if (value == null) {
         return null;
       }
-      String printed = SqlPrinter.assigned(value, relation.table());
+      String printed =
+          column.generated() != null
+              ? SqlPrinter.assigned(value, relation.table())
+              : SqlPrinter.defaultValue(value, relation.table());
       // Tools tell a literal from an expression by the cast that PostgreSQL prints after it.
       return value instanceof Expr.Constant && printed.endsWith("'")
-          ? printed + "::" + value.type().unlimited().sqlName()
+          ? printed + "::" + FullNames.of(value.type().unlimited())
           : printed;
     }
 
@@ -174,7 +183,7 @@ final class Catalog {
   final Session session;
   private final Supplier<Schema> schema;
   private final Supplier<Map<ColumnId, String>> sequenceNames =
-      Suppliers.memoize(this::nameSequences);
+      Suppliers.memoize(() -> nameSequences(schema()));
   private final Supplier<Set<TableId>> referenced =
       Suppliers.memoize(() ->
           tables().stream()
@@ -190,8 +199,10 @@ final class Catalog {
                   counters().stream().map(Attribute::sequence)),
               Rel::oid));
   private final Supplier<Map<Long, Constraint>> constraints =
-      Suppliers.memoize(
-          () -> byOid(Streams.concat(keyConstraints(), checks(), foreignKeys()), Constraint::oid));
+      Suppliers.memoize(() ->
+          byOid(
+              Streams.concat(keyConstraints(), checks(), foreignKeys(), Placements.marks(this)),
+              Constraint::oid));
 
   private Catalog(Session session) {
     this.session = session;
@@ -203,18 +214,27 @@ final class Catalog {
         Catalog.class, Catalog.class, () -> new Catalog(Exchange.of(execution).session()));
   }
 
+  /** Runs a task that prints names as the session's search path needs them. */
+  static <T> T printing(Execution execution, Supplier<T> task) {
+    return FullNames.when(Exchange.of(execution).session().settings().hasEmptySearchPath(), task);
+  }
+
+  boolean isDumped() {
+    return session.settings().areOfDump();
+  }
+
   /** Returns the name of a column's counter, if it has one. */
   @Nullable String sequenceName(Column column) {
     return sequenceNames.get().get(column.id());
   }
 
-  private Map<ColumnId, String> nameSequences() {
+  private static Map<ColumnId, String> nameSequences(Schema schema) {
     Set<RelationName> taken =
-        Stream.concat(tables().stream().map(Rel::of), keys().stream().map(Rel::of))
+        Stream.concat(schema.tables().stream().map(Rel::of), keys(schema).stream().map(Rel::of))
             .map(relation -> new RelationName(relation.table().namespace(), relation.name()))
             .collect(Collectors.toSet());
     return DefaultNames.sequences(
-        tables().stream()
+        schema.tables().stream()
             .flatMap(table ->
                 table.columns().stream()
                     .filter(column -> column.identity() != null)
@@ -230,7 +250,8 @@ final class Catalog {
         null,
         table.name(),
         Placements.showsAsTablespace(this) ? Oids.of(table.id()) : 0,
-        !table.foreignKeys().isEmpty() || referenced.get().contains(table.id()));
+        !table.foreignKeys().isEmpty() || referenced.get().contains(table.id()),
+        table.checks().size() + (Placements.mark(this, table).isPresent() ? 1 : 0));
   }
 
   Schema schema() {
@@ -264,7 +285,11 @@ final class Catalog {
   }
 
   List<Key> keys() {
-    return tables().stream()
+    return keys(schema());
+  }
+
+  private static List<Key> keys(Schema schema) {
+    return schema.tables().stream()
         .flatMap(table -> {
           List<Index.Part> parts =
               table.keyColumns().stream()
@@ -285,13 +310,18 @@ final class Catalog {
 
   /** Returns the serial and identity columns. */
   List<Attribute> counters() {
-    return tables().stream()
+    return counters(schema());
+  }
+
+  static List<Attribute> counters(Schema schema) {
+    Map<ColumnId, String> names = nameSequences(schema);
+    return schema.tables().stream()
         .flatMap(table ->
             table.columns().stream()
                 .filter(column -> column.identity() != null)
                 .map(column ->
                     new Attribute(
-                        Rel.of(table), table.number(column.id()), column, sequenceName(column))))
+                        Rel.of(table), table.number(column.id()), column, names.get(column.id()))))
         .toList();
   }
 
@@ -357,7 +387,7 @@ final class Catalog {
                             .sorted()
                             .toList(),
                         "CHECK ("
-                            + SqlPrinter.expression(check.condition(), table)
+                            + SqlPrinter.condition(check, table)
                             + ")"
                             + (check.isValid() ? "" : " NOT VALID"),
                         check.isValid(),

@@ -16,6 +16,10 @@ final class Descriptions {
   /** A comment on an object of a system catalog, or on the column with a number above 0. */
   private record Description(long oid, String catalog, long column, String text) {}
 
+  /** Without it, a dump would remove this comment from the database that loads it. */
+  private static final Description OF_PUBLIC =
+      new Description(Oids.PUBLIC, "pg_namespace", 0, "standard public schema");
+
   private Descriptions() {}
 
   static SystemTable<?> table() {
@@ -56,9 +60,12 @@ final class Descriptions {
 
   private static List<Description> all(Catalog catalog) {
     Map<Long, String> comments = catalog.schema().comments();
-    return SchemaObject.allOf(catalog.schema())
-        .flatMap(object ->
-            Stream.ofNullable(comments.get(object.id())).map(text -> describe(object, text)))
+    return Stream.concat(
+            Stream.of(OF_PUBLIC).filter(_ -> catalog.isDumped()),
+            SchemaObject.allOf(catalog.schema())
+                .flatMap(object ->
+                    Stream.ofNullable(comments.get(object.id()))
+                        .map(text -> describe(object, text))))
         .toList();
   }
 

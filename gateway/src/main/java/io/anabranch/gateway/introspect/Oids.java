@@ -21,19 +21,64 @@ public final class Oids {
   static final long OWNER = 10;
   static final long HEAP = 2;
   static final long BTREE = 403;
-  static final long PG_CLASS = 1259;
-  static final long PG_ATTRDEF = 2604;
+  static final long DATABASE_OWNER = 6171;
 
-  /** The catalogs that clients name when they look for comments and dependencies. */
+  /** The catalogs' own numbers, by which comments and dependencies name them. Views have none. */
   static final ImmutableMap<String, Long> CATALOGS =
-      ImmutableMap.of(
-          "pg_class", PG_CLASS,
-          "pg_attrdef", PG_ATTRDEF,
-          "pg_type", 1247L,
-          "pg_proc", 1255L,
-          "pg_constraint", 2606L,
-          "pg_namespace", 2615L,
-          "pg_extension", 3079L);
+      ImmutableMap.<String, Long>builder()
+          .put("pg_am", 2601L)
+          .put("pg_amop", 2602L)
+          .put("pg_amproc", 2603L)
+          .put("pg_attrdef", 2604L)
+          .put("pg_attribute", 1249L)
+          .put("pg_auth_members", 1261L)
+          .put("pg_cast", 2605L)
+          .put("pg_class", 1259L)
+          .put("pg_collation", 3456L)
+          .put("pg_constraint", 2606L)
+          .put("pg_conversion", 2607L)
+          .put("pg_database", 1262L)
+          .put("pg_db_role_setting", 2964L)
+          .put("pg_default_acl", 826L)
+          .put("pg_depend", 2608L)
+          .put("pg_description", 2609L)
+          .put("pg_enum", 3501L)
+          .put("pg_event_trigger", 3466L)
+          .put("pg_extension", 3079L)
+          .put("pg_foreign_data_wrapper", 2328L)
+          .put("pg_foreign_server", 1417L)
+          .put("pg_foreign_table", 3118L)
+          .put("pg_index", 2610L)
+          .put("pg_inherits", 2611L)
+          .put("pg_init_privs", 3394L)
+          .put("pg_language", 2612L)
+          .put("pg_largeobject_metadata", 2995L)
+          .put("pg_namespace", 2615L)
+          .put("pg_opclass", 2616L)
+          .put("pg_operator", 2617L)
+          .put("pg_opfamily", 2753L)
+          .put("pg_partitioned_table", 3350L)
+          .put("pg_policy", 3256L)
+          .put("pg_proc", 1255L)
+          .put("pg_publication", 6104L)
+          .put("pg_publication_namespace", 6237L)
+          .put("pg_publication_rel", 6106L)
+          .put("pg_range", 3541L)
+          .put("pg_rewrite", 2618L)
+          .put("pg_seclabel", 3596L)
+          .put("pg_sequence", 2224L)
+          .put("pg_shseclabel", 3592L)
+          .put("pg_statistic_ext", 3381L)
+          .put("pg_subscription", 6100L)
+          .put("pg_tablespace", 1213L)
+          .put("pg_transform", 3576L)
+          .put("pg_trigger", 2620L)
+          .put("pg_ts_config", 3602L)
+          .put("pg_ts_dict", 3600L)
+          .put("pg_ts_parser", 3601L)
+          .put("pg_ts_template", 3764L)
+          .put("pg_type", 1247L)
+          .buildOrThrow();
 
   private static final long FIRST = EnumType.FIRST_OID;
 

@@ -28,6 +28,7 @@ final class OperatorClasses {
         .fixed("opcmethod", Oids.BTREE)
         .name("opcname", OperatorClass::name)
         .fixed("opcnamespace", Oids.PG_CATALOG)
+        .fixed("opcowner", Oids.OWNER)
         .number("opcintype", OperatorClass::type)
         .fixed("opcdefault", true);
   }

@@ -3,6 +3,7 @@ package io.anabranch.gateway.introspect;
 import com.google.common.collect.ImmutableMap;
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.print.SqlPrinter;
@@ -18,89 +19,108 @@ import org.jspecify.annotations.Nullable;
 final class PgCatalog {
   private static final Type TEXTS = Type.TEXT.array();
 
+  /** Those of PostgreSQL's schema public, which a dump would otherwise revoke there. */
+  private static final ArrayValue USUAL_RIGHTS =
+      ArrayValue.of(List.of("pg_database_owner=UC/pg_database_owner", "=U/pg_database_owner"));
+
   /** A row of pg_enum. */
   private record LabelRow(EnumType type, int index) {}
 
   static final ImmutableMap<String, SystemTable<?>> TABLES =
-      ImmutableMap.<String, SystemTable<?>>builder()
-          .put("pg_class", classes())
-          .put("pg_attribute", attributes())
-          .put("pg_attrdef", defaults())
-          .put("pg_index", indexes())
-          .put("pg_constraint", ConstraintCatalog.table())
-          .put("pg_type", types())
-          .put("pg_enum", labels())
-          .put("pg_description", Descriptions.table())
-          .putAll(SequenceCatalogs.TABLES)
-          .put("pg_opclass", OperatorClasses.table())
-          .put(
-              "pg_user",
-              new SystemTable<>(catalog -> List.of(catalog.session.user()))
-                  .name("usename", name -> name)
-                  .fixed("usesysid", Oids.OWNER)
-                  .fixed("usecreatedb usesuper", false))
-          .put(
-              "pg_stat_user_indexes",
-              new SystemTable<>(Catalog::keys)
-                  .number("relid", key -> Oids.of(key.table().id()))
-                  .number("indexrelid", Catalog.Key::oid)
-                  .name("schemaname", key -> key.table().schemaName())
-                  .name("relname", key -> key.table().name())
-                  .name("indexrelname", key -> key.index().name()))
-          .put(
-              "pg_statio_all_tables",
-              new SystemTable<>(Catalog::tables)
-                  .number("relid", table -> Oids.of(table.id()))
-                  .name("schemaname", Table::schemaName)
-                  .name("relname", Table::name))
-          .put(
-              "pg_namespace",
-              new SystemTable<>(Catalog::namespaces)
-                  .number("oid", Oids::ofNamespace)
-                  .name("nspname", name -> name)
-                  .fixed("nspowner", Oids.OWNER)
-                  .nulls("nspacl", TEXTS))
-          .put(
-              "pg_am",
-              new SystemTable<>(_ -> List.of(Oids.HEAP, Oids.BTREE))
-                  .number("oid", oid -> oid)
-                  .name("amname", oid -> oid == Oids.HEAP ? "heap" : "btree"))
-          .put("pg_database", databases())
-          .put("pg_roles", roles())
-          .putAll(SessionViews.VIEWS)
-          .put(
-              "pg_settings",
-              new SystemTable<>(catalog ->
-                  Stream.of(Setting.values())
-                      .map(setting ->
-                          Map.entry(setting.label(), catalog.session.settings().get(setting)))
-                      .toList())
-                  .text("name", Map.Entry::getKey)
-                  .text("setting", Map.Entry::getValue))
-          .put(
-              "pg_tables",
-              new SystemTable<>(catalog ->
-                  catalog.tables().stream()
-                      .map(table -> Map.entry(table, catalog.session.user()))
-                      .toList())
-                  .name("schemaname", row -> row.getKey().schemaName())
-                  .name("tablename", row -> row.getKey().name())
-                  .text("tableowner", Map.Entry::getValue)
-                  .nulls("tablespace")
-                  .flag("hasindexes", row -> hasIndex(row.getKey()))
-                  .fixed("hasrules hastriggers rowsecurity", false))
-          .put(
-              "pg_indexes",
-              new SystemTable<>(Catalog::keys)
-                  .name("schemaname", key -> key.table().schemaName())
-                  .name("tablename", key -> key.table().name())
-                  .name("indexname", key -> key.index().name())
-                  .nulls("tablespace")
-                  .text("indexdef", key -> SqlPrinter.createIndex(key.table(), key.index())))
-          .putAll(absentFeatures())
-          .buildOrThrow();
+      withTableOids(
+          ImmutableMap.<String, SystemTable<?>>builder()
+              .put("pg_class", classes())
+              .put("pg_attribute", attributes())
+              .put("pg_attrdef", defaults())
+              .put("pg_index", indexes())
+              .put("pg_constraint", ConstraintCatalog.table())
+              .put("pg_type", types())
+              .put("pg_enum", labels())
+              .put("pg_description", Descriptions.table())
+              .putAll(SequenceCatalogs.TABLES)
+              .put("pg_depend", DependCatalog.table())
+              .put("pg_tablespace", Placements.tablespaces())
+              .put("pg_opclass", OperatorClasses.table())
+              .put(
+                  "pg_user",
+                  new SystemTable<>(catalog -> List.of(catalog.session.user()))
+                      .name("usename", name -> name)
+                      .fixed("usesysid", Oids.OWNER)
+                      .fixed("usecreatedb usesuper", false))
+              .put(
+                  "pg_stat_user_indexes",
+                  new SystemTable<>(Catalog::keys)
+                      .number("relid", key -> Oids.of(key.table().id()))
+                      .number("indexrelid", Catalog.Key::oid)
+                      .name("schemaname", key -> key.table().schemaName())
+                      .name("relname", key -> key.table().name())
+                      .name("indexrelname", key -> key.index().name()))
+              .put(
+                  "pg_statio_all_tables",
+                  new SystemTable<>(Catalog::tables)
+                      .number("relid", table -> Oids.of(table.id()))
+                      .name("schemaname", Table::schemaName)
+                      .name("relname", Table::name))
+              .put(
+                  "pg_namespace",
+                  new SystemTable<>(Catalog::namespaces)
+                      .number("oid", Oids::ofNamespace)
+                      .name("nspname", name -> name)
+                      .number(
+                          "nspowner",
+                          name -> name.equals("public") ? Oids.DATABASE_OWNER : Oids.OWNER)
+                      .column("nspacl", TEXTS, name -> name.equals("public") ? USUAL_RIGHTS : null))
+              .put(
+                  "pg_am",
+                  new SystemTable<>(_ -> List.of(Oids.HEAP, Oids.BTREE))
+                      .number("oid", oid -> oid)
+                      .name("amname", oid -> oid == Oids.HEAP ? "heap" : "btree")
+                      .text("amtype", oid -> oid == Oids.HEAP ? "t" : "i")
+                      .text(
+                          "amhandler",
+                          oid -> oid == Oids.HEAP ? "heap_tableam_handler" : "bthandler"))
+              .put("pg_database", databases())
+              .put("pg_roles", roles())
+              .putAll(SessionViews.VIEWS)
+              .put(
+                  "pg_settings",
+                  new SystemTable<>(catalog ->
+                      Stream.of(Setting.values())
+                          .map(setting ->
+                              Map.entry(setting.label(), catalog.session.settings().get(setting)))
+                          .toList())
+                      .text("name", Map.Entry::getKey)
+                      .text("setting", Map.Entry::getValue))
+              .put(
+                  "pg_tables",
+                  new SystemTable<>(catalog ->
+                      catalog.tables().stream()
+                          .map(table -> Map.entry(table, catalog.session.user()))
+                          .toList())
+                      .name("schemaname", row -> row.getKey().schemaName())
+                      .name("tablename", row -> row.getKey().name())
+                      .text("tableowner", Map.Entry::getValue)
+                      .nulls("tablespace")
+                      .flag("hasindexes", row -> hasIndex(row.getKey()))
+                      .fixed("hasrules hastriggers rowsecurity", false))
+              .put(
+                  "pg_indexes",
+                  new SystemTable<>(Catalog::keys)
+                      .name("schemaname", key -> key.table().schemaName())
+                      .name("tablename", key -> key.table().name())
+                      .name("indexname", key -> key.index().name())
+                      .nulls("tablespace")
+                      .text("indexdef", key -> SqlPrinter.createIndex(key.table(), key.index())))
+              .putAll(AbsentFeatures.TABLES)
+              .buildOrThrow());
 
   private PgCatalog() {}
+
+  private static ImmutableMap<String, SystemTable<?>> withTableOids(
+      Map<String, SystemTable<?>> tables) {
+    tables.forEach((name, table) -> table.addTableOid(Oids.CATALOGS.get(name)));
+    return ImmutableMap.copyOf(tables);
+  }
 
   private static SystemTable<?> classes() {
     return new SystemTable<>(Catalog::relations)
@@ -119,10 +139,11 @@ final class PgCatalog {
                 relation.key() == null
                     ? (relation.isTable() ? relation.table().visibleColumns().size() : 0)
                     : relation.key().attributes().size())
-        .number("relchecks", relation -> relation.isTable() ? relation.table().checks().size() : 0)
+        .number("relchecks", Catalog.Rel::checks)
         .number("reltablespace", Catalog.Rel::tablespace)
-        .fixed("reltype reloftype reltoastrelid relpages", 0)
+        .fixed("reltype reloftype reltoastrelid relpages relallvisible relfrozenxid relminmxid", 0)
         .fixed("reltuples", -1)
+        .fixed("relispopulated", true)
         .fixed("relpersistence", "p")
         .fixed("relreplident", "d")
         // psql looks for foreign keys only where it is told of their triggers.
@@ -150,14 +171,15 @@ final class PgCatalog {
         .flag("atthasdef", attribute -> attribute.definition() != null)
         .text("attidentity", Catalog.Attribute::identity)
         .text("attgenerated", attribute -> attribute.column().generated() == null ? "" : "s")
-        .fixed("attisdropped", false)
+        .fixed("attisdropped atthasmissing", false)
         .fixed("attislocal", true)
         .number("attndims", attribute -> attribute.column().type().isArray() ? 1 : 0)
         .fixed("attcollation attinhcount", 0)
         .fixed("attstattarget", -1)
         .fixed("attstorage", "p")
+        .fixed("attalign", "i")
         .fixed("attcompression", "")
-        .nulls("attacl attoptions attfdwoptions", TEXTS);
+        .nulls("attacl attoptions attfdwoptions attmissingval", TEXTS);
   }
 
   private static SystemTable<?> defaults() {
@@ -225,6 +247,8 @@ final class PgCatalog {
                 type.isEnum() ? "enum_in" : type.isArray() ? "array_in" : type.catalogName() + "in")
         .text("typtype", type -> type.isEnum() ? "e" : "b")
         .fixed("typdelim", ",")
+        .fixed("typstorage", "p")
+        .fixed("typisdefined", true)
         .fixed("typnotnull", false)
         .number("typelem", type -> type.isArray() ? type.scalar().oid() : 0)
         .number("typarray", type -> type.isArray() || type.isEnum() ? 0 : type.array().oid())
@@ -275,77 +299,26 @@ final class PgCatalog {
         .fixed("datallowconn", true)
         .fixed("datistemplate", false)
         .fixed("datconnlimit", -1)
-        .nulls("daticulocale datlocale daticurules")
+        .fixed("datfrozenxid datminmxid dattablespace", 0)
+        .nulls("daticulocale datlocale daticurules datcollversion")
         .nulls("datacl", TEXTS);
   }
 
-  /** Objects have no owner, so each user is shown as the owner of all. */
+  /**
+   * Objects have no owner, so each user is shown as the owner of all. To pg_dump that one has no
+   * name, so that a dump names no role, which the server that loads it may lack.
+   */
   private static SystemTable<?> roles() {
-    return new SystemTable<>(catalog -> List.of(catalog.session.user()))
-        .fixed("oid", Oids.OWNER)
-        .name("rolname", name -> name)
-        .fixed("rolcanlogin rolinherit", true)
+    return new SystemTable<>(catalog ->
+        List.of(
+            Map.entry(Oids.OWNER, catalog.isDumped() ? "" : catalog.session.user()),
+            Map.entry(Oids.DATABASE_OWNER, "pg_database_owner")))
+        .number("oid", Map.Entry::getKey)
+        .name("rolname", Map.Entry::getValue)
+        .flag("rolcanlogin", role -> role.getKey() == Oids.OWNER)
+        .fixed("rolinherit", true)
         .fixed("rolsuper rolcreaterole rolcreatedb rolreplication rolbypassrls", false)
         .fixed("rolconnlimit", -1)
         .nulls("rolvaliduntil");
-  }
-
-  private static Map<String, SystemTable<?>> absentFeatures() {
-    return ImmutableMap.<String, SystemTable<?>>builder()
-        .put("pg_auth_members", SystemTable.empty().fixed("roleid member", 0))
-        .put("pg_collation", SystemTable.empty().fixed("oid collnamespace", 0).nulls("collname"))
-        .put(
-            "pg_extension",
-            SystemTable.empty().fixed("oid extnamespace", 0).nulls("extname extversion"))
-        .put(
-            "pg_inherits",
-            SystemTable.empty()
-                .fixed("inhrelid inhparent inhseqno", 0)
-                .fixed("inhdetachpending", false))
-        .put(
-            "pg_policy",
-            SystemTable.empty()
-                .fixed("oid polrelid", 0)
-                .fixed("polpermissive", false)
-                .nulls("polroles", Type.OID.array())
-                .nulls("polname polqual polwithcheck polcmd"))
-        .put(
-            "pg_proc",
-            SystemTable.empty()
-                .fixed("oid pronamespace prorettype proowner", 0)
-                .nulls("proname prokind")
-                .nulls("proargtypes", Type.OIDVECTOR)
-                .nulls("proargnames proargmodes", TEXTS)
-                .nulls("proallargtypes", Type.OID.array()))
-        .put(
-            "pg_publication",
-            SystemTable.empty().fixed("oid", 0).fixed("puballtables", false).nulls("pubname"))
-        .put("pg_publication_namespace", SystemTable.empty().fixed("pnpubid pnnspid", 0))
-        .put(
-            "pg_publication_rel",
-            SystemTable.empty()
-                .fixed("prpubid prrelid", 0)
-                .nulls("prqual")
-                .nulls("prattrs", Type.INT2VECTOR))
-        .put(
-            "pg_policies",
-            SystemTable.empty()
-                .nulls("schemaname tablename policyname permissive roles cmd qual with_check"))
-        .put("pg_range", SystemTable.empty().fixed("rngtypid rngsubtype", 0))
-        .put(
-            "pg_statistic_ext",
-            SystemTable.empty()
-                .fixed("oid stxrelid stxnamespace stxstattarget", 0)
-                .nulls("stxname")
-                .nulls("stxkind", TEXTS))
-        .put("pg_tablespace", Placements.tablespaces())
-        .put(
-            "pg_trigger",
-            SystemTable.empty()
-                .fixed("oid tgrelid tgparentid tgconstraint", 0)
-                .fixed("tgisinternal", false)
-                .nulls("tgname tgenabled"))
-        .put("pg_views", SystemTable.empty().nulls("schemaname viewname viewowner definition"))
-        .buildOrThrow();
   }
 }

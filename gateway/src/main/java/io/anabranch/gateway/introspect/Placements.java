@@ -2,8 +2,12 @@ package io.anabranch.gateway.introspect;
 
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.sql.print.SqlPrinter;
+import io.anabranch.sql.syntax.PlacementMark;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** How the catalogs show where a table's rows live. */
 final class Placements {
@@ -15,7 +19,36 @@ final class Placements {
    * DDL.
    */
   static boolean showsAsTablespace(Catalog catalog) {
-    return catalog.session.settings().get(Setting.APPLICATION_NAME).equals("psql");
+    return !catalog.isDumped()
+        && catalog.session.settings().get(Setting.APPLICATION_NAME).equals("psql");
+  }
+
+  /** Returns the checks that carry the placements through a dump. Other clients see none. */
+  static Stream<Catalog.Constraint> marks(Catalog catalog) {
+    return catalog.tables().stream()
+        .flatMap(table ->
+            mark(catalog, table).stream()
+                .map(mark ->
+                    new Catalog.Constraint(
+                        table,
+                        Oids.of(table.id()),
+                        mark.name(),
+                        "CHECK",
+                        List.of(),
+                        "CHECK (" + mark.condition() + ")",
+                        true,
+                        null)));
+  }
+
+  static Optional<PlacementMark> mark(Catalog catalog, Table table) {
+    if (!catalog.isDumped()) {
+      return Optional.empty();
+    }
+    return table.placement() == TablePlacement.SINGLE
+        ? Optional.of(PlacementMark.SINGLE)
+        : Optional.of(table.shardKey())
+            .filter(key -> !table.isRowId(key))
+            .map(key -> PlacementMark.shardedBy(SqlPrinter.identifier(table.column(key).name())));
   }
 
   static SystemTable<?> tablespaces() {

@@ -46,6 +46,8 @@ public record SystemFunction(Type result, List<Type> parameters, int required, B
   public @Nullable Object apply(Execution execution, List<Object> arguments) {
     return arguments.subList(0, required).contains(null)
         ? null
-        : body.apply(new Call(execution, arguments));
+        : Catalog.printing(
+                execution, () -> Optional.ofNullable(body.apply(new Call(execution, arguments))))
+            .orElse(null);
   }
 }

@@ -16,6 +16,7 @@ import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.parse.Parser;
+import io.anabranch.sql.print.FullNames;
 import io.anabranch.sql.print.SqlPrinter;
 import io.anabranch.sql.syntax.RelationName;
 import java.math.RoundingMode;
@@ -23,7 +24,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -97,9 +97,22 @@ public final class SystemFunctions {
         1,
         call ->
             ArrayValue.of(
-                call.arguments().contains(true)
-                    ? List.of("pg_catalog", "public")
-                    : List.of("public")));
+                List.of("pg_catalog", "public")
+                    .subList(
+                        call.arguments().contains(true) ? 0 : 1,
+                        call.session().settings().hasEmptySearchPath() ? 1 : 2)));
+    define(
+        "pg_export_snapshot",
+        TEXT,
+        List.of(),
+        0,
+        _ -> {
+          throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "sharing a snapshot between sessions is not supported",
+              null,
+              "Run pg_dump without --jobs.");
+        });
     define(
         "anabranch_schema_version",
         Type.BIGINT,
@@ -231,6 +244,9 @@ public final class SystemFunctions {
 
   private static void defineCatalogFunctions() {
     define("pg_get_userbyid", TEXT, List.of(BIGINT), 1, call -> call.session().user());
+    // Rights go by a user's role, and no object lists any.
+    define("acldefault", TEXT.array(), List.of(TEXT, BIGINT), 2, _ -> ArrayValue.of(List.of()));
+    define("pg_sequence_last_value", BIGINT, List.of(BIGINT), 1, SequenceRows::lastValue);
     define("pg_encoding_to_char", TEXT, List.of(BIGINT), 1, _ -> "UTF8");
     define(
         "pg_type_is_visible pg_function_is_visible pg_collation_is_visible",
@@ -295,7 +311,8 @@ public final class SystemFunctions {
                         .findFirst()
                         .map(EnumType::asType))
                 .map(type ->
-                    withTypmod(type, ((Long) call.optional(1).orElse(-1L)).intValue()).sqlName())
+                    FullNames.of(
+                        withTypmod(type, ((Long) call.optional(1).orElse(-1L)).intValue())))
                 .orElse("???"));
     define("regtypein", BIGINT, List.of(TEXT), 1, SystemFunctions::typeOid);
     define("to_regtype", BIGINT, List.of(TEXT), 1, SystemFunctions::typeOidIfAny);
@@ -428,8 +445,7 @@ public final class SystemFunctions {
   private static Optional<Catalog.Rel> relation(SystemFunction.Call call) {
     RelationName name = Parser.parseRelation(call.text(0), call.session().databaseName());
     return call.catalog().relations().stream()
-        .filter(relation -> relation.name().equals(name.name()))
-        .filter(relation -> Objects.equals(relation.table().namespace(), name.namespace()))
+        .filter(relation -> relation.isNamed(name))
         .findFirst();
   }
 

@@ -95,6 +95,13 @@ public final class SystemTable<T> implements Relation {
     return this;
   }
 
+  /** Adds the column that says which catalog a row is of, and that {@code *} leaves out. */
+  void addTableOid(@Nullable Long oid) {
+    if (oid != null) {
+      fixed("tableoid", oid);
+    }
+  }
+
   /** Adds text columns, named with spaces between, that are always NULL. */
   SystemTable<T> nulls(String names) {
     return nulls(names, Type.TEXT);
@@ -113,7 +120,12 @@ public final class SystemTable<T> implements Relation {
             .once(
                 this,
                 Made.class,
-                () -> new Made(objects.read().apply(execution).stream().map(this::row).toList()))
+                () ->
+                    new Made(
+                        Catalog.printing(
+                            execution,
+                            () ->
+                                objects.read().apply(execution).stream().map(this::row).toList())))
             .rows());
   }
 

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
 import io.anabranch.gateway.exec.LinkedReads;
 import io.anabranch.gateway.introspect.PositionFunctions;
+import io.anabranch.gateway.introspect.SequenceRows;
 import io.anabranch.gateway.introspect.SystemFunctions;
 import io.anabranch.gateway.introspect.SystemTables;
 import io.anabranch.model.schema.Schema;
@@ -15,12 +16,14 @@ import io.anabranch.query.bind.BoundQuery;
 import io.anabranch.query.bind.Database;
 import io.anabranch.query.bind.Listing;
 import io.anabranch.query.bind.Names;
+import io.anabranch.query.bind.QueryBinder;
 import io.anabranch.query.bind.ResultColumn;
 import io.anabranch.query.place.Placer;
 import io.anabranch.query.place.Step;
 import io.anabranch.query.run.Relation;
 import io.anabranch.query.run.SharedRows;
 import io.anabranch.query.run.Slots;
+import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.Statement;
 import io.anabranch.sql.syntax.Write;
@@ -126,7 +129,14 @@ final class Planning implements Database {
 
   @Override
   public Optional<Listing> catalog(RelationName name) {
-    return SystemTables.find(name).map(table -> new Listing(table.columns(), table));
+    return SystemTables.find(name)
+        .map(table -> new Listing(table.columns(), table))
+        .or(() -> SequenceRows.find(schema, name).map(this::listing));
+  }
+
+  private Listing listing(Query query) {
+    BoundQuery bound = QueryBinder.bind(query, new Names(binding).inner(), List.of());
+    return new Listing(bound.columns(), placer.plan(bound.node()));
   }
 
   @Override

@@ -37,7 +37,7 @@ public final class Isolation {
   public void statementStarts(boolean alone) {
     queried = true;
     if (!alone && snapshot == null && isRepeatable()) {
-      snapshot = IndexWait.around(session, shards::snapshot);
+      snapshot = DumpSnapshots.take(session, () -> IndexWait.around(session, shards::snapshot));
     }
   }
 

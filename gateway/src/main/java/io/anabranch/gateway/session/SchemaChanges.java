@@ -57,7 +57,7 @@ public final class SchemaChanges {
       List<DdlRequests.Statement> statements,
       @Nullable Consumer<DdlRequests.Boarding> rider) {
 
-    String id = new UUID(scheduler.random().nextLong(), scheduler.random().nextLong()).toString();
+    String id = newId();
     var run =
         new DdlRequests.RunDdl(
             id, session.databaseId(), session.user(), statements, rider != null, POLL_MILLIS);
@@ -85,6 +85,10 @@ public final class SchemaChanges {
                     Math.min(100, 100 * progress.rowsCopied() / progress.rowsTotal()))));
       }
     }
+  }
+
+  String newId() {
+    return new UUID(scheduler.random().nextLong(), scheduler.random().nextLong()).toString();
   }
 
   private void board(

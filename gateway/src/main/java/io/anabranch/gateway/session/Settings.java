@@ -65,6 +65,18 @@ public final class Settings {
     return get(Setting.MIGRATION).equals("on");
   }
 
+  public boolean hasEmptySearchPath() {
+    return get(Setting.SEARCH_PATH).isEmpty() || get(Setting.SEARCH_PATH).equals("\"\"");
+  }
+
+  /**
+   * Returns whether the client has made the setting that only pg_dump makes. Its name would not
+   * tell, since a URL may set another.
+   */
+  public boolean areOfDump() {
+    return get(Setting.SYNCHRONIZE_SEQSCANS).equals("off");
+  }
+
   public Zone zone() {
     return zone;
   }

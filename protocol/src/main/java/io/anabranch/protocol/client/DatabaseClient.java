@@ -4,6 +4,7 @@ import com.google.common.collect.ContiguousSet;
 import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.ShardRequests.Lease;
 import io.anabranch.protocol.ShardRequests.ReadSchema;
 import io.anabranch.protocol.sql.Reply;
@@ -54,6 +55,13 @@ public final class DatabaseClient {
   public long lease(long counterId, long floor, long count) {
     return cluster
         .await(cluster.router().call(Lease.SHARD, new Lease(id, counterId, floor, count)))
+        .first();
+  }
+
+  /** Returns how many of a counter's values have been leased or skipped. */
+  public long counter(long counterId) {
+    return cluster
+        .await(cluster.router().call(Lease.SHARD, new ShardRequests.ReadCounter(id, counterId)))
         .first();
   }
 

@@ -40,6 +40,7 @@ public final class ReadPoint implements AutoCloseable {
   private final SortedSet<Integer> shards;
   private final Map<Integer, CompletableFuture<Stamp>> confirmations = new TreeMap<>();
   private final Set<Integer> read = new HashSet<>();
+  private final Set<Long> pauses = new HashSet<>();
   private long stamp = ReadAt.NEWEST;
   private boolean oneShard;
   private boolean closed;
@@ -108,6 +109,14 @@ public final class ReadPoint implements AutoCloseable {
     return stamp;
   }
 
+  /**
+   * Returns whether a branch's snapshot at this point shows each of production's transactions
+   * whole.
+   */
+  public boolean standsAtOneCut() {
+    return shards.size() == 1 || (pauses.size() == 1 && !pauses.contains(0L));
+  }
+
   boolean wasRead() {
     return !read.isEmpty();
   }
@@ -174,7 +183,9 @@ public final class ReadPoint implements AutoCloseable {
       }
     }
     fences.forEach((shard, fence) -> {
-      Schema other = cancellation.await(fence).otherSchema();
+      Fenced fenced = cancellation.await(fence);
+      pauses.add(fenced.pausedAt());
+      Schema other = fenced.otherSchema();
       if (other != null) {
         throw other.version() > schemaVersion
             ? new StaleSchemaException(database.learn(other))

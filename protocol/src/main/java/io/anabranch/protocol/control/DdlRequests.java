@@ -46,6 +46,13 @@ public final class DdlRequests {
   public record Boarding(long switchId, SchemaChange change) {}
 
   /**
+   * Pauses a live branch until {@link CancelDdl} comes, or for a few seconds. Repeat it, with the
+   * same id, to learn whether it has ended. A failure is thrown.
+   */
+  public record PauseBriefly(String id, DatabaseId database, String user)
+      implements Request<Boolean> {}
+
+  /**
    * Asks the change to stop. RunDdl then fails with 57014, unless the change was already decided.
    */
   public record CancelDdl(String id, DatabaseId database) implements Request<Done> {}

@@ -31,7 +31,7 @@ public final class StampRequests {
         "Shard "
             + shard
             + " no longer has its rows as they were when the snapshot was taken. It keeps them"
-            + " for an hour at most, and not through a restart, a shortage of disk or a silence"
+            + " for a day at most, and not through a restart, a shortage of disk or a silence"
             + " of the gateway.",
         "Run the transaction again.");
   }
@@ -71,8 +71,12 @@ public final class StampRequests {
   public record Fence(DatabaseId database, long stamp, long schemaVersion)
       implements Request<Fenced> {}
 
-  /** Gives the schema at the stamp, unless it is the one that was expected. */
-  public record Fenced(@Nullable Schema otherSchema) {}
+  /**
+   * Gives the schema at the stamp, unless it is the one that was expected.
+   *
+   * @param pausedAt the cut at which the database was then paused, or 0
+   */
+  public record Fenced(@Nullable Schema otherSchema, long pausedAt) {}
 
   /** Vouches for stamps that are still being read at, to each replica of a shard. */
   public record KeepStamps(List<Long> stamps) implements Request<Done> {

@@ -261,17 +261,21 @@ public final class FromClause {
         range.attributes());
   }
 
-  private Item item(BoundQuery query, String alias, boolean keyedByOid) {
+  private Item item(BoundQuery query, String alias, boolean isCatalog) {
     List<Names.Attribute> attributes = new ArrayList<>();
     List<Expr.Parameter> variables = query.node().columns();
     for (int i = 0; i < variables.size(); i++) {
       ResultColumn column = query.columns().get(i);
-      attributes.add(new Names.Attribute(column.placedAt(i).within(items), variables.get(i)));
+      attributes.add(
+          new Names.Attribute(
+              column.placedAt(i).within(items),
+              variables.get(i),
+              isCatalog && column.name().equals("tableoid")));
     }
     items++;
     List<Expr> key =
         attributes.stream()
-            .filter(each -> keyedByOid && each.name().equals("oid"))
+            .filter(each -> isCatalog && each.name().equals("oid"))
             .map(Names.Attribute::value)
             .toList();
     return new Item(query.node(), List.of(new Names.Range(alias, attributes, key)), attributes);

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class GatewayTerms {
   private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regtype", "regnamespace");
 
+  private static final Term ONE = new Term.Numeral("1");
+
   private final Names names;
   private final Binder binder;
   private final Slots slots;
@@ -58,6 +60,11 @@ final class GatewayTerms {
               && use == Term.Subquery.Use.ARRAY ->
           new Subqueries(names).quantified(quantified, query, binder);
       case Term.Quantified quantified -> names.binding().arrays().bind(quantified, binder);
+      case Term.Subscript(Term.Name column, Term index)
+          when names.binding().readsCatalogs() && binder.bind(column).type().equals(Type.NAME) ->
+          binder.bind(
+              Term.Call.of(
+                  "substr", List.of(column, new Term.Operator("+", List.of(index, ONE)), ONE)));
       case Term.Field field
           when SetFunctions.EXPANDED_FIELDS.contains(field.name())
               && names.binding().readsCatalogs() ->
@@ -163,6 +170,9 @@ final class GatewayTerms {
     return switch (cast.type().name()) {
       case "oid" -> castTo(Type.OID, Type.BIGINT, asOid(cast.operand()));
       case "name" -> castTo(Type.NAME, Type.TEXT, cast.operand());
+      // The binder takes other letters as char(1), to which a space is nothing.
+      case "char" ->
+          cast.operand().equals(new Term.Text(" ")) ? Exprs.constant(Type.TEXT, " ") : null;
       case "regproc" ->
           Typing.function(
               "replace",

@@ -1,5 +1,7 @@
 package io.anabranch.query.bind;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
@@ -45,6 +47,7 @@ final class SetFunctions {
           "pg_get_keywords",
           "pg_partition_ancestors",
           "pg_available_extensions",
+          "pg_options_to_table",
           "anabranch_positions",
           "anabranch_last_commit");
 
@@ -118,6 +121,8 @@ final class SetFunctions {
         yield rows.of(
             input(binder.bindAs(call.arguments().getFirst(), rows.argumentType(), function)), name);
       }
+      case String function when function.equals("pg_options_to_table") && count == 1 ->
+          options(input(binder.bindAs(call.arguments().getFirst(), Type.TEXT.array(), function)));
       // There are no partitions and no extensions.
       case String function when function.equals("pg_partition_ancestors") && count == 1 -> {
         var _ = binder.bind(call.arguments().getFirst());
@@ -314,6 +319,25 @@ final class SetFunctions {
                 .<Object>mapToObj(
                     i -> ArrayValue.of(Arrays.asList(found.elements().get(i), i + 1L)))
                 .toList());
+  }
+
+  /** Plans a row for each text of the form name=value. */
+  private static Listing options(Formula array) {
+    return sideBySide(
+        List.of(optionPart(array, "option_name", 0), optionPart(array, "option_value", 1)));
+  }
+
+  private static Listing optionPart(Formula array, String name, int part) {
+    Splitter halves = Splitter.on('=').limit(2);
+    return elements(
+        array,
+        new ResultColumn(name, Type.TEXT),
+        (found, _) ->
+            Arrays.asList(
+                found.elements().stream()
+                    .filter(Objects::nonNull)
+                    .map(option -> Iterables.get(halves.split(String.valueOf(option)), part, null))
+                    .toArray()));
   }
 
   private Formula array(Term term, String function) {

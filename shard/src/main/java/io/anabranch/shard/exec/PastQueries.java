@@ -70,8 +70,10 @@ public final class PastQueries {
     return term.stamps()
         .fence(request.stamp())
         .thenApply(_ -> {
-          Schema schema = reads.past().database(request.database(), request.stamp()).schema();
-          return new Fenced(schema.version() == request.schemaVersion() ? null : schema);
+          Database database = reads.past().database(request.database(), request.stamp());
+          Schema schema = database.schema();
+          return new Fenced(
+              schema.version() == request.schemaVersion() ? null : schema, database.pausedAt());
         });
   }
 

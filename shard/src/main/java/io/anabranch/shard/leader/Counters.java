@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.Router;
+import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.ShardRequests.Lease;
 import io.anabranch.protocol.ShardRequests.Leased;
 import io.anabranch.raft.TermJumps;
@@ -66,6 +67,17 @@ final class Counters {
           CounterKey key = term.state().counterKey(request.database(), request.counterId());
           copies.forEach(copy -> copy.send(Map.of(key, first + request.count())));
           return new Leased(first);
+        });
+  }
+
+  CompletableFuture<Leased> read(ShardRequests.ReadCounter request) {
+    return ready
+        .thenCompose(_ -> term.confirm())
+        .thenApply(_ -> {
+          term.database(request.database());
+          return new Leased(
+              term.state()
+                  .counter(term.state().counterKey(request.database(), request.counterId())));
         });
   }
 

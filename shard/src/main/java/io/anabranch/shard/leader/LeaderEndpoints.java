@@ -151,6 +151,10 @@ public final class LeaderEndpoints {
         gateways,
         (leader, request) -> leader.statements.keepAlive(request));
     serveAtOnce(StatementRequests.ReadSeen.class, gateways, (leader, _) -> leader.cuts.seen());
+    serve(
+        ShardRequests.ReadCounter.class,
+        gateways,
+        (leader, request) -> leader.counters.read(request));
     serve(ShardRequests.Lease.class, gateways, (leader, request) -> leader.counters.lease(request));
     read(
         ShardRequests.ReadNotice.class,

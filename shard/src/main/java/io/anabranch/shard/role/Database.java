@@ -49,6 +49,11 @@ public interface Database {
     return null;
   }
 
+  /** Returns the cut at which a branch is paused, or 0. */
+  default long pausedAt() {
+    return 0;
+  }
+
   /** Returns whether queries on the table must warn of misfits. */
   boolean hasMisfits(TableId table, StoreReader store);
 

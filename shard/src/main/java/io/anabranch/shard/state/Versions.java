@@ -29,8 +29,11 @@ public final class Versions {
   /** Five missed keep-alives: nobody reads the version any more. */
   static final int IDLE_TICKS = 5;
 
-  /** A version keeps overwritten rows on the disk, so even a reader that is alive loses it. */
-  static final int LIFE_TICKS = 3600;
+  /**
+   * A version keeps overwritten rows on the disk, so even a reader that is alive loses it. A dump
+   * may take hours.
+   */
+  static final int LIFE_TICKS = 24 * 3600;
 
   /** Followers hear of no short read, so an older version may be gone there, or be about to go. */
   static final int OFFERED_TICKS = 1;

@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.sql.syntax.Ddl;
+import io.anabranch.sql.syntax.PlacementMark;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.TableAction;
@@ -38,7 +39,7 @@ final class DdlParser {
       return new DomainParser(in).create();
     }
     if (in.accept("table")) {
-      return createTable();
+      return PlacementMark.readFrom(createTable());
     }
     if (in.accept("type")) {
       return new EnumParser(in).create();
@@ -119,7 +120,7 @@ final class DdlParser {
     return new Ddl.CreateSchema(name, ifNotExists);
   }
 
-  private Ddl createTable() {
+  private Ddl.CreateTable createTable() {
     boolean ifNotExists = ifNotExists();
     RelationName name = in.relation();
     if (in.atAny("as", "of", "partition")) {

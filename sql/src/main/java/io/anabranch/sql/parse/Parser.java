@@ -31,8 +31,8 @@ public final class Parser {
   private static final Set<String> OTHER_STATEMENTS =
       Names.words(
           """
-          call checkpoint cluster execute grant import
-          listen load lock merge notify prepare reassign refresh reindex revoke security
+          call checkpoint cluster grant import
+          listen load merge notify reassign refresh reindex revoke security
           unlisten
           """);
 
@@ -123,6 +123,11 @@ public final class Parser {
       case "reset" -> new SessionParser(in).reset();
       case "show" -> new SessionParser(in).show();
       case "discard" -> new SessionParser(in).discard();
+      case "lock" -> new SessionParser(in).lock();
+      case "prepare" -> prepare(in);
+      case "execute" ->
+          new SessionStatement.Execute(
+              in.name(), in.at("(") ? in.parenthesizedList(new TermParser(in)::term) : List.of());
       case "deallocate" -> new SessionParser(in).deallocate();
       case "declare" -> new CursorParser(in).declare();
       case "fetch", "move" -> new CursorParser(in).fetch(first.is("move"));
@@ -141,6 +146,17 @@ public final class Parser {
     };
   }
 
+  private static Statement prepare(Tokens in) {
+    if (in.at("transaction") && in.peek(1).kind() == Token.Kind.STRING) {
+      throw SqlException.unsupported("a prepared transaction");
+    }
+    String name = in.name();
+    List<TypeName> types = in.at("(") ? in.parenthesizedList(new TypeParser(in)::type) : List.of();
+    in.expect("as");
+    in.require(QueryParser.isNext(in) || in.atAny("(", "insert", "update", "delete"));
+    return new SessionStatement.Prepare(name, types, in.statement(() -> statement(in)));
+  }
+
   private static Statement explain(Tokens in) {
     boolean analyze =
         in.acceptAny("analyze", "analyse")
@@ -149,6 +165,7 @@ public final class Parser {
     if (in.atAny("verbose", "(")) {
       throw SqlException.unsupported("EXPLAIN with any option but ANALYZE");
     }
+    in.refuse("EXECUTE");
     in.require(QueryParser.isNext(in) || in.atAny("insert", "update", "delete"));
     return new SessionStatement.Explain(statement(in), analyze);
   }

@@ -83,6 +83,17 @@ final class SessionParser {
             : in.list(() -> Map.entry(in.relation(), in.optionalNames())));
   }
 
+  SessionStatement lock() {
+    in.accept("table");
+    in.accept("only");
+    List<RelationName> tables = in.list(in::relation);
+    if (!in.accept("in", "access", "share", "mode")) {
+      throw SqlException.unsupported("LOCK in any mode but ACCESS SHARE");
+    }
+    in.accept("nowait");
+    return new SessionStatement.Lock(tables);
+  }
+
   SessionStatement deallocate() {
     in.accept("prepare");
     return new Deallocate(in.accept("all") ? null : in.name());

@@ -243,11 +243,14 @@ final class Tokens {
   /** Reads one whole statement. */
   Parsed statement(Supplier<Statement> reader) {
     int start = peek().start();
-    parameterCount = 0;
     long sizeBefore = size;
     Statement statement = reader.get();
     require(atStatementEnd());
-    return new Parsed(statement, sql.substring(start, lastEnd), parameterCount, size - sizeBefore);
+    var parsed =
+        new Parsed(statement, sql.substring(start, lastEnd), parameterCount, size - sizeBefore);
+    // These are no parameters of the next statement, nor of a PREPARE around this one.
+    parameterCount = 0;
+    return parsed;
   }
 
   SqlException unexpected() {

@@ -44,7 +44,7 @@ final class ExpressionPrinter {
       case Expr.Constant constant -> constant(constant);
       case Expr.ColumnRef reference -> Names.quote(table.column(reference.column()).name());
       case Expr.Parameter parameter -> "$" + (parameter.index() + 1);
-      case Expr.Cast cast -> operand(cast.operand()) + "::" + cast.type().sqlName();
+      case Expr.Cast cast -> operand(cast.operand()) + "::" + FullNames.of(cast.type());
       case Expr.Call call when SequenceCalls.is(call) ->
           "nextval(%s::regclass)"
               .formatted(
@@ -120,7 +120,7 @@ final class ExpressionPrinter {
 
   static String constant(Expr.Constant constant) {
     Type type = constant.type();
-    String cast = type.equals(Type.UNKNOWN) ? "" : "::" + type.sqlName();
+    String cast = type.equals(Type.UNKNOWN) ? "" : "::" + FullNames.of(type);
     if (constant.value() == null) {
       return "NULL" + cast;
     }

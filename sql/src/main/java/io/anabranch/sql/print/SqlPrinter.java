@@ -250,7 +250,7 @@ public final class SqlPrinter {
   }
 
   /** A bare DEFAULT ends at a keyword, so a condition needs parentheses. */
-  static String defaultValue(Expr value, Table table) {
+  public static String defaultValue(Expr value, Table table) {
     return ExpressionPrinter.isClosed(Retyping.writtenAssigned(value))
         ? assigned(value, table)
         : "(" + assigned(value, table) + ")";
@@ -295,10 +295,12 @@ public final class SqlPrinter {
   public static String check(Table table, Check check) {
     return constraint(
         check.name(),
-        "CHECK ("
-            + expression(Unpinning.withZonesNamed(check.condition()), table)
-            + ")"
-            + (check.isValid() ? "" : " NOT VALID"));
+        "CHECK (" + condition(check, table) + ")" + (check.isValid() ? "" : " NOT VALID"));
+  }
+
+  /** Returns a check's condition, such that it means the same in any time zone. */
+  public static String condition(Check check, Table table) {
+    return expression(Unpinning.withZonesNamed(check.condition()), table);
   }
 
   /** Returns a unique constraint's clause, or the CREATE INDEX of any other index. */
@@ -378,7 +380,7 @@ public final class SqlPrinter {
 
   /** Returns the name of an object in a table's schema, with that schema unless it is public. */
   public static String nameBeside(Table table, String name) {
-    return table.namespace() == null ? identifier(name) : qualified(table, name);
+    return FullNames.of(table.namespace(), name);
   }
 
   /** Returns the name of an object in a table's schema, with that schema. */

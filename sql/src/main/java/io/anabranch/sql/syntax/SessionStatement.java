@@ -51,6 +51,15 @@ public sealed interface SessionStatement extends Statement {
   record Tidy(String tag, List<Map.Entry<RelationName, List<String>>> tables)
       implements SessionStatement {}
 
+  /** LOCK in ACCESS SHARE mode. */
+  record Lock(List<RelationName> tables) implements SessionStatement {}
+
+  /** PREPARE, with the types of the first parameters. */
+  record Prepare(String name, List<TypeName> types, Parsed statement) implements SessionStatement {}
+
+  /** EXECUTE of a prepared statement. */
+  record Execute(String name, List<Term> arguments) implements SessionStatement {}
+
   /** DEALLOCATE of a prepared statement, or of all when there is no name. */
   record Deallocate(@Nullable String name) implements SessionStatement {}
 

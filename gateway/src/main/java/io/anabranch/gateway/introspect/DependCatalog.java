@@ -1,0 +1,86 @@
+package io.anabranch.gateway.introspect;
+
+import com.google.common.collect.Streams;
+import io.anabranch.model.schema.Table;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The table pg_depend, by which tools find a column's sequence and pg_restore orders its work. */
+final class DependCatalog {
+  /** An object of a catalog, or its column with a number above 0. */
+  private record Address(String catalog, long oid, int column) {
+    static Address relation(long oid) {
+      return new Address("pg_class", oid, 0);
+    }
+
+    static Address of(Table table) {
+      return relation(Oids.of(table.id()));
+    }
+
+    static Address constraint(long oid) {
+      return new Address("pg_constraint", oid, 0);
+    }
+
+    Dependency needs(Address other) {
+      return new Dependency(this, other, "n");
+    }
+
+    Dependency goesWith(Address other) {
+      return new Dependency(this, other, "a");
+    }
+
+    Dependency isPartOf(Address other) {
+      return new Dependency(this, other, "i");
+    }
+  }
+
+  private record Dependency(Address object, Address referenced, String kind) {}
+
+  private DependCatalog() {}
+
+  static SystemTable<?> table() {
+    return new SystemTable<>(DependCatalog::all)
+        .number("classid", row -> Oids.CATALOGS.get(row.object().catalog()))
+        .number("objid", row -> row.object().oid())
+        .number("objsubid", row -> row.object().column())
+        .number("refclassid", row -> Oids.CATALOGS.get(row.referenced().catalog()))
+        .number("refobjid", row -> row.referenced().oid())
+        .number("refobjsubid", row -> row.referenced().column())
+        .text("deptype", Dependency::kind);
+  }
+
+  private static List<Dependency> all(Catalog catalog) {
+    return Streams.concat(
+            catalog.counters().stream().flatMap(DependCatalog::ofCounter),
+            catalog.keys().stream().map(DependCatalog::ofIndex),
+            catalog.constraints().stream().flatMap(DependCatalog::ofConstraint))
+        .toList();
+  }
+
+  private static Stream<Dependency> ofCounter(Catalog.Attribute counted) {
+    Address sequence = Address.relation(counted.sequence().oid());
+    var column = new Address("pg_class", counted.relation().oid(), counted.number());
+    return counted.isSerial()
+        ? Stream.of(
+            sequence.goesWith(column),
+            new Address("pg_attrdef", Oids.of(counted.column().id()), 0).needs(sequence))
+        : Stream.of(sequence.isPartOf(column));
+  }
+
+  private static Dependency ofIndex(Catalog.Key key) {
+    Address index = Address.relation(key.oid());
+    return key.index().constraint()
+        ? index.isPartOf(Address.constraint(key.oid()))
+        : index.goesWith(Address.of(key.table()));
+  }
+
+  private static Stream<Dependency> ofConstraint(Catalog.Constraint constraint) {
+    Address address = Address.constraint(constraint.oid());
+    return Stream.concat(
+        Stream.of(address.goesWith(Address.of(constraint.table()))),
+        constraint.foreign().stream()
+            .flatMap(key ->
+                Stream.of(Address.of(key.parent()), Address.relation(Oids.of(key.parentKey()))))
+            .map(address::needs));
+  }
+}
