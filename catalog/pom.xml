@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>io.anabranch</groupId>
+      <artifactId>anabranch-query</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.anabranch</groupId>
       <artifactId>anabranch-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -73,6 +73,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [fewer-steps-in-a-write](fewer-steps-in-a-write.md) | Fewer packets and syncs for a write, and a gateway that rehearses |
 | [bulk-loads](bulk-loads.md) | `COPY`, in and out, and how its work left the shard's loop |
 | [shared-row-locks](shared-row-locks.md) | A lock's mode is its kind, and a row has one queue |
+| [views](views.md) | A view is normal text, with ids where the names go |
 | [foreign-keys](foreign-keys.md) | Checks that can be worked out again from the writes, and a search for orphans that no write starts over |
 
 ## Branches

@@ -40,3 +40,7 @@ Five more were answered here, where PostgreSQL divides by zero in a branch of `C
 
 **Left.** Joins run on the gateway, so an invoice with its customer and lines takes three round trips to its one shard. Module `query` does not depend on the protocol, so that a shard can come to run a whole tree.
 The catalogs' arrays are still text, and allowed only in queries of the catalogs.
+
+**A false alarm.** Two `index/delete` files once gave mismatches, and that run's log was not kept. Run again, five of them differed on production, 163 times, and none on a branch.
+Each began at a `DROP TABLE` of a filled table, which production refuses. The runner went on, and so compared the old rows with PostgreSQL's new ones. Once it emptied each table before the drop, all fourteen files ran, three of them to their end, and none of 77,000 statements differed.
+A runner must stop at the first statement that only one side takes.

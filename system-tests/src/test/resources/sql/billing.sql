@@ -149,3 +149,7 @@ SELECT m::date, coalesce(sum(p.amount_cents), 0) FROM generate_series(timestamp 
 
 -- amount formatted for print (to_char of a number)
 SELECT to_char(amount_cents / 100.0, 'FM999,999,990.00') FROM payments WHERE account_id = 1 AND payment_id = 2
+
+-- open invoices as a view
+CREATE VIEW open_invoices AS SELECT account_id, invoice_id, total_cents FROM invoices WHERE status = 'open'
+SELECT count(*), sum(total_cents) FROM open_invoices WHERE account_id = 1

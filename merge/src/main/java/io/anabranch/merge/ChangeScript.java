@@ -1,15 +1,18 @@
 package io.anabranch.merge;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.anabranch.model.change.CommentChange;
 import io.anabranch.model.change.NamespaceChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.View;
 import io.anabranch.sql.parse.Names;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.ArrayList;
@@ -46,6 +49,10 @@ public final class ChangeScript {
         new ForeignKeyScript(schema, change.applyTo(schema), restated.tables(), script);
     var definitions = new DefinitionScript(schema, change, script);
     definitions.disown();
+    var views =
+        new ViewScript(
+            schema, change.applyTo(schema), Suppliers.memoize(() -> converted(restated)), script);
+    views.drop();
     foreignKeys.drop();
     for (TableChange table : restated.tables()) {
       switch (table) {
@@ -60,14 +67,19 @@ public final class ChangeScript {
     altered.forEach(TableScript::dropRules);
     Renames renames =
         new Renames(
-            Stream.concat(
-                Stream.concat(types.names(), definitions.names()),
+            Streams.concat(
+                Stream.of(schema, change.applyTo(schema))
+                    .flatMap(each -> each.all(View.class).stream())
+                    .map(View::name),
+                types.names(),
+                definitions.names(),
                 Stream.of(schema, change.applyTo(schema))
                     .flatMap(each -> each.tables().stream())
                     .flatMap(ChangeScript::names)));
     altered.forEach(table -> table.addRenames(renames, foreignKeys::isKept));
     types.addRenames(renames);
     definitions.addRenames(renames);
+    views.addRenames(renames);
     renames.run();
     types.createAndAlter();
     definitions.createAndAlter();
@@ -77,15 +89,27 @@ public final class ChangeScript {
         SqlPrinter.createTable(table)
             .forEach(sql -> script.add(new MergeResult.Change("table " + table.name(), sql))));
     foreignKeys.add();
+    views.create();
     definitions.finish();
     types.drop();
     namespaces.stream().filter(each -> !each.created()).forEach(this::namespace);
     Set<Long> remade =
-        Stream.concat(
-                altered.stream().flatMap(table -> table.remade().stream()), foreignKeys.remade())
+        Streams.concat(
+                views.remade(),
+                altered.stream().flatMap(table -> table.remade().stream()),
+                foreignKeys.remade())
             .collect(Collectors.toSet());
     comments(change.applyTo(schema), change.comments(), remade);
     return List.copyOf(script);
+  }
+
+  private Set<ColumnId> converted(SchemaChange change) {
+    return change.tables().stream()
+        .flatMap(table ->
+            table instanceof TableChange.Altered altered
+                ? new TableScript(altered, script).converted(change)
+                : Stream.empty())
+        .collect(Collectors.toSet());
   }
 
   private void namespace(NamespaceChange change) {

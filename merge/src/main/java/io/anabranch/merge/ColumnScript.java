@@ -150,22 +150,35 @@ final class ColumnScript {
     renames.run();
   }
 
-  private void convert(Column column) {
+  /** Returns the columns for which it writes an ALTER COLUMN ... TYPE. */
+  static Stream<ColumnId> converted(TableChange.Altered change) {
+    var script = new ColumnScript(change, new KeyActions(List.of(), List.of()), (_, _) -> {});
+    return script.kept().filter(script::converts).map(Column::id);
+  }
+
+  private boolean converts(Column column) {
     Column old = before.column(column.id());
-    boolean plain =
-        column.generated() != null
-            || (Typing.canAssign(old.type(), column.type())
-                && Expressions.alike(value(column), Binder.assign(old.reference(), column)));
-    if (!plain
+    return !isPlain(column)
         || !old.type().equals(column.type())
-        || !SqlPrinter.type(old).equals(SqlPrinter.type(column))) {
+        || !SqlPrinter.type(old).equals(SqlPrinter.type(column));
+  }
+
+  private boolean isPlain(Column column) {
+    Column old = before.column(column.id());
+    return column.generated() != null
+        || (Typing.canAssign(old.type(), column.type())
+            && Expressions.alike(value(column), Binder.assign(old.reference(), column)));
+  }
+
+  private void convert(Column column) {
+    if (converts(column)) {
       action(
           column,
           "ALTER COLUMN "
               + Names.quote(column.name())
               + " TYPE "
               + SqlPrinter.type(column)
-              + (plain ? "" : using(column)));
+              + (isPlain(column) ? "" : using(column)));
     }
   }
 

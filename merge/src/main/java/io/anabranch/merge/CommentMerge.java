@@ -4,6 +4,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.schema.View;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.HashMap;
 import java.util.Locale;
@@ -78,7 +79,9 @@ final class CommentMerge {
             ? null
             : merged
                 .findTable(table.id())
+                .or(() -> merged.findDefinition(table.id().value()).map(_ -> table))
                 .or(() -> merged.findTable(table.name()))
+                .or(() -> merged.find(View.class, table.name()).map(view -> view.asTable(merged)))
                 .orElse(table)
                 .id(),
         object.name());

@@ -1,18 +1,19 @@
 package io.anabranch.merge;
 
-import io.anabranch.model.schema.Column;
+import com.google.common.base.Suppliers;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.Dependencies;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Sequence;
-import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.View;
 import io.anabranch.sql.print.DefinitionPrinter;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Merges the definitions, once the tables are merged. */
 final class DefinitionMerge {
@@ -30,17 +31,18 @@ final class DefinitionMerge {
 
   /** Returns the merged tables with the merged definitions. */
   Schema into(Schema tables) {
+    Supplier<Twins> twins = Suppliers.memoize(() -> new Twins(base, branch, tables));
     List<Definition> merged = new ArrayList<>();
     Set<Definition> unmatched = new LinkedHashSet<>(branch.definitions());
     for (Definition ours : production.definitions()) {
       Optional<Definition> theirs = branch.findDefinition(ours.id()).or(() -> twinOf(ours));
       theirs.ifPresent(unmatched::remove);
-      merge(Optional.of(ours), theirs, tables, merged);
+      merge(Optional.of(ours), theirs, twins, merged);
     }
-    unmatched.forEach(theirs -> merge(Optional.empty(), Optional.of(theirs), tables, merged));
+    unmatched.forEach(theirs -> merge(Optional.empty(), Optional.of(theirs), twins, merged));
     Schema result = tables.withDefinitions(merged);
     if (conflicts.count() == 0) {
-      Dependencies.broken(result).forEach(this::report);
+      Dependencies.broken(result, production, branch).forEach(this::report);
     }
     return result;
   }
@@ -55,7 +57,7 @@ final class DefinitionMerge {
   private void merge(
       Optional<Definition> ours,
       Optional<Definition> theirs,
-      Schema tables,
+      Supplier<Twins> twins,
       List<Definition> merged) {
     Definition present = ours.or(() -> theirs).orElseThrow();
     Optional<Definition> old = base.findDefinition(present.id());
@@ -68,7 +70,7 @@ final class DefinitionMerge {
                 describe(theirs, branch)),
         () -> {
           Optional<Definition> carried =
-              theirs.map(each -> carry(each, tables).withId(present.id()));
+              theirs.map(each -> carry(each, twins).withId(present.id()));
           if (ours.isPresent() && carried.isPresent()) {
             merged.add(
                 old.isPresent()
@@ -93,24 +95,14 @@ final class DefinitionMerge {
     return base.findDefinition(definition.id()).isEmpty();
   }
 
-  /** Gives the columns that both sides added production's ids, in a definition of the branch. */
-  private Definition carry(Definition theirs, Schema tables) {
-    return theirs instanceof Sequence sequence && sequence.owner() != null
-        ? sequence.withOwner(carry(sequence.owner(), tables))
-        : theirs;
-  }
-
-  private ColumnId carry(ColumnId column, Schema tables) {
-    if (tables.tableOf(column).isPresent() || base.tableOf(column).isPresent()) {
-      return column;
-    }
-    Table table = branch.tableOf(column).orElseThrow();
-    return tables
-        .findTable(table.id())
-        .or(() -> tables.findTable(table.name()))
-        .flatMap(twin -> twin.findColumn(table.column(column).name()))
-        .map(Column::id)
-        .orElse(column);
+  /** Gives the objects that both sides added production's ids, in a definition of the branch. */
+  private static Definition carry(Definition theirs, Supplier<Twins> twins) {
+    return switch (theirs) {
+      case View view -> view.renumbered(twins.get()::idOf);
+      case Sequence sequence when sequence.owner() != null ->
+          sequence.withOwner(new ColumnId(twins.get().idOf(sequence.owner().value())));
+      default -> theirs;
+    };
   }
 
   private static Definition addedByBoth(Definition ours, Definition theirs) {

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The statements for one altered table, written in the phases that {@link ChangeScript} asks for.
@@ -176,6 +177,14 @@ final class TableScript {
           "table " + after.name(),
           "/* A primary key was added and dropped, so the rows get new ids. */");
     }
+  }
+
+  /** Returns the columns for which {@link #changeColumns} writes an ALTER COLUMN ... TYPE. */
+  Stream<ColumnId> converted(SchemaChange all) {
+    var updates = new UpdateScript(change, all.lineageOf(change));
+    return Stream.concat(
+            updates.steps().stream().map(UpdateScript.Step::before), Stream.of(updates.rest()))
+        .flatMap(ColumnScript::converted);
   }
 
   static String fromTo(String from, String to) {

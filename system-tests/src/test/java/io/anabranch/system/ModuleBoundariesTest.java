@@ -36,7 +36,7 @@ class ModuleBoundariesTest {
           Map.entry("branching", "base model merge net protocol raft store shard backup"),
           Map.entry("gateway", "base model sql query net protocol"),
           Map.entry("api", "base"),
-          Map.entry("catalog", "base model sql merge net protocol raft api backup"),
+          Map.entry("catalog", "base model sql query merge net protocol raft api backup"),
           Map.entry(
               "node", "base model sql net protocol raft store shard branching gateway api catalog"),
           Map.entry("bench", "base model api"),

@@ -2,6 +2,7 @@ package io.anabranch.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import io.anabranch.testkit.Postgres;
 import io.anabranch.testkit.cluster.TestCluster;
@@ -16,7 +17,11 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +39,9 @@ class SqlMatchesPostgresTest {
   @AutoClose private static final TestCluster cluster = TestCluster.start(3, 1);
   @AutoClose private static final Postgres postgres = Postgres.start();
 
+  private static final Pattern UNFIT_FOR_A_VIEW =
+      Pattern.compile("RETURNING|FOR UPDATE|^FETCH|pg_class|pg_attribute|information_schema");
+
   /** A script has a statement on each line. */
   @ParameterizedTest
   @ValueSource(
@@ -47,6 +55,7 @@ class SqlMatchesPostgresTest {
         "joined-writes",
         "arrays",
         "json-time-inet",
+        "views",
         "billing"
       })
   void scripts(String name) throws IOException, SQLException {
@@ -55,7 +64,8 @@ class SqlMatchesPostgresTest {
           new String(script.readAllBytes(), StandardCharsets.UTF_8)
               .lines()
               .filter(line -> !line.isBlank() && !line.startsWith("--"))
-              .toList());
+              .toList(),
+          Set.of("expressions", "types", "joins", "windows", "arrays").contains(name));
     }
   }
 
@@ -161,7 +171,8 @@ class SqlMatchesPostgresTest {
   void randomJoinsSubqueriesAndWindows(int seed) throws SQLException {
     var random = new RandomQueries(seed);
     compare(
-        Stream.concat(random.setUp().stream(), Stream.generate(random::next).limit(400)).toList());
+        Stream.concat(random.setUp().stream(), Stream.generate(random::next).limit(400)).toList(),
+        true);
   }
 
   @ParameterizedTest
@@ -173,6 +184,10 @@ class SqlMatchesPostgresTest {
   }
 
   private static void compare(List<String> statements) throws SQLException {
+    compare(statements, false);
+  }
+
+  private static void compare(List<String> statements, boolean throughViews) throws SQLException {
     List<String> differences = new ArrayList<>();
     try (Connection ours = cluster.connect(TestCluster.PRODUCTION);
         Connection theirs = postgres.connect()) {
@@ -181,6 +196,10 @@ class SqlMatchesPostgresTest {
         String actual = answer(ours, sql);
         if (!actual.equals(expected)) {
           differences.add(sql + "\n  gave " + actual + "\n  not  " + expected + "\n");
+        } else if (throughViews
+            && actual.startsWith("[")
+            && !UNFIT_FOR_A_VIEW.matcher(sql).find()) {
+          differenceInAView(ours, sql, expected).ifPresent(differences::add);
         }
       }
     }
@@ -188,6 +207,34 @@ class SqlMatchesPostgresTest {
     assertThat(differences)
         .withFailMessage(() -> String.join("", Iterables.limit(differences, 5)))
         .isEmpty();
+  }
+
+  /** A view of a query gives the same types and rows. Its columns need names of their own. */
+  private static Optional<String> differenceInAView(Connection ours, String sql, String expected) {
+    int width =
+        Splitter.onPattern(":[A-Z_]+, ")
+            .splitToList(expected.substring(0, expected.indexOf("] [")))
+            .size();
+    String columns =
+        IntStream.range(0, width).mapToObj(i -> "c" + i).collect(Collectors.joining(", "));
+    answer(ours, "BEGIN");
+    String created = answer(ours, "CREATE VIEW probe (" + columns + ") AS " + sql);
+    String actual =
+        answer(ours, "TABLE probe" + (sql.contains("ORDER BY") ? " -- in its ORDER BY" : ""));
+    answer(ours, "ROLLBACK");
+    UnaryOperator<String> unnamed = text -> text.replaceAll("[^\\[,:]*:([A-Z_]+[,\\]])", "$1");
+    return unnamed.apply(actual).equals(unnamed.apply(expected))
+        ? Optional.empty()
+        : Optional.of(
+            "a view of "
+                + sql
+                + "\n  gave "
+                + created
+                + ", "
+                + actual
+                + "\n  not  "
+                + expected
+                + "\n");
   }
 
   private static String answer(Connection connection, String sql) {

@@ -174,7 +174,8 @@ final class RevertPlanner {
                 .map(changed ->
                     "a later change altered the %s \"%s\""
                         .formatted(changed.kind(), changed.name())),
-            Dependencies.broken(reverted).map(broken -> broken.object() + " " + broken.reason()))
+            Dependencies.broken(reverted, present)
+                .map(broken -> broken.object() + " " + broken.reason()))
         .findFirst()
         .ifPresent(reason -> {
           throw new Stopped(

@@ -29,6 +29,7 @@ import io.anabranch.protocol.OwnWriteRequests.Summarize;
 import io.anabranch.protocol.OwnWriteRequests.Summary;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
+import io.anabranch.query.bind.ViewDefinitions;
 import io.anabranch.sql.edit.EditContext;
 import io.anabranch.sql.edit.SchemaEditor;
 import io.anabranch.sql.parse.Parser;
@@ -282,7 +283,8 @@ final class SchemaDriver implements SwitchDriver.Owner {
         new SchemaEditor(
             schema,
             new EditContext(term::reserveNumber, term.now(), seed)
-                .onShards(leader.production().count()));
+                .onShards(leader.production().count()),
+            ViewDefinitions::bind);
     if (Boolean.TRUE.equals(ddl.migration()) && !database.equals(DatabaseId.PRODUCTION)) {
       editor.migrateAfter(term.state().branch(database).definition().edits());
     }

@@ -18,6 +18,7 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.View;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -129,6 +130,9 @@ public record SchemaLimit(long heapBytes) {
       bytes += HEAP_PER_TREE * (1 + table.indexes().size() + table.checks().size());
       bytes += HEAP_PER_COLUMN * table.columns().size();
       bytes += HEAP_PER_LONG_BYTE * longConstantBytes(table);
+    }
+    for (View view : schema.all(View.class)) {
+      bytes += HEAP_PER_LONG_BYTE * Wire.encode(View.class, view).length();
     }
     for (String comment : schema.comments().values()) {
       bytes += HEAP_PER_LONG_BYTE * Math.max(0, Utf8.encodedLength(comment) - ORDINARY_COMMENT);

@@ -12,6 +12,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.Copy;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.Query;
@@ -194,6 +195,9 @@ final class SharedStatement {
                 arrayCapacities,
                 edits ? session.work().visibleSchema() : session.work().withOwnTypes(schema),
                 newTables,
+                session.work().hasDdl()
+                    ? session.work()::view
+                    : name -> ViewSource.find(schema, name),
                 session.services().cluster().shardCount()));
   }
 }

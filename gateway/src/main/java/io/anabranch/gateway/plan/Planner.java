@@ -1,7 +1,6 @@
 package io.anabranch.gateway.plan;
 
 import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.session.Setting;
@@ -9,6 +8,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.bind.BoundQuery;
+import io.anabranch.query.bind.Database;
 import io.anabranch.query.bind.Listing;
 import io.anabranch.query.bind.Names;
 import io.anabranch.query.bind.QueryBinder;
@@ -17,6 +17,7 @@ import io.anabranch.query.bind.WithClause;
 import io.anabranch.query.place.Step;
 import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.RowSource;
+import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.SessionStatement;
@@ -39,6 +40,7 @@ public final class Planner {
    * @param arrayCapacities by array parameter, how many elements the plan must take, if more than
    *     one
    * @param newTables finds the tables that the open transaction creates
+   * @param views finds the views, as that transaction leaves them
    */
   public static Planned plan(
       Statement statement,
@@ -46,9 +48,10 @@ public final class Planner {
       Map<Integer, Integer> arrayCapacities,
       Schema schema,
       Function<RelationName, Optional<Table>> newTables,
+      Function<RelationName, Optional<ViewSource>> views,
       int shardCount) {
     Planning planning =
-        new Planning(schema, newTables, shardCount, declaredParameters, arrayCapacities);
+        new Planning(schema, newTables, views, shardCount, declaredParameters, arrayCapacities);
     return switch (statement) {
       case Query query -> query(query, planning);
       case Write write -> writing(write, planning);
@@ -70,16 +73,7 @@ public final class Planner {
 
   /** Returns the user's table with this name, or fails as PostgreSQL does. */
   public static Table table(Schema schema, RelationName name) {
-    return schema
-        .findTable(name.name())
-        .filter(name::standsFor)
-        .orElseThrow(() ->
-            "pg_catalog".equals(name.schema())
-                    || "information_schema".equals(name.schema())
-                    || (name.schema() == null && name.name().startsWith("pg_"))
-                ? SqlException.unsupported("this use of the system catalog " + name)
-                : new SqlException(
-                    SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+    return Database.table(schema, name);
   }
 
   private static Planned query(Query query, Planning planning) {

@@ -23,6 +23,7 @@ import io.anabranch.query.place.Step;
 import io.anabranch.query.run.Relation;
 import io.anabranch.query.run.SharedRows;
 import io.anabranch.query.run.Slots;
+import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.Statement;
@@ -52,6 +53,7 @@ final class Planning implements Database {
   /** Finds the tables that the transaction creates, which come before the schema's. */
   private final Function<RelationName, Optional<Table>> newTables;
 
+  private final Function<RelationName, Optional<ViewSource>> views;
   private final int shardCount;
   private final Binding binding;
   private final ShardWork shards;
@@ -67,11 +69,13 @@ final class Planning implements Database {
   Planning(
       Schema schema,
       Function<RelationName, Optional<Table>> newTables,
+      Function<RelationName, Optional<ViewSource>> views,
       int shardCount,
       List<@Nullable Type> declaredParameters,
       Map<Integer, Integer> arrayCapacities) {
     this.schema = schema;
     this.newTables = newTables;
+    this.views = views;
     this.shardCount = shardCount;
     this.binding = new Binding(this, declaredParameters, arrayCapacities);
     this.shards = new ShardWork(schema);
@@ -125,6 +129,13 @@ final class Planning implements Database {
   public Table table(RelationName name) {
     usesTables = true;
     return Planner.table(schema, name);
+  }
+
+  @Override
+  public Optional<ViewSource> view(RelationName name) {
+    Optional<ViewSource> found = views.apply(name);
+    usesTables |= found.isPresent();
+    return found;
   }
 
   @Override
@@ -220,7 +231,7 @@ final class Planning implements Database {
         usesTables,
         shards.tables(),
         binding.namesEnums(),
-        HEAP_PER_VALUE * slots().size());
+        HEAP_PER_VALUE * (slots().size() + binding.tokensOfViews()));
   }
 
   /**

@@ -14,8 +14,10 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.control.DdlRequests;
+import io.anabranch.query.bind.ViewDefinitions;
 import io.anabranch.sql.edit.EditContext;
 import io.anabranch.sql.edit.SchemaEditor;
+import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.RelationName;
@@ -180,7 +182,8 @@ final class PendingDdl {
                       new AtomicLong(UNISSUED_IDS)::incrementAndGet,
                       Instant.ofEpochMilli(session.services().scheduler().epochMillis()),
                       0)
-                  .onShards(session.services().cluster().shardCount()));
+                  .onShards(session.services().cluster().shardCount()),
+              ViewDefinitions::bind);
       statements.forEach(statement -> statement.runIn(editor));
       preview = new Preview(base, editor);
     }
@@ -221,6 +224,10 @@ final class PendingDdl {
    */
   Optional<Table> created(RelationName table) {
     return previewOn(session.database().schema()).editor().created(table);
+  }
+
+  Optional<ViewSource> view(RelationName name) {
+    return previewOn(session.database().schema()).editor().view(name);
   }
 
   List<EnumType> types() {

@@ -18,6 +18,7 @@ final class SearchPath {
     boolean unqualified =
         switch (statement) {
           case Ddl.CreateTable create -> create.name().schema() == null;
+          case Ddl.CreateView create -> create.name().schema() == null;
           case Ddl.CreateType create -> create.name().schema() == null;
           default -> false;
         };

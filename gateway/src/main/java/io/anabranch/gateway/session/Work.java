@@ -18,6 +18,7 @@ import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Deferral;
 import io.anabranch.protocol.sql.Plan;
+import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.RelationName;
@@ -360,6 +361,11 @@ public final class Work {
   /** Returns the table of that name if it will only exist once this transaction commits. */
   public Optional<Table> newTable(RelationName name) {
     return ddl.isEmpty() ? Optional.empty() : ddl.created(name);
+  }
+
+  /** Finds a view as this transaction's DDL will leave it. */
+  public Optional<ViewSource> view(RelationName name) {
+    return ddl.view(name);
   }
 
   /** Returns a schema with the enums and definitions that this transaction's DDL will leave. */

@@ -6,6 +6,7 @@ import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.Sequence;
 import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.View;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -67,6 +68,11 @@ public final class Footprint {
       if (definition.after() instanceof Sequence sequence && sequence.owner() != null) {
         used.add(sequence.owner().value());
       }
+      definition
+          .versions()
+          .filter(View.class::isInstance)
+          .flatMap(view -> ((View) view).needs())
+          .forEach(used::add);
       definition.versions().forEach(version -> names.add(version.name()));
     }
     change.comments().forEach(comment -> objects.add(comment.object()));

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * An object of a schema that stores no rows, and that shards only carry. It is never an enum, whose
  * values decide the bytes of rows.
  */
-public sealed interface Definition permits Domain, Sequence {
+public sealed interface Definition permits Domain, Sequence, View {
   long id();
 
   /** Returns its schema, or null for public. */

@@ -1,5 +1,6 @@
 package io.anabranch.model.schema;
 
+import com.google.common.collect.Streams;
 import java.util.stream.Stream;
 
 /** Finds what an object lacks in a schema that was put together from several changes. */
@@ -9,8 +10,10 @@ public final class Dependencies {
 
   private Dependencies() {}
 
-  public static Stream<Broken> broken(Schema schema) {
-    return Stream.concat(
+  /** Finds it, and names it as the schemas do from which this one was made. */
+  public static Stream<Broken> broken(Schema schema, Schema... sources) {
+    return Streams.concat(
+        ofViews(schema, Stream.of(sources).map(Views::new).toArray(Views[]::new)),
         ownerless(schema),
         schema.tables().stream()
             .flatMap(table ->
@@ -36,6 +39,23 @@ public final class Dependencies {
                         .isEmpty())
             .map(domain ->
                 "has the domain " + domain.name() + ", which would be gone or defined otherwise"));
+  }
+
+  private static Stream<Broken> ofViews(Schema schema, Views... sources) {
+    var views = new Views(schema);
+    return Stream.concat(
+        views
+            .circular()
+            .map(view -> new Broken("view " + view.name(), "would read a circle of views")),
+        views.inOrder().stream()
+            .flatMap(view ->
+                views
+                    .lack(view, sources)
+                    .map(lack ->
+                        new Broken(
+                            "view " + view.name(),
+                            "needs " + lack + ", which would be gone or changed"))
+                    .stream()));
   }
 
   private static Stream<Broken> ownerless(Schema schema) {

@@ -41,17 +41,23 @@ public record SchemaObject(
   public static Stream<SchemaObject> allOf(Schema schema) {
     return Streams.concat(
         schema.definitions().stream()
+            .filter(each -> !(each instanceof View))
             .map(each ->
                 new SchemaObject(Kind.of(each), each.id(), null, each.name(), each.namespace())),
         schema.types().stream()
             .map(type -> new SchemaObject(Kind.TYPE, type.id(), null, type.name())),
-        schema.tables().stream().flatMap(SchemaObject::allOf));
+        schema.tables().stream().flatMap(SchemaObject::allOf),
+        schema.all(View.class).stream().flatMap(view -> allOf(view.asTable(schema), Kind.VIEW)));
   }
 
   public static Stream<SchemaObject> allOf(Table table) {
+    return allOf(table, Kind.TABLE);
+  }
+
+  private static Stream<SchemaObject> allOf(Table table, Kind kind) {
     Table.PrimaryKey key = table.primaryKey();
     return Streams.concat(
-        Stream.of(new SchemaObject(Kind.TABLE, table.id().value(), table, table.name())),
+        Stream.of(new SchemaObject(kind, table.id().value(), table, table.name())),
         table.visibleColumns().stream()
             .map(
                 column -> new SchemaObject(Kind.COLUMN, column.id().value(), table, column.name())),

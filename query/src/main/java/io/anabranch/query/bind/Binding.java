@@ -14,7 +14,9 @@ import io.anabranch.query.run.Slots;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.bind.Parameters;
 import io.anabranch.sql.bind.Scope;
+import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Query;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +36,9 @@ public final class Binding {
   private final Positions positions = new Positions();
   private final Set<Query> subqueries = Sets.newIdentityHashSet();
   private Set<TableId> written = Set.of();
+  private final Set<TableId> groupedByKey = new LinkedHashSet<>();
+  private int depthOfViews;
+  private long tokensOfViews;
   private int copies;
   private int sources;
   private boolean readsCatalogs;
@@ -140,6 +145,40 @@ public final class Binding {
           SqlState.STATEMENT_TOO_COMPLEX,
           "the statement repeats its subqueries more than " + MOST_COPIES + " times");
     }
+  }
+
+  /** Binds a view's query, which sees no name of the statement. */
+  BoundQuery view(String sql) {
+    Parser.Part part = Parser.parsePart(sql);
+    depthOfViews += part.depth();
+    tokensOfViews += part.tokens();
+    if (depthOfViews > Parser.MAX_DEPTH || tokensOfViews > Parser.MAX_TOKENS) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "written out, the statement's views are nested more than %d levels deep or have more than %d tokens"
+              .formatted(Parser.MAX_DEPTH, Parser.MAX_TOKENS));
+    }
+    BoundQuery bound = QueryBinder.bind(part.query(), new Names(this).inner(), List.of());
+    depthOfViews -= part.depth();
+    return bound;
+  }
+
+  /** Returns how much longer the statement is with its views written out. */
+  public long tokensOfViews() {
+    return tokensOfViews;
+  }
+
+  void noteGroupedByKey(TableId table) {
+    if (depthOfViews == 0) {
+      groupedByKey.add(table);
+    }
+  }
+
+  /**
+   * Returns the tables whose other columns the statement's own text reads in groups by their keys.
+   */
+  Set<TableId> groupedByKey() {
+    return groupedByKey;
   }
 
   Binder binder(Scope scope) {

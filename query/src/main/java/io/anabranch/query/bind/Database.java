@@ -1,10 +1,14 @@
 package io.anabranch.query.bind;
 
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.schema.View;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.run.Execution;
+import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.Write;
 import java.util.List;
@@ -35,6 +39,8 @@ public interface Database {
   /** Returns a table that the shards hold, or fails as PostgreSQL does. */
   Table table(RelationName name);
 
+  Optional<ViewSource> view(RelationName name);
+
   Optional<Listing> catalog(RelationName name);
 
   /** Finds a table that the open transaction creates. */
@@ -58,4 +64,27 @@ public interface Database {
 
   /** Returns the tables whose rows a write may change. */
   Set<TableId> changedBy(Write.OfTable write);
+
+  /** Returns the user's table with this name, or fails as PostgreSQL does. */
+  static Table table(Schema schema, RelationName name) {
+    return schema
+        .findTable(name.name())
+        .filter(name::standsFor)
+        .orElseThrow(() -> noTable(schema, name));
+  }
+
+  private static SqlException noTable(Schema schema, RelationName name) {
+    if (schema.find(View.class, name.name()).filter(name::standsFor).isPresent()) {
+      return new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "anything but SELECT on view \"" + name + "\" is not supported",
+          null,
+          "Write to the view's tables. To copy its rows, use COPY (SELECT ...) TO.");
+    }
+    return "pg_catalog".equals(name.schema())
+            || "information_schema".equals(name.schema())
+            || (name.schema() == null && name.name().startsWith("pg_"))
+        ? SqlException.unsupported("this use of the system catalog " + name)
+        : new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+  }
 }

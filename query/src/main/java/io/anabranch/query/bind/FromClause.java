@@ -14,12 +14,14 @@ import io.anabranch.query.algebra.StoredRow;
 import io.anabranch.query.run.JoinKind;
 import io.anabranch.query.run.RowSource;
 import io.anabranch.query.run.Slots;
+import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.Term;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * Binds FROM and WHERE, of a query or of a write, and knows which table rows each row is made from.
  */
 public final class FromClause {
-  private record Item(Node node, List<Names.Range> ranges, List<Names.Attribute> visible) {}
+  /** An item of FROM, once it is bound. */
+  record Item(Node node, List<Names.Range> ranges, List<Names.Attribute> visible) {}
 
   private final Names names;
   private final Binding binding;
@@ -48,6 +51,8 @@ public final class FromClause {
 
   /** The variables that decide which rows are joined. */
   private final Set<Expr.Parameter> joinedBy = new HashSet<>();
+
+  private final IdentityHashMap<Query.Source, Item> bound = new IdentityHashMap<>(1);
 
   private final Node joined;
   private List<Expr> conditions = List.of();
@@ -188,8 +193,18 @@ public final class FromClause {
         row.key());
   }
 
+  Item bound(Query.Source source) {
+    return Objects.requireNonNull(bound.get(source));
+  }
+
   /** Binds an item. The given names are those that a lateral one sees. */
   private Item item(Query.Source source, Names lateral) {
+    Item item = bind(source, lateral);
+    bound.put(source, item);
+    return item;
+  }
+
+  private Item bind(Query.Source source, Names lateral) {
     return switch (source) {
       case Query.Join join -> join(join, lateral);
       case Query.FromTable table -> named(table.name(), table.alias());
@@ -243,7 +258,16 @@ public final class FromClause {
                 .newTable(name)
                 .map(rows ->
                     item(rows.bound("New table " + name.name(), List.of(), slots), alias, false)))
+        .or(() -> database.view(name).map(view -> view(view, alias)))
         .orElseGet(() -> stored(database.table(name), alias));
+  }
+
+  /** Under a star a view's columns are known by their ids, as a table's are. */
+  private Item view(ViewSource view, String alias) {
+    unlockable.add(alias);
+    Node rows = binding.view(view.query()).node();
+    Names.Range range = range(new StoredRow(view.shape(), rows.columns()), alias, items++);
+    return new Item(rows, List.of(range), range.attributes());
   }
 
   private Item stored(Table table, String alias) {
@@ -287,7 +311,7 @@ public final class FromClause {
     List<Names.Range> ranges = Node.concat(left.ranges(), right.ranges());
     List<Names.Attribute> visible = new ArrayList<>(Node.concat(left.visible(), right.visible()));
     List<Expr> on = new ArrayList<>();
-    for (String name : join.natural() ? sharedNames(left, right) : join.using()) {
+    for (String name : sharedNames(join, left, right)) {
       Names.Attribute first = usingColumn(left, name, "left");
       Names.Attribute second = usingColumn(right, name, "right");
       if (!visible.remove(second)) {
@@ -327,7 +351,10 @@ public final class FromClause {
     return new Item(node, ranges, visible);
   }
 
-  private static List<String> sharedNames(Item left, Item right) {
+  static List<String> sharedNames(Query.Join join, Item left, Item right) {
+    if (!join.natural()) {
+      return join.using();
+    }
     Set<String> others =
         right.visible().stream()
             .filter(each -> !each.hidden())
@@ -340,7 +367,7 @@ public final class FromClause {
         .toList();
   }
 
-  private static Names.Attribute usingColumn(Item item, String name, String side) {
+  static Names.Attribute usingColumn(Item item, String name, String side) {
     List<Names.Attribute> found =
         item.visible().stream().filter(each -> !each.hidden() && each.name().equals(name)).toList();
     if (found.size() == 1) {

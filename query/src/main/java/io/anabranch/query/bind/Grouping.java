@@ -204,6 +204,8 @@ final class Grouping implements Scope {
   /** Groups by a column too, if it follows from a primary key that every set has. */
   private void addDependent(Expr.Parameter column, Names.Range range, Expr.Parameter reader) {
     if (!range.key().isEmpty() && sets.stream().allMatch(set -> set.containsAll(range.key()))) {
+      Optional.ofNullable(range.attributes().getFirst().column().origin())
+          .ifPresent(origin -> names.binding().noteGroupedByKey(origin.table()));
       keys.put(column, column);
       sets.forEach(set -> set.add(column));
       return;

@@ -118,6 +118,12 @@ public final class Names implements Scope {
     common.put(name, mention);
   }
 
+  /** Returns whether the name is that of a WITH query. */
+  boolean defines(RelationName name) {
+    return name.schema() == null
+        && (common.containsKey(name.name()) || (outer != null && outer.defines(name)));
+  }
+
   Optional<BoundQuery> mention(RelationName name) {
     Supplier<BoundQuery> own = name.schema() == null ? common.get(name.name()) : null;
     return own != null
@@ -162,9 +168,14 @@ public final class Names implements Scope {
 
   @Override
   public Expr column(Term.Name name) {
+    return attribute(name).value();
+  }
+
+  /** Finds a column of this level or of one around it, or fails. */
+  Attribute attribute(Term.Name name) {
     Optional<Attribute> own = find(name);
     if (own.isPresent()) {
-      return own.get().value();
+      return own.get();
     }
     if (name.qualifier() != null && range(name.qualifier()).isPresent()) {
       throw Scope.undefined(name);
@@ -172,7 +183,7 @@ public final class Names implements Scope {
     if (outer == null) {
       throw name.qualifier() == null ? Scope.undefined(name) : missingTable(name.qualifier());
     }
-    return outer.column(name);
+    return outer.attribute(name);
   }
 
   @Override

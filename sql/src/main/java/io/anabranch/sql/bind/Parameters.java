@@ -8,6 +8,7 @@ import io.anabranch.model.type.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,11 @@ public final class Parameters {
       known.add(type);
     }
     return known;
+  }
+
+  /** Returns the type that a parameter has so far. */
+  public Optional<Type> inferred(int index) {
+    return Optional.ofNullable(types.get(index));
   }
 
   /** Returns a parameter, of the UNKNOWN type if it has none yet. */

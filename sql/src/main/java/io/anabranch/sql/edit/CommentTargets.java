@@ -24,7 +24,13 @@ final class CommentTargets {
     return switch (comment.kind()) {
       case TYPE -> new EnumEdits(schema).type(target).id();
       case TABLE -> table(target).id().value();
-      case COLUMN -> table(target).column(comment.part()).id().value();
+
+      case COLUMN ->
+          new ViewEdits(schema)
+              .find(target)
+              .map(view -> ViewEdits.column(view, comment.part()).id())
+              .orElseGet(() -> table(target).column(comment.part()).id())
+              .value();
       case INDEX ->
           index(
                   schema.tableOfIndex(target, false, SqlState.UNDEFINED_TABLE).orElseThrow(),

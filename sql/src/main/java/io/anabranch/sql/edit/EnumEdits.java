@@ -156,7 +156,8 @@ final class EnumEdits {
   }
 
   private boolean isTable(String name) {
-    return schema.tables().stream().anyMatch(table -> table.name.equals(name));
+    return schema.tables().stream().anyMatch(table -> table.name.equals(name))
+        || new ViewEdits(schema).find(new RelationName(null, name)).isPresent();
   }
 
   private static EnumType.Label label(EnumType type, String text) {

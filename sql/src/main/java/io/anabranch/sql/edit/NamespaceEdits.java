@@ -3,6 +3,7 @@ package io.anabranch.sql.edit;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Sequence;
+import io.anabranch.model.schema.View;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.RelationName;
 import java.util.List;
@@ -52,7 +53,9 @@ final class NamespaceEdits {
                       && name.equals(each.namespace()))
               .map(each -> new RelationName(name, each.name()))
               .toList();
-      if ((!tables.isEmpty() || !sequences.isEmpty()) && !drop.cascade()) {
+
+      List<View> views = new ViewEdits(schema).removeIn(name);
+      if (!(tables.isEmpty() && views.isEmpty() && sequences.isEmpty()) && !drop.cascade()) {
         throw new SqlException(
             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
             "cannot drop schema " + name + " because other objects depend on it",
@@ -62,6 +65,7 @@ final class NamespaceEdits {
       for (TableDraft table : tables) {
         schema.notice("drop cascades to table " + name + "." + table.name);
       }
+      views.forEach(view -> schema.notice("drop cascades to view " + name + "." + view.name()));
       schema.drop(tables, drop.cascade());
       new SequenceEdits(schema).drop(new Ddl.DropSequence(sequences, false, drop.cascade()));
     }

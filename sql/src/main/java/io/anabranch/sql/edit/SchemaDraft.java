@@ -126,6 +126,16 @@ final class SchemaDraft {
                 .toList()));
   }
 
+  /**
+   * Returns the schema as it stands, to bind queries in. Unlike {@link #change}, it settles
+   * nothing.
+   */
+  Schema soFar() {
+    return new Schema(0, tables.values().stream().map(TableDraft::soFar).toList())
+        .withTypes(types.all())
+        .withDefinitions(List.copyOf(definitions.values()));
+  }
+
   /** Returns whether a table of the base is altered or dropped. */
   boolean changes(TableId id) {
     TableDraft table = tables.get(id);

@@ -13,6 +13,7 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.sql.parse.Parser;
+import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.RelationName;
@@ -27,11 +28,13 @@ import java.util.function.BiConsumer;
 /** Works out what DDL does to a schema and its rows. It touches nothing. */
 public final class SchemaEditor {
   private final SchemaDraft schema;
+  private final ViewBinder viewBinder;
   private final ConstantBudget constants = new ConstantBudget();
   private BiConsumer<Ddl, Runnable> watch = (_, edit) -> edit.run();
 
   /** Starts a series of statements, which are given one by one. */
-  public SchemaEditor(Schema base, EditContext context) {
+  public SchemaEditor(Schema base, EditContext context, ViewBinder viewBinder) {
+    this.viewBinder = viewBinder;
     this.schema = new SchemaDraft(base, context);
   }
 
@@ -40,14 +43,23 @@ public final class SchemaEditor {
 
   /** Applies a script that holds only DDL. */
   public static Result apply(Schema schema, String sql, EditContext context) {
-    return apply(schema, Parser.parse(sql).stream().map(SchemaEditor::ddl).toList(), context);
+    return apply(schema, sql, context, ViewBinder.NONE);
+  }
+
+  /** Does the same for one that may create views. */
+  public static Result apply(Schema schema, String sql, EditContext context, ViewBinder views) {
+    return new SchemaEditor(schema, context, views)
+        .runAll(Parser.parse(sql).stream().map(SchemaEditor::ddl).toList());
   }
 
   /** Applies the statements in order, all or none. */
   public static Result apply(Schema schema, List<Ddl> statements, EditContext context) {
-    SchemaEditor editor = new SchemaEditor(schema, context);
-    statements.forEach(editor::run);
-    return new Result(editor.schema.change(), editor.schema.takeNotices());
+    return new SchemaEditor(schema, context, ViewBinder.NONE).runAll(statements);
+  }
+
+  private Result runAll(List<Ddl> statements) {
+    statements.forEach(this::run);
+    return new Result(schema.change(), schema.takeNotices());
   }
 
   /** Applies one more statement and returns its notices. After a failure the editor is useless. */
@@ -89,6 +101,11 @@ public final class SchemaEditor {
     return schema.created(table).map(TableDraft::soFar);
   }
 
+  /** Finds a view as the statements so far leave it. */
+  public Optional<ViewSource> view(RelationName name) {
+    return new ViewEdits(schema).find(name).flatMap(_ -> ViewSource.find(schema.soFar(), name));
+  }
+
   public boolean hasNamespace(String name) {
     return schema.namespaces().contains(name);
   }
@@ -109,10 +126,13 @@ public final class SchemaEditor {
   }
 
   private void run(Ddl statement) {
-    watch.accept(statement, () -> constants.run(() -> edit(statement)));
+    watch.accept(
+        statement,
+        () -> constants.run(() -> new ViewEdits(schema).around(statement, () -> edit(statement))));
   }
 
   private void edit(Ddl statement) {
+    var views = new ViewEdits(schema);
     switch (statement) {
       case Ddl.CreateTable create -> createTable(create);
       case Ddl.Update update -> new RowUpdate(schema, update).run();
@@ -140,6 +160,14 @@ public final class SchemaEditor {
                   .distinct()
                   .toList(),
               drop.cascade());
+      case Ddl.CreateView create -> views.create(create, viewBinder);
+      case Ddl.DropView drop -> views.drop(drop);
+      case Ddl.AlterView alter ->
+          views
+              .view(alter.name(), alter.ifExists())
+              .ifPresent(view -> views.alter(view, alter.actions()));
+      case Ddl.AlterTable alter when views.find(alter.name()).isPresent() ->
+          views.alter(views.find(alter.name()).orElseThrow(), alter.actions());
       case Ddl.AlterTable alter ->
           schema
               .table(alter.name(), alter.ifExists())

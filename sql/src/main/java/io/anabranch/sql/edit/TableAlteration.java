@@ -31,7 +31,9 @@ final class TableAlteration {
 
   void run(List<TableAction> actions) {
     for (Pass pass : Pass.values()) {
-      actions.stream().filter(action -> passOf(action) == pass).forEach(this::apply);
+      actions.stream()
+          .filter(action -> passOf(action) == pass)
+          .forEach(action -> new ViewEdits(schema).around(table, action, () -> apply(action)));
       if (pass == Pass.TYPE) {
         columns.followNewTypes();
         if (actions.stream().anyMatch(TableAction.SetType.class::isInstance)) {

@@ -20,6 +20,7 @@ final class CommentParser {
     return switch (word) {
       case "type" -> on(Kind.TYPE, in.relation(), "");
       case "table" -> on(Kind.TABLE, in.relation(), "");
+
       case "index" -> on(Kind.INDEX, in.relation(), "");
       case "sequence", "domain", "view" ->
           on(Kind.valueOf(word.toUpperCase(Locale.ROOT)), in.relation(), "");

@@ -38,6 +38,12 @@ final class DdlParser {
     if (in.accept("domain")) {
       return new DomainParser(in).create();
     }
+    if (in.accept("view")) {
+      return new ViewParser(in).create(false);
+    }
+    if (in.accept("or", "replace", "view")) {
+      return new ViewParser(in).create(true);
+    }
     if (in.accept("table")) {
       return PlacementMark.readFrom(createTable());
     }
@@ -62,6 +68,9 @@ final class DdlParser {
     if (in.accept("domain")) {
       return new DomainParser(in).drop();
     }
+    if (in.accept("view")) {
+      return new ViewParser(in).drop();
+    }
     if (in.accept("schema")) {
       boolean ifExists = ifExists();
       return new Ddl.DropSchema(in.list(in::name), ifExists, in.cascade());
@@ -82,6 +91,10 @@ final class DdlParser {
   }
 
   Ddl alter() {
+    if (in.accept("view")) {
+      boolean ifExists = ifExists();
+      return new Ddl.AlterView(in.relation(), ifExists, actions());
+    }
     if (in.accept("sequence")) {
       return new SequenceParser(in).alter();
     }
@@ -105,8 +118,11 @@ final class DdlParser {
     boolean ifExists = ifExists();
     in.accept("only");
     RelationName name = in.relation();
-    return new Ddl.AlterTable(
-        name, ifExists, in.accept("rename") ? List.of(rename()) : in.list(this::action));
+    return new Ddl.AlterTable(name, ifExists, actions());
+  }
+
+  private List<TableAction> actions() {
+    return in.accept("rename") ? List.of(rename()) : in.list(this::action);
   }
 
   private Ddl createSchema() {

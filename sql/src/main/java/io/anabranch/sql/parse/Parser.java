@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.sql.syntax.Parsed;
+import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.SessionStatement;
 import io.anabranch.sql.syntax.Statement;
@@ -58,6 +59,16 @@ public final class Parser {
       }
     }
     return List.copyOf(statements);
+  }
+
+  /** A query that becomes part of another, with what it adds to that one's nesting and tokens. */
+  public record Part(Query query, int depth, long tokens) {}
+
+  public static Part parsePart(String sql) {
+    Tokens in = new Tokens(sql);
+    Query query = new QueryParser(in).query();
+    in.require(in.at(Token.Kind.END));
+    return new Part(query, in.deepest(), in.size());
   }
 
   /** Parses one expression. */

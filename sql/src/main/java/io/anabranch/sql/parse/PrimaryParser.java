@@ -12,9 +12,6 @@ import java.util.Set;
 /** Reads the operands of an expression: literals, names, calls and bracketed forms. */
 final class PrimaryParser {
   private static final Set<String> SCHEMAS = Set.of("pg_catalog", "information_schema", "public");
-  private static final Set<String> CALLED_WITHOUT_PARENTHESES =
-      Names.words(
-          "current_catalog current_date current_role current_schema current_timestamp current_user localtime localtimestamp session_user user");
 
   private final Tokens in;
   private final TermParser terms;
@@ -100,7 +97,7 @@ final class PrimaryParser {
     if (in.accept("array")) {
       return in.at("(") ? in.parenthesized(() -> subquery(Use.ARRAY)) : in.nested(this::array);
     }
-    if (CALLED_WITHOUT_PARENTHESES.contains(in.peek().value())) {
+    if (Term.Call.WITHOUT_PARENTHESES.contains(in.peek().value())) {
       return bareCall();
     }
     if (in.peek(1).is("(")) {

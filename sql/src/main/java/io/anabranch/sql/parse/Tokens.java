@@ -24,6 +24,7 @@ final class Tokens {
   private int lastEnd;
   private long size;
   private int depth;
+  private int deepest;
   private int parameterCount;
 
   Tokens(String sql) {
@@ -222,9 +223,14 @@ final class Tokens {
     if (++depth > Parser.MAX_DEPTH) {
       throw tooDeep();
     }
+    deepest = Math.max(deepest, depth);
     T result = step.get();
     depth--;
     return result;
+  }
+
+  int deepest() {
+    return deepest;
   }
 
   /** Returns the tokens read so far, counting again those that the tree repeats. */

@@ -9,6 +9,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Sequence;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.schema.View;
 import io.anabranch.sql.parse.Names;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -23,6 +24,7 @@ public final class DefinitionPrinter {
   public static String describe(Definition definition, Schema schema) {
     return switch (definition) {
       case Domain domain -> create(domain);
+      case View view -> new ViewPrinter(schema).create(view);
       case Sequence sequence ->
           Stream.concat(
                   create(sequence).stream(),

@@ -48,6 +48,7 @@ public final class SqlPrinter {
             tables(schema).stream(),
             Stream.of(lines(DefinitionPrinter.afterTables(schema))),
             Stream.of(lines(Reference.allOf(schema).stream().map(KeyPrinter::add).toList())),
+            new ViewPrinter(schema).createAll().stream().map(view -> lines(List.of(view))),
             Stream.of(lines(comments)))
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining("\n"));
@@ -92,9 +93,9 @@ public final class SqlPrinter {
     String table = object.table() == null ? "" : name(object.table());
     String target =
         switch (object.kind()) {
-          case TYPE, TABLE, INDEX ->
+          case TYPE, TABLE, INDEX, VIEW ->
               object.table() == null ? name : nameBeside(object.table(), object.name());
-          case SEQUENCE, DOMAIN, VIEW -> DefinitionPrinter.name(object.namespace(), object.name());
+          case SEQUENCE, DOMAIN -> DefinitionPrinter.name(object.namespace(), object.name());
           case COLUMN -> table + "." + name;
           case CONSTRAINT -> name + " ON " + table;
         };

@@ -22,6 +22,10 @@ public sealed interface Ddl extends Statement {
       case CreateDomain _ -> "CREATE DOMAIN";
       case AddDomainCheck _, DropDomainCheck _ -> "ALTER DOMAIN";
       case DropDomain _ -> "DROP DOMAIN";
+
+      case CreateView _ -> "CREATE VIEW";
+      case AlterView _ -> "ALTER VIEW";
+      case DropView _ -> "DROP VIEW";
       case DropTable _ -> "DROP TABLE";
       case AlterTable _ -> "ALTER TABLE";
       case CreateIndex _ -> "CREATE INDEX";
@@ -89,6 +93,16 @@ public sealed interface Ddl extends Statement {
 
   /** ALTER SEQUENCE ... RENAME TO. */
   record RenameSequence(RelationName name, boolean ifExists, String newName) implements Ddl {}
+
+  /** CREATE VIEW, which may name the first of its columns. */
+  record CreateView(RelationName name, boolean orReplace, List<String> columns, Query query)
+      implements Ddl {}
+
+  /** ALTER VIEW. ALTER TABLE may name a view too. */
+  record AlterView(RelationName name, boolean ifExists, List<TableAction> actions) implements Ddl {}
+
+  /** DROP VIEW. */
+  record DropView(List<RelationName> names, boolean ifExists, boolean cascade) implements Ddl {}
 
   /** DROP TABLE. */
   record DropTable(List<RelationName> names, boolean ifExists, boolean cascade) implements Ddl {}

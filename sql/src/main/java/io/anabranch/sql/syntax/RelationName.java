@@ -1,6 +1,7 @@
 package io.anabranch.sql.syntax;
 
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.View;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,10 @@ public record RelationName(@Nullable String schema, String name) {
 
   public static RelationName of(Table table) {
     return new RelationName(table.namespace(), table.name());
+  }
+
+  public boolean standsFor(View view) {
+    return name.equals(view.name()) && Objects.equals(namespace(), view.namespace());
   }
 
   public boolean standsFor(Table table) {

@@ -125,6 +125,19 @@ public sealed interface Term {
     public static final ImmutableSet<String> WITHIN_GROUP =
         ImmutableSet.of("percentile_cont", "percentile_disc", "mode");
 
+    public static final ImmutableSet<String> WITHOUT_PARENTHESES =
+        ImmutableSet.of(
+            "current_catalog",
+            "current_date",
+            "current_role",
+            "current_schema",
+            "current_timestamp",
+            "current_user",
+            "localtime",
+            "localtimestamp",
+            "session_user",
+            "user");
+
     public static Call of(String name, List<Term> arguments) {
       return new Call(name, arguments, false, false, List.of(), null);
     }

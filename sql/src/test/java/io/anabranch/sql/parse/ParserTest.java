@@ -51,7 +51,7 @@ class ParserTest {
       quoteCharacter = '`',
       textBlock =
           """
-          CREATE VIEW v AS SELECT 1 | CREATE VIEW
+          CREATE MATERIALIZED VIEW v AS SELECT 1 | CREATE MATERIALIZED VIEW
           CREATE TEMP TABLE t (a int) | TEMP TABLE
           CREATE TABLE t (a int REFERENCES u MATCH PARTIAL) | MATCH PARTIAL
           ALTER TABLE t ADD FOREIGN KEY (a) REFERENCES u ON UPDATE SET NULL (a) | ON UPDATE

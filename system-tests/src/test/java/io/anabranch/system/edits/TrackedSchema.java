@@ -6,6 +6,7 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.query.bind.ViewDefinitions;
 import io.anabranch.sql.edit.EditContext;
 import io.anabranch.sql.edit.SchemaEditor;
 import java.time.Instant;
@@ -39,7 +40,7 @@ final class TrackedSchema {
   }
 
   SchemaChange plan(String sql) {
-    return SchemaEditor.apply(schema, sql, context).change();
+    return SchemaEditor.apply(schema, sql, context, ViewDefinitions::bind).change();
   }
 
   void apply(String sql) {
