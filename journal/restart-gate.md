@@ -54,3 +54,15 @@ These came from trying to write down why it is safe.
   threw its state away. The suffix is now erased first.
 - Two failures were the test's own. It let two replicas discard their state 21 ms apart and then wiped the third. And it expected
   a replica that came back by stop token to know of terms in which it had taken no part.
+
+## Why a lost holder of the token still stops the group
+
+If X stops cleanly, and the holder A is lost before X is back, X and B wait although both are sound. No rule can end that wait safely.
+Suppose X could go on with either peer alone, and take two runs:
+
+1. X stops, A is lost, and X starts.
+2. X stops, and its disk is copied. B is cut off. X starts, and commits with A. Then A goes down, X starts from the copy, and B is back.
+
+X and B hold the same bytes in both, and have heard the same messages. Going on is right in the first, and in the second loses acknowledged writes, with only one disk put back.
+A clock cannot tell them apart, since the second run takes only seconds. Only state outside all three disks could, such as a counter of starts in the catalog,
+and production must restart while the catalog is down. So the wait stays, and the operator's override is the way out.
