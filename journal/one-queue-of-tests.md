@@ -76,3 +76,9 @@ With 12 places, a run of `beda6e37` had two failures, both of the product.
 - `up` gave up on a released folder with one very large commit. The trial of a copy replayed it for 85 s, and the real start then replayed it again, within one patience of 180 s. The patience now starts again when a node first answers.
   The released folders had also been wrongly counted as small data, and run with the optimizing compiler again, as they did before the queue.
 - A restored catalog sometimes never learned of a resume that it had forgotten. It judges a pause only if no number was taken during its look, and its other first look takes one. It looked only once; it now looks until it could judge.
+
+## An archive of classes for nodes
+
+It was tried by hand, with the 7,900 classes that five nodes had loaded. In one run each on a busy machine, a shard node's start took 3.3 s of processor time with it, against 4.5 and 5.4 without,
+and a gateway's 2.5 against 3.3 and 3.9. At about 1,700 starts that is one to one and a half minutes of the machine. Making the archive needs a cluster's run and 10 s, and its 76 MB
+would count in the tests that measure a node's memory. It cannot bring 20 minutes to 15, so it was not built.
