@@ -1,0 +1,2 @@
+/** The requests and answers of the HTTP API, and its client. */
+package io.anabranch.api;

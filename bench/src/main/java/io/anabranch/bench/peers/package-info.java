@@ -1,0 +1,2 @@
+/** Starts the other databases and tools that the benchmarks compare with. */
+package io.anabranch.bench.peers;

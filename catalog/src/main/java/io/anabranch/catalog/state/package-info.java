@@ -1,0 +1,2 @@
+/** The catalog's replicated state, and how it is edited and stored. */
+package io.anabranch.catalog.state;

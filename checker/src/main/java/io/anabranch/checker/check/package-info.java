@@ -1,0 +1,2 @@
+/** Judges a recorded history. */
+package io.anabranch.checker.check;

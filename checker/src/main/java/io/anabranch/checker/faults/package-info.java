@@ -1,0 +1,2 @@
+/** The faults, and the runs that cause them. */
+package io.anabranch.checker.faults;

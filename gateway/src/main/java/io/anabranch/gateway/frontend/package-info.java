@@ -1,0 +1,2 @@
+/** A client's conversation: logging in, prepared statements, portals and cursors. */
+package io.anabranch.gateway.frontend;

@@ -1,0 +1,2 @@
+/** PostgreSQL's regular expressions, without backtracking. */
+package io.anabranch.model.regex;

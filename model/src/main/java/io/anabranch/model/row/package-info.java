@@ -1,0 +1,2 @@
+/** The stored bytes of rows, keys and index entries, and the shard of a key. */
+package io.anabranch.model.row;

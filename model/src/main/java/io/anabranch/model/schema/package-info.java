@@ -1,0 +1,2 @@
+/** Immutable schemas, whose objects are known by id and not by name. */
+package io.anabranch.model.schema;

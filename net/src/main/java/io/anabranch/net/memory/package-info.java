@@ -1,0 +1,2 @@
+/** A transport inside one process. */
+package io.anabranch.net.memory;

@@ -1,0 +1,2 @@
+/** The transport between processes. */
+package io.anabranch.net.tcp;

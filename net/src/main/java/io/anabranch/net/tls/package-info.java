@@ -1,0 +1,2 @@
+/** The cluster's certificate authority, and each node's identity. */
+package io.anabranch.net.tls;

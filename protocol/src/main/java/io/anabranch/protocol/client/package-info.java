@@ -1,0 +1,2 @@
+/** Runs statements and transactions over several shards, and coordinates their commits. */
+package io.anabranch.protocol.client;

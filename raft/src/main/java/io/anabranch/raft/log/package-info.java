@@ -1,0 +1,2 @@
+/** A replica's log and ballot on disk. */
+package io.anabranch.raft.log;

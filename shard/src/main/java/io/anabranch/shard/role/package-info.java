@@ -1,0 +1,2 @@
+/** What the shard server asks of its data, which production and the branch cluster each supply. */
+package io.anabranch.shard.role;

@@ -1,0 +1,2 @@
+/** The writes of a large transaction on disk, and reading tables through them. */
+package io.anabranch.shard.staging;

@@ -1,0 +1,2 @@
+/** Turns a parsed expression into a typed one. */
+package io.anabranch.sql.bind;

@@ -1,0 +1,2 @@
+/** Reads SQL text. */
+package io.anabranch.sql.parse;

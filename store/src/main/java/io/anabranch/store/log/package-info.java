@@ -1,0 +1,2 @@
+/** Stores production's change log. */
+package io.anabranch.store.log;

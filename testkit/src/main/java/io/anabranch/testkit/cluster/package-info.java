@@ -1,0 +1,2 @@
+/** Real clusters for tests, run through the command line. */
+package io.anabranch.testkit.cluster;

@@ -1,0 +1,2 @@
+/** A real PostgreSQL for tests to compare with. */
+package io.anabranch.testkit;
