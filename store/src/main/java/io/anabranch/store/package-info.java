@@ -1,2 +1,4 @@
-/** A replica's storage: trees on RocksDB, of which only the roots are written and the rest follow. */
+/**
+ * A replica's storage: trees on RocksDB, of which only the roots are written and the rest follow.
+ */
 package io.anabranch.store;
