@@ -1,5 +1,7 @@
 package io.anabranch.gateway.introspect;
 
+import io.anabranch.model.schema.Domain;
+import io.anabranch.model.schema.Check;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -36,56 +38,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The schema as PostgreSQL's catalogs would list it, read once for a statement. */
 final class Catalog {
-  /**
-   * A table or, if one is given, an index of it or the sequence of a column's counter.
-   *
-   * @param linked whether a foreign key leads to or from it
-   */
-  record Rel(
-      Table table,
-      @Nullable Key key,
-      @Nullable Column counted,
-      String name,
-      long tablespace,
-      boolean linked,
-      int checks) {
-    Rel(Table table, @Nullable Key key, @Nullable Column counted, String name) {
-      this(table, key, counted, name, 0, false, 0);
-    }
-
-    static Rel of(Table table) {
-      return new Rel(table, null, null, table.name());
-    }
-
-    static Rel of(Key key) {
-      return new Rel(key.table(), key, null, key.index().name());
-    }
-
-    boolean isTable() {
-      return key == null && counted == null;
-    }
-
-    long oid() {
-      return key != null
-          ? key.oid()
-          : counted != null ? Oids.of(counted.id()) : Oids.of(table.id());
-    }
-
-    boolean isNamed(RelationName given) {
-      return name.equals(given.name()) && Objects.equals(table.namespace(), given.namespace());
-    }
-
-    /** Returns its name as a regclass prints. */
-    String printedName() {
-      return SqlPrinter.nameBeside(table, name());
-    }
-
-    /** Returns pg_class's letter for it. */
-    String kind() {
-      return key != null ? "i" : counted != null ? "S" : "r";
-    }
-  }
-
   /** An index, or the primary key seen as one. */
   record Key(Table table, Index index, boolean primary) {
     long oid() {
@@ -107,38 +59,43 @@ final class Catalog {
           .toList();
     }
 
+    List<Column> asColumns() {
+      return attributes().stream()
+          .map(part -> new Column(new ColumnId(0), part instanceof Expr.ColumnRef column ? table.column(column.column()).name() : "expr", part.type(), false, null, null, null))
+          .toList();
+    }
+
     String part(int position) {
       return SqlPrinter.expression(attributes().get(position), table);
     }
   }
 
   /** A column of a table, or a part of an index. */
-  record Attribute(Rel relation, int number, Column column, @Nullable String sequenceName) {
+  record Attribute(long relation, Table table, int number, Column column, long typeOid, @Nullable String sequenceName) {
     /** Returns the default or the generating expression, as pg_attrdef holds both. */
     @Nullable String definition() {
       if (isSerial()) {
-        return "nextval('" + sequence().printedName().replace("'", "''") + "'::regclass)";
+        return "nextval(%s::regclass)".formatted(SqlPrinter.literal(FullNames.of(table.namespace(), Objects.requireNonNull(sequenceName))));
       }
       Expr value = column.generated() != null ? column.generated() : column.defaultValue();
-      if (value == null) {
+      if (value == null || (column.domain() != null && value.equals(column.domain().defaultValue()))) {
         return null;
       }
       String printed =
           column.generated() != null
-              ? SqlPrinter.assigned(value, relation.table())
-              : SqlPrinter.defaultValue(value, relation.table());
+              ? SqlPrinter.assigned(value, table)
+              : SqlPrinter.defaultValue(value, table);
       // Tools tell a literal from an expression by the cast that PostgreSQL prints after it.
       return value instanceof Expr.Constant && printed.endsWith("'")
           ? printed + "::" + FullNames.of(value.type().unlimited())
           : printed;
     }
 
-    Rel sequence() {
-      return new Rel(relation.table(), null, column, Objects.requireNonNull(sequenceName));
-    }
-
-    Column.Identity counter() {
-      return Objects.requireNonNull(column.identity());
+    /** A column holds a copy of its domain's NOT NULL, which is not its own. */
+    boolean notNull() {
+      return column.domain() != null && column.domain().notNull() && column.identity() == null
+          ? table.primaryKey().columns().contains(column.id())
+          : column.notNull();
     }
 
     boolean isSerial() {
@@ -167,6 +124,8 @@ final class Catalog {
       String definition,
       boolean valid,
       @Nullable Reference reference) {
+    static final String OF_DOMAIN = "CHECK OF A DOMAIN";
+
     Optional<Reference> foreign() {
       return Optional.ofNullable(reference);
     }
@@ -176,14 +135,19 @@ final class Catalog {
     }
 
     boolean isCheck() {
-      return kind.equals("CHECK");
+      return kind.startsWith("CHECK");
+    }
+
+    /** Its table then has the domain's id, and the one column VALUE. */
+    boolean isOfDomain() {
+      return kind.equals(OF_DOMAIN);
     }
   }
 
   final Session session;
   private final Supplier<Schema> schema;
   private final Supplier<Map<ColumnId, String>> sequenceNames =
-      Suppliers.memoize(() -> nameSequences(schema()));
+      Suppliers.memoize(() -> DefaultNames.sequences(schema()));
   private final Supplier<Set<TableId>> referenced =
       Suppliers.memoize(() ->
           tables().stream()
@@ -193,15 +157,14 @@ final class Catalog {
   private final Supplier<Map<Long, Rel>> relations =
       Suppliers.memoize(() ->
           byOid(
-              Streams.concat(
-                  tables().stream().map(this::placed),
-                  keys().stream().map(Rel::of),
-                  counters().stream().map(Attribute::sequence)),
+              Streams.<Rel>concat(tables().stream().map(this::placed),
+                  keys().stream().map(Rel.OfIndex::new),
+                  sequences().stream()),
               Rel::oid));
   private final Supplier<Map<Long, Constraint>> constraints =
       Suppliers.memoize(() ->
           byOid(
-              Streams.concat(keyConstraints(), checks(), foreignKeys(), Placements.marks(this)),
+              Streams.concat(keyConstraints(), checks(), foreignKeys(), Placements.marks(this), TypeCatalog.checks(schema())),
               Constraint::oid));
 
   private Catalog(Session session) {
@@ -223,35 +186,11 @@ final class Catalog {
     return session.settings().areOfDump();
   }
 
-  /** Returns the name of a column's counter, if it has one. */
-  @Nullable String sequenceName(Column column) {
-    return sequenceNames.get().get(column.id());
-  }
-
-  private static Map<ColumnId, String> nameSequences(Schema schema) {
-    Set<RelationName> taken =
-        Stream.concat(schema.tables().stream().map(Rel::of), keys(schema).stream().map(Rel::of))
-            .map(relation -> new RelationName(relation.table().namespace(), relation.name()))
-            .collect(Collectors.toSet());
-    return DefaultNames.sequences(
-        schema.tables().stream()
-            .flatMap(table ->
-                table.columns().stream()
-                    .filter(column -> column.identity() != null)
-                    .map(column ->
-                        new DefaultNames.Counter(table.namespace(), table.name(), column))),
-        taken::contains);
-  }
-
   private Rel placed(Table table) {
-    return new Rel(
-        table,
-        null,
-        null,
-        table.name(),
+    return new Rel.OfTable(table,
         Placements.showsAsTablespace(this) ? Oids.of(table.id()) : 0,
         !table.foreignKeys().isEmpty() || referenced.get().contains(table.id()),
-        table.checks().size() + (Placements.mark(this, table).isPresent() ? 1 : 0));
+        table.checks().stream().filter(Check::isOfTable).count() + (Placements.mark(this, table).isPresent() ? 1 : 0));
   }
 
   Schema schema() {
@@ -277,6 +216,11 @@ final class Catalog {
   }
 
   List<Constraint> constraints() {
+    return allConstraints().stream().filter(constraint -> !constraint.isOfDomain()).toList();
+  }
+
+  /** Returns the constraints of domains too. */
+  List<Constraint> allConstraints() {
     return List.copyOf(constraints.get().values());
   }
 
@@ -285,11 +229,7 @@ final class Catalog {
   }
 
   List<Key> keys() {
-    return keys(schema());
-  }
-
-  private static List<Key> keys(Schema schema) {
-    return schema.tables().stream()
+    return tables().stream()
         .flatMap(table -> {
           List<Index.Part> parts =
               table.keyColumns().stream()
@@ -308,48 +248,30 @@ final class Catalog {
         .toList();
   }
 
-  /** Returns the serial and identity columns. */
-  List<Attribute> counters() {
-    return counters(schema());
+  List<Rel.OfSequence> sequences() {
+    return SequenceCatalogs.all(schema());
   }
 
-  static List<Attribute> counters(Schema schema) {
-    Map<ColumnId, String> names = nameSequences(schema);
-    return schema.tables().stream()
-        .flatMap(table ->
-            table.columns().stream()
-                .filter(column -> column.identity() != null)
-                .map(column ->
-                    new Attribute(
-                        Rel.of(table), table.number(column.id()), column, names.get(column.id()))))
-        .toList();
+  /** Returns the columns of all tables. */
+  List<Attribute> columns() {
+    return tables().stream().flatMap(table -> numbered(Oids.of(table.id()), table, table.visibleColumns())).toList();
   }
 
+  /** Returns those, and the parts of all indexes. */
   List<Attribute> attributes() {
-    return relations().stream()
-        .filter(relation -> relation.counted() == null)
-        .flatMap(relation -> {
-          List<Column> columns =
-              relation.key() == null
-                  ? relation.table().visibleColumns()
-                  : relation.key().attributes().stream()
-                      .map(part ->
-                          new Column(
-                              new ColumnId(0),
-                              part instanceof Expr.ColumnRef column
-                                  ? relation.table().column(column.column()).name()
-                                  : "expr",
-                              part.type(),
-                              false,
-                              null,
-                              null,
-                              null))
-                      .toList();
-          return IntStream.range(0, columns.size())
-              .mapToObj(i ->
-                  new Attribute(relation, i + 1, columns.get(i), sequenceName(columns.get(i))));
-        })
-        .toList();
+    return Stream.concat(columns().stream(), keys().stream().flatMap(key -> numbered(key.oid(), key.table(), key.asColumns()))).toList();
+  }
+
+  private Stream<Attribute> numbered(long relation, Table table, List<Column> columns) {
+    return IntStream.range(0, columns.size())
+        .mapToObj(i -> new Attribute(relation, table, i + 1, columns.get(i), typeOid(columns.get(i)), sequenceNames.get().get(columns.get(i).id())));
+  }
+
+  private long typeOid(Column column) {
+    return Optional.ofNullable(column.domain())
+        .flatMap(domain -> schema().find(Domain.class, domain.name()))
+        .map(domain -> Oids.ofId(domain.id()))
+        .orElse((long) column.type().oid());
   }
 
   private Stream<Constraint> keyConstraints() {
@@ -375,7 +297,7 @@ final class Catalog {
   private Stream<Constraint> checks() {
     return tables().stream()
         .flatMap(table ->
-            table.checks().stream()
+            table.checks().stream().filter(Check::isOfTable)
                 .map(check ->
                     new Constraint(
                         table,

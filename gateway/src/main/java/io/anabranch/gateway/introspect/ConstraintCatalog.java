@@ -15,12 +15,12 @@ final class ConstraintCatalog {
   private ConstraintCatalog() {}
 
   static SystemTable<?> table() {
-    return new SystemTable<>(Catalog::constraints)
+    return new SystemTable<>(Catalog::allConstraints)
         .number("oid", Catalog.Constraint::oid)
         .name("conname", Catalog.Constraint::name)
         .number("connamespace", constraint -> Oids.ofNamespace(constraint.table().schemaName()))
         .text("contype", constraint -> constraint.kind().substring(0, 1).toLowerCase(Locale.ROOT))
-        .number("conrelid", constraint -> Oids.of(constraint.table().id()))
+        .number("conrelid", constraint -> constraint.isOfDomain() ? 0 : Oids.of(constraint.table().id())).number("contypid", constraint -> constraint.isOfDomain() ? Oids.of(constraint.table().id()) : 0)
         .number(
             "conindid",
             constraint ->
@@ -34,7 +34,7 @@ final class ConstraintCatalog {
         .flag("convalidated", Catalog.Constraint::valid)
         .fixed("conislocal", true)
         .flag("connoinherit", constraint -> !constraint.isCheck())
-        .fixed("contypid conparentid coninhcount", 0)
+        .fixed("conparentid coninhcount", 0)
         .number(
             "confrelid",
             constraint ->

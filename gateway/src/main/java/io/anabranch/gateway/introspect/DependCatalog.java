@@ -1,5 +1,11 @@
 package io.anabranch.gateway.introspect;
 
+import java.util.Optional;
+import io.anabranch.model.type.EnumType;
+import io.anabranch.model.schema.SequenceCalls;
+import io.anabranch.model.schema.ColumnId;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
 import io.anabranch.model.schema.Table;
 import java.util.List;
@@ -15,6 +21,10 @@ final class DependCatalog {
 
     static Address of(Table table) {
       return relation(Oids.of(table.id()));
+    }
+
+    static Address of(Catalog.Attribute column) {
+      return new Address("pg_class", column.relation(), column.number());
     }
 
     static Address constraint(long oid) {
@@ -50,21 +60,25 @@ final class DependCatalog {
   }
 
   private static List<Dependency> all(Catalog catalog) {
+    List<Rel.OfSequence> sequences = catalog.sequences();
+    ListMultimap<String, Rel.OfSequence> byName = Multimaps.index(sequences, Rel::name);
+    ListMultimap<Optional<ColumnId>, Rel.OfSequence> byOwner = Multimaps.index(sequences, each -> Optional.ofNullable(each.sequence().owner()));
+    List<Catalog.Attribute> columns = catalog.columns();
     return Streams.concat(
-            catalog.counters().stream().flatMap(DependCatalog::ofCounter),
+        columns.stream().flatMap(column -> byOwner.get(Optional.of(column.column().id())).stream().map(owned -> ofOwned(owned, column))),
+        columns.stream().flatMap(column ->
+            Stream.concat(Stream.ofNullable(column.sequenceName()).filter(_ -> column.isSerial()), SequenceCalls.usedBy(column.column()))
+                .flatMap(name -> byName.get(name).stream())
+                .map(used -> new Address("pg_attrdef", Oids.of(column.column().id()), 0).needs(Address.relation(used.oid())))),
+        columns.stream().filter(column -> column.typeOid() >= EnumType.FIRST_OID).map(column -> Address.of(column).needs(new Address("pg_type", column.typeOid(), 0))),
             catalog.keys().stream().map(DependCatalog::ofIndex),
             catalog.constraints().stream().flatMap(DependCatalog::ofConstraint))
         .toList();
   }
 
-  private static Stream<Dependency> ofCounter(Catalog.Attribute counted) {
-    Address sequence = Address.relation(counted.sequence().oid());
-    var column = new Address("pg_class", counted.relation().oid(), counted.number());
-    return counted.isSerial()
-        ? Stream.of(
-            sequence.goesWith(column),
-            new Address("pg_attrdef", Oids.of(counted.column().id()), 0).needs(sequence))
-        : Stream.of(sequence.isPartOf(column));
+  private static Dependency ofOwned(Rel.OfSequence owned, Catalog.Attribute column) {
+    Address sequence = Address.relation(owned.oid());
+    return owned.counted() == null || column.isSerial() ? sequence.goesWith(Address.of(column)) : sequence.isPartOf(Address.of(column));
   }
 
   private static Dependency ofIndex(Catalog.Key key) {

@@ -1,5 +1,6 @@
 package io.anabranch.gateway.introspect;
 
+import io.anabranch.model.schema.Domain;
 import com.google.common.collect.ImmutableMap;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ForeignKey;
@@ -93,11 +94,7 @@ final class InformationSchema {
   private static SystemTable<?> columns() {
     SystemTable<In<Catalog.Attribute>> view =
         ofTable(
-            view(catalog ->
-                catalog.attributes().stream()
-                    .filter(attribute -> attribute.relation().key() == null)
-                    .toList()),
-            attribute -> attribute.relation().table());
+view(Catalog::columns), Catalog.Attribute::table);
     Function<In<Catalog.Attribute>, Column> column = row -> row.object().column();
     Function<In<Catalog.Attribute>, Type> type = column.andThen(Column::type);
     return view.text("column_name", row -> column.apply(row).name())
@@ -127,7 +124,7 @@ final class InformationSchema {
         .number("numeric_precision_radix", row -> radix(type.apply(row)))
         .number("numeric_scale", row -> scale(type.apply(row)))
         .number("datetime_precision", row -> timePrecision(type.apply(row)))
-        .nulls("interval_type interval_precision character_set_name collation_name domain_name")
+        .nulls("interval_type interval_precision character_set_name collation_name").text("domain_name", row -> Optional.ofNullable(column.apply(row).domain()).map(Domain::name).orElse(null))
         .text("udt_catalog", In::database)
         .text("udt_schema", row -> type.apply(row).isEnum() ? "public" : "pg_catalog")
         .text("udt_name", row -> type.apply(row).catalogName())

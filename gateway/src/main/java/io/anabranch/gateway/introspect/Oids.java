@@ -94,8 +94,12 @@ public final class Oids {
       case "public" -> PUBLIC;
       case "pg_catalog" -> PG_CATALOG;
       case "information_schema" -> INFORMATION_SCHEMA;
-      default -> FIRST + (Hashing.murmur3_32_fixed().hashUnencodedChars(name).asInt() >>> 2);
+      default -> ofName(name);
     };
+  }
+
+  static long ofName(String name) {
+    return FIRST + (Hashing.murmur3_32_fixed().hashUnencodedChars(name).asInt() >>> 2);
   }
 
   /** Returns the number of the table or index with an id. */

@@ -23,9 +23,6 @@ final class PgCatalog {
   private static final ArrayValue USUAL_RIGHTS =
       ArrayValue.of(List.of("pg_database_owner=UC/pg_database_owner", "=U/pg_database_owner"));
 
-  /** A row of pg_enum. */
-  private record LabelRow(EnumType type, int index) {}
-
   static final ImmutableMap<String, SystemTable<?>> TABLES =
       withTableOids(
           ImmutableMap.<String, SystemTable<?>>builder()
@@ -34,8 +31,8 @@ final class PgCatalog {
               .put("pg_attrdef", defaults())
               .put("pg_index", indexes())
               .put("pg_constraint", ConstraintCatalog.table())
-              .put("pg_type", types())
-              .put("pg_enum", labels())
+              .put("pg_type", TypeCatalog.types())
+              .put("pg_enum", TypeCatalog.labels())
               .put("pg_description", Descriptions.table())
               .putAll(SequenceCatalogs.TABLES)
               .put("pg_depend", DependCatalog.table())
@@ -124,30 +121,23 @@ final class PgCatalog {
 
   private static SystemTable<?> classes() {
     return new SystemTable<>(Catalog::relations)
-        .number("oid", Catalog.Rel::oid)
-        .name("relname", Catalog.Rel::name)
-        .number("relnamespace", relation -> Oids.ofNamespace(relation.table().schemaName()))
+        .number("oid", Rel::oid)
+        .name("relname", Rel::name)
+        .number("relnamespace", relation -> Oids.ofNamespace(relation.schemaName()))
         .fixed("relowner", Oids.OWNER)
-        .number(
-            "relam",
-            relation -> relation.isTable() ? Oids.HEAP : relation.key() == null ? 0 : Oids.BTREE)
-        .text("relkind", Catalog.Rel::kind)
-        .flag("relhasindex", relation -> relation.isTable() && hasIndex(relation.table()))
-        .number(
-            "relnatts",
-            relation ->
-                relation.key() == null
-                    ? (relation.isTable() ? relation.table().visibleColumns().size() : 0)
-                    : relation.key().attributes().size())
-        .number("relchecks", Catalog.Rel::checks)
-        .number("reltablespace", Catalog.Rel::tablespace)
+        .number("relam", relation -> switch (relation) { case Rel.OfTable _ -> Oids.HEAP; case Rel.OfIndex _ -> Oids.BTREE; default -> 0L; })
+        .text("relkind", Rel::kind)
+        .flag("relhasindex", relation -> relation instanceof Rel.OfTable table && hasIndex(table.table()))
+        .number("relnatts", relation -> switch (relation) { case Rel.OfTable table -> table.table().visibleColumns().size(); case Rel.OfIndex index -> index.key().attributes().size(); case Rel.OfSequence _ -> 0; })
+        .number("relchecks", relation -> relation instanceof Rel.OfTable table ? table.checks() : 0)
+        .number("reltablespace", relation -> relation instanceof Rel.OfTable table ? table.tablespace() : 0)
         .fixed("reltype reloftype reltoastrelid relpages relallvisible relfrozenxid relminmxid", 0)
         .fixed("reltuples", -1)
         .fixed("relispopulated", true)
         .fixed("relpersistence", "p")
         .fixed("relreplident", "d")
         // psql looks for foreign keys only where it is told of their triggers.
-        .flag("relhastriggers", Catalog.Rel::linked)
+        .flag("relhastriggers", relation -> relation instanceof Rel.OfTable table && table.linked())
         .fixed(
             "relhasrules relhassubclass relrowsecurity relforcerowsecurity relispartition relisshared",
             false)
@@ -161,13 +151,13 @@ final class PgCatalog {
 
   private static SystemTable<?> attributes() {
     return new SystemTable<>(Catalog::attributes)
-        .number("attrelid", attribute -> attribute.relation().oid())
+        .number("attrelid", Catalog.Attribute::relation)
         .name("attname", attribute -> attribute.column().name())
-        .number("atttypid", attribute -> attribute.column().type().oid())
+        .number("atttypid", Catalog.Attribute::typeOid)
         .number("attlen", attribute -> attribute.column().type().size())
         .number("attnum", Catalog.Attribute::number)
-        .number("atttypmod", attribute -> attribute.column().type().typmod())
-        .flag("attnotnull", attribute -> attribute.column().notNull())
+        .number("atttypmod", attribute -> attribute.column().domain() == null ? attribute.column().type().typmod() : -1)
+        .flag("attnotnull", Catalog.Attribute::notNull)
         .flag("atthasdef", attribute -> attribute.definition() != null)
         .text("attidentity", Catalog.Attribute::identity)
         .text("attgenerated", attribute -> attribute.column().generated() == null ? "" : "s")
@@ -186,7 +176,7 @@ final class PgCatalog {
     return new SystemTable<>(catalog ->
         catalog.attributes().stream().filter(attribute -> attribute.definition() != null).toList())
         .number("oid", attribute -> Oids.of(attribute.column().id()))
-        .number("adrelid", attribute -> attribute.relation().oid())
+        .number("adrelid", Catalog.Attribute::relation)
         .number("adnum", Catalog.Attribute::number)
         .text("adbin", Catalog.Attribute::definition);
   }
@@ -229,62 +219,6 @@ final class PgCatalog {
             .mapToObj(key::part)
             .collect(Collectors.joining(", "));
     return expressions.isEmpty() ? null : expressions;
-  }
-
-  private static SystemTable<?> types() {
-    return new SystemTable<>(catalog ->
-        Stream.concat(Type.predefined(), catalog.schema().types().stream().map(EnumType::asType))
-            .toList())
-        .number("oid", Type::oid)
-        .name("typname", Type::catalogName)
-        .number("typnamespace", type -> type.isEnum() ? Oids.PUBLIC : Oids.PG_CATALOG)
-        .fixed("typowner", Oids.OWNER)
-        .number("typlen", Type::size)
-        .text("typcategory", PgCatalog::category)
-        .text(
-            "typinput",
-            type ->
-                type.isEnum() ? "enum_in" : type.isArray() ? "array_in" : type.catalogName() + "in")
-        .text("typtype", type -> type.isEnum() ? "e" : "b")
-        .fixed("typdelim", ",")
-        .fixed("typstorage", "p")
-        .fixed("typisdefined", true)
-        .fixed("typnotnull", false)
-        .number("typelem", type -> type.isArray() ? type.scalar().oid() : 0)
-        .number("typarray", type -> type.isArray() || type.isEnum() ? 0 : type.array().oid())
-        .fixed("typrelid typbasetype typcollation typndims", 0)
-        .fixed("typtypmod", -1)
-        .nulls("typdefault")
-        .nulls("typacl", TEXTS);
-  }
-
-  private static SystemTable<?> labels() {
-    return new SystemTable<>(catalog ->
-        catalog.schema().types().stream()
-            .flatMap(type ->
-                IntStream.range(0, type.labels().size())
-                    .mapToObj(index -> new LabelRow(type, index)))
-            .toList())
-        .number(
-            "oid",
-            row -> Long.hashCode(row.type().id() + row.type().labels().get(row.index()).id()) >>> 1)
-        .number("enumtypid", row -> row.type().oid())
-        .column("enumsortorder", Type.REAL, row -> row.index() + 1f)
-        .name("enumlabel", row -> row.type().labels().get(row.index()).text());
-  }
-
-  private static String category(Type type) {
-    return switch (type.kind()) {
-      case BOOLEAN -> "B";
-      case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE -> "N";
-      case TEXT, VARCHAR, CHAR -> "S";
-      case INET -> "I";
-      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
-      case INTERVAL -> "T";
-      case ENUM -> "E";
-      case ARRAY -> "A";
-      case BYTEA, UUID, JSON, JSONB, UNKNOWN -> "U";
-    };
   }
 
   private static SystemTable<?> databases() {

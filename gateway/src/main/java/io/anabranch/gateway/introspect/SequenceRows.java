@@ -1,5 +1,12 @@
 package io.anabranch.gateway.introspect;
 
+import java.util.StringJoiner;
+import io.anabranch.model.type.Type;
+import io.anabranch.gateway.session.Counter;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.model.schema.SequenceCalls;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.Sequence;
 import com.google.common.math.LongMath;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -25,39 +32,47 @@ public final class SequenceRows {
     if (schema.findTable(name.name()).isPresent()) {
       return Optional.empty();
     }
-    return Catalog.counters(schema).stream()
-        .filter(counted -> counted.sequence().isNamed(name))
+    return SequenceCatalogs.all(schema).stream()
+        .filter(found -> found.isNamed(name))
         .findFirst()
-        .map(counted -> (Query) Parser.parse(text(counted)).getFirst().statement());
+        .map(found -> (Query) Parser.parse(text(schema, found.sequence())).getFirst().statement());
   }
 
-  private static String text(Catalog.Attribute counted) {
+  private static String text(Schema schema, Sequence sequence) {
+    var candidates = new StringJoiner(", ").add("pg_sequence_last_value(" + Oids.ofId(sequence.id()) + ")");
+    for (Table table : schema.tables()) {
+      table.columns().stream()
+          .filter(column -> holdsValuesOf(sequence, column))
+          .map(column ->
+              "CASE WHEN current_database() <> 'production' THEN (SELECT max(%1$s) FROM %2$s WHERE %1$s BETWEEN %3$d AND %4$d) END"
+                  .formatted(SqlPrinter.identifier(column.name()), SqlPrinter.name(table), sequence.floor(), sequence.range().maximum()))
+          .forEach(candidates::add);
+    }
     return """
-    SELECT coalesce(last, %1$d) AS last_value, 0::bigint AS log_cnt, last IS NOT NULL AS is_called
-    FROM (SELECT greatest(
-      pg_sequence_last_value(%2$d),
-      CASE WHEN current_database() <> 'production' THEN (SELECT max(%3$s) FROM %4$s WHERE %3$s >= %1$d) END) AS last) AS counter
-    """
-        .formatted(
-            counted.counter().start(),
-            counted.sequence().oid(),
-            SqlPrinter.identifier(counted.column().name()),
-            SqlPrinter.qualified(counted.relation().table(), counted.relation().name()));
+        SELECT coalesce(last, %d) AS last_value, 0::bigint AS log_cnt, last IS NOT NULL AS is_called
+        FROM (SELECT greatest(%s)::bigint AS last) AS counter
+        """.formatted(sequence.floor(), candidates);
+  }
+
+  private static boolean holdsValuesOf(Sequence sequence, Column column) {
+    return (column.type().isInteger() || column.type().kind() == Type.Kind.NUMERIC)
+        && (column.id().equals(sequence.owner()) || SequenceCalls.usedBy(column).anyMatch(sequence.name()::equals));
   }
 
   /** Returns the end of the last block that a gateway has taken, or null if none has. */
   static @Nullable Long lastValue(SystemFunction.Call call) {
-    Column column = call.catalog().relation(call.number(0)).map(Catalog.Rel::counted).orElse(null);
-    if (column == null) {
+    if (!(call.catalog().relation(call.number(0)).orElse(null) instanceof Rel.OfSequence found)) {
       throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "the relation is not a sequence");
     }
-    Column.Identity counter = Objects.requireNonNull(column.identity());
-    long taken = call.session().database().counter(column.id().value());
-    return taken == 0
-        ? null
-        : Math.min(
-            column.largestCount(),
-            LongMath.saturatedAdd(
-                counter.start(), LongMath.saturatedMultiply(taken - 1, counter.increment())));
+    Counter counter =
+        found.counted() == null
+            ? Counter.of(DatabaseId.PRODUCTION, found.sequence(), call.catalog().schema())
+            : Counter.of(DatabaseId.PRODUCTION, found.counted());
+    long next = call.session().database().counter(counter.id());
+    if (next <= counter.floor()) {
+      return null;
+    }
+    long last = LongMath.saturatedAdd(counter.origin(), LongMath.saturatedMultiply(next - counter.stride(), counter.unit()));
+    return Math.clamp(last, found.range().minimum(), found.range().maximum());
   }
 }

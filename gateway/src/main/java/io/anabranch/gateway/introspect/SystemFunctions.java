@@ -230,7 +230,10 @@ public final class SystemFunctions {
         List.of(TEXT, TEXT),
         2,
         call -> {
-          Table table = relation(call).orElseThrow(() -> missingRelation(call)).table();
+          if (!(relation(call).orElseThrow(() -> missingRelation(call)) instanceof Rel.OfTable found)) {
+ return null;
+}
+Table table = found.table();
           String name =
               SequenceFunctions.ownedBy(table.column(call.text(1)), call.catalog().schema())
                   .orElse(null);
@@ -262,7 +265,7 @@ public final class SystemFunctions {
         call ->
             call.catalog()
                 .relation(call.number(0))
-                .map(relation -> relation.table().namespace())
+                .map(Rel::namespace)
                 .isEmpty());
     define("pg_is_other_temp_schema", BOOLEAN, List.of(BIGINT), 1, _ -> false);
     define("pg_table_size", BIGINT, List.of(BIGINT), 1, SystemFunctions::unknownSize);
@@ -295,7 +298,7 @@ public final class SystemFunctions {
         call ->
             call.catalog()
                 .relation(call.number(0))
-                .map(Catalog.Rel::key)
+                .map(relation -> relation instanceof Rel.OfIndex index ? index.key() : null)
                 .map(key -> indexDefinition(key, (Long) call.optional(1).orElse(0L)))
                 .orElse(null));
     define(
@@ -303,18 +306,8 @@ public final class SystemFunctions {
         TEXT,
         List.of(BIGINT, BIGINT),
         1,
-        call ->
-            Type.ofOid((int) call.number(0))
-                .or(() ->
-                    call.catalog().schema().types().stream()
-                        .filter(type -> type.oid() == call.number(0))
-                        .findFirst()
-                        .map(EnumType::asType))
-                .map(type ->
-                    FullNames.of(
-                        withTypmod(type, ((Long) call.optional(1).orElse(-1L)).intValue())))
-                .orElse("???"));
-    define("regtypein", BIGINT, List.of(TEXT), 1, SystemFunctions::typeOid);
+TypeCatalog::format);
+    define("regtypein", BIGINT, List.of(TEXT), 1, TypeCatalog::oid);
     define("to_regtype", BIGINT, List.of(TEXT), 1, SystemFunctions::typeOidIfAny);
     define(
         "regnamespaceout",
@@ -348,7 +341,7 @@ public final class SystemFunctions {
         call ->
             call.catalog()
                 .relation(call.number(0))
-                .map(Catalog.Rel::printedName)
+                .map(Rel::printedName)
                 .orElse(String.valueOf(call.number(0))));
     define("regclassin", BIGINT, List.of(TEXT), 1, SystemFunctions::relationOid);
     define(
@@ -365,7 +358,7 @@ public final class SystemFunctions {
           if (SystemTables.find(name).isPresent()) {
             return "information_schema".equals(name.schema()) ? name.toString() : name.name();
           }
-          return relation(call).map(Catalog.Rel::printedName).orElse(null);
+          return relation(call).map(Rel::printedName).orElse(null);
         });
     define("quote_ident", TEXT, List.of(TEXT), 1, call -> SqlPrinter.identifier(call.text(0)));
   }
@@ -403,27 +396,9 @@ public final class SystemFunctions {
         : part > 0 && part <= key.attributes().size() ? key.part((int) part - 1) : null;
   }
 
-  private static Type withTypmod(Type type, int typmod) {
-    if (type.isArray()) {
-      return withTypmod(type.scalar(), typmod).array();
-    }
-    int stored = type.hasClock() ? typmod : typmod - 4;
-    return stored < 0 || type.isEnum()
-        ? type
-        : type.kind() == Type.Kind.NUMERIC
-            ? new Type(type.kind(), stored >> 16, stored & 0xffff)
-            : new Type(type.kind(), stored, -1);
-  }
-
-  private static long typeOid(SystemFunction.Call call) {
-    return Binder.type(
-            Parser.parseType(call.text(0)), name -> call.catalog().schema().findType(name))
-        .oid();
-  }
-
   private static @Nullable Object typeOidIfAny(SystemFunction.Call call) {
     try {
-      return typeOid(call);
+      return TypeCatalog.oid(call);
     } catch (SqlException _) {
       return null;
     }
@@ -442,7 +417,7 @@ public final class SystemFunctions {
   }
 
   /** Reads the first argument as a name, which may be quoted and qualified. */
-  private static Optional<Catalog.Rel> relation(SystemFunction.Call call) {
+  private static Optional<Rel> relation(SystemFunction.Call call) {
     RelationName name = Parser.parseRelation(call.text(0), call.session().databaseName());
     return call.catalog().relations().stream()
         .filter(relation -> relation.isNamed(name))

@@ -35,11 +35,7 @@ public final class DefinitionPrinter {
 
   /** Returns its name, with its schema unless that is public. */
   public static String name(Definition definition) {
-    return name(definition.namespace(), definition.name());
-  }
-
-  static String name(@Nullable String namespace, String name) {
-    return (namespace == null ? "" : Names.quote(namespace) + ".") + Names.quote(name);
+    return FullNames.of(definition.namespace(), definition.name());
   }
 
   /** Returns the statements that make what a schema's tables may use. */
@@ -103,7 +99,7 @@ public final class DefinitionPrinter {
   /** Returns a table over which a domain's expressions can be printed. */
   public static Table scope(Domain domain) {
     return new Table(
-        new TableId(0),
+        new TableId(domain.id()),
         domain.name(),
         List.of(domain.value()),
         new Table.PrimaryKey(new IndexId(0), "", List.of()),

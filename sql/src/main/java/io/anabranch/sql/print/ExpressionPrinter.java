@@ -49,7 +49,7 @@ final class ExpressionPrinter {
           "nextval(%s::regclass)"
               .formatted(
                   SqlPrinter.literal(
-                      DefinitionPrinter.name(
+                      FullNames.of(
                           SequenceCalls.namespaceIn(call), SequenceCalls.nameIn(call))));
       case Expr.Call call -> call(call, operands);
       case Expr.Compare compare -> infix(compare.comparison().symbol(), operands);

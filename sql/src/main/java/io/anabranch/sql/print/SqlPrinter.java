@@ -95,7 +95,7 @@ public final class SqlPrinter {
         switch (object.kind()) {
           case TYPE, TABLE, INDEX, VIEW ->
               object.table() == null ? name : nameBeside(object.table(), object.name());
-          case SEQUENCE, DOMAIN -> DefinitionPrinter.name(object.namespace(), object.name());
+          case SEQUENCE, DOMAIN -> FullNames.of(object.namespace(), object.name());
           case COLUMN -> table + "." + name;
           case CONSTRAINT -> name + " ON " + table;
         };
