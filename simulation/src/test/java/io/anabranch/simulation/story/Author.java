@@ -43,8 +43,10 @@ final class Author {
   private final double races;
   private final double waits;
   private final boolean withForeignKeys;
+  private final boolean looksBack;
 
-  Author(Dice dice, Player player, boolean withForeignKeys) {
+  Author(Dice dice, Player player, boolean withForeignKeys, boolean looksBack) {
+    this.looksBack = looksBack;
     this.withForeignKeys = withForeignKeys;
     this.dice = dice;
     this.player = player;
@@ -141,6 +143,9 @@ final class Author {
   }
 
   private boolean playAnEvent() {
+    if (looksBack && dice.chance(0.04)) {
+      return player.play(lookBack());
+    }
     if (dice.chance(0.002)) {
       return player.play(new Event.Sleep(millis()));
     }
@@ -149,6 +154,15 @@ final class Author {
     }
     boolean command = dice.chance(0.4);
     return draw(command).filter(step -> play(step, dice.below(command ? 12 : 3))).isPresent();
+  }
+
+  private Event lookBack() {
+    if (dice.chance(0.7)) {
+      return new Event.Revisit(dice.below(3), 1 + dice.below(8), dice.chance(faults * 10) ? fault(null) : null);
+    }
+    var on = new Connection(Connection.PRODUCTION, SPARE_CONNECTION);
+    return new Event.Remember(
+        tables(on).stream().flatMap(table -> statements.audit(table).stream()).map(select -> new Query(on, select)).toList());
   }
 
   private boolean playAWait() {
@@ -202,7 +216,7 @@ final class Author {
             outcome -> outcome.answer() instanceof Answer.Rows || !outcome.state().equals(state));
   }
 
-  private Event fault(@Nullable String node) {
+  private Event.Fault fault(@Nullable String node) {
     return new Event.Fault(dice.pick(List.of(Event.Fault.Kind.values())), node, millis());
   }
 

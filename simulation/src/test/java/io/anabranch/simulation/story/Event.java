@@ -1,5 +1,6 @@
 package io.anabranch.simulation.story;
 
+import java.util.List;
 import io.anabranch.simulation.story.model.Control;
 import io.anabranch.simulation.story.model.Query;
 import io.anabranch.simulation.story.model.Step;
@@ -20,6 +21,12 @@ sealed interface Event {
 
   /** A write waits for a lock, something else happens, and then the lock's holder ends. */
   record Wait(Query write, Event meanwhile, Control release) implements Event {}
+
+  /** Lets things calm down, and notes the time and what these queries give. */
+  record Remember(List<Query> audit) implements Event {}
+
+  /** Checks a branch of a remembered time, perhaps made under a fault that comes at a cue. */
+  record Revisit(int timesBack, int cue, @Nullable Fault fault) implements Event {}
 
   /** Without a node, it strikes the one that reaches the cue of its race. */
   record Fault(Kind kind, @Nullable String node, int millis) implements Event {

@@ -68,11 +68,23 @@ final class Operator {
         case FINISH -> finish(call(Endpoint.MERGE_FINISH, name));
       };
     } catch (ApiException e) {
+      return refusal(e);
+    }
+  }
+
+  Reply create(Action.CreateAt create) {
+    try {
+      return finish(call(Endpoint.CREATE, create.branch(), Map.of("at", create.time().toString())));
+    } catch (ApiException e) {
+      return refusal(e);
+    }
+  }
+
+  private static Reply refusal(ApiException e) {
       Problem.Kind kind = e.problem().kind();
       return new Reply(
           kind == Problem.Kind.REFUSED ? Answer.Plain.REFUSED : new Answer.Failed(kind.name()),
           e.getMessage());
-    }
   }
 
   private <R> R call(Endpoint<?, R> endpoint, String name) {

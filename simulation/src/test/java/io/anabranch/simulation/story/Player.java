@@ -1,5 +1,7 @@
 package io.anabranch.simulation.story;
 
+import io.anabranch.simulation.story.model.Past;
+import java.time.Instant;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.simulation.SimulatedProcess;
 import io.anabranch.simulation.World;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Plays a story on a new cluster, and writes down what happens. */
 final class Player {
+  /** Also covers how far the catalog's clock may be from the director's. */
+  private static final Duration UNTIL_A_MOMENT = Duration.ofSeconds(3);
   private static final Duration LONGEST_STEP = Duration.ofSeconds(90);
 
   /** The events that took place, a line for each answer, and what went wrong. */
@@ -37,6 +41,7 @@ final class Player {
   private final SimulatedProcess director;
   private final Performance record;
   private final Judge judge = new Judge();
+  private final List<Past> pasts = new ArrayList<>();
   private final Sessions sessions;
   private final Operator operator;
   private final Saboteur saboteur;
@@ -88,6 +93,8 @@ final class Player {
           case Event.Take take -> take(take.step());
           case Event.Race race -> race(race);
           case Event.Wait wait -> waitThrough(wait);
+          case Event.Remember remember -> remember(remember);
+          case Event.Revisit revisit -> revisit(revisit);
           case Event.Sleep sleep -> {
             note("wait " + sleep.millis() + " ms");
             director.sleep(Duration.ofMillis(sleep.millis()));
@@ -103,6 +110,37 @@ final class Player {
       record.events.removeLast();
     }
     return played;
+  }
+
+  private boolean remember(Event.Remember remember) {
+    if (!judge.isSure()) {
+      return false;
+    }
+    director.sleep(saboteur.untilCalm().plus(UNTIL_A_MOMENT));
+    pasts.addFirst(Past.of(Instant.ofEpochMilli(director.epochMillis()), state(), remember.audit()));
+    note("it is " + pasts.getFirst().time());
+    director.sleep(UNTIL_A_MOMENT);
+    return true;
+  }
+
+  private boolean revisit(Event.Revisit revisit) {
+    if (pasts.isEmpty() || !judge.isSure()) {
+      return false;
+    }
+    Past past = pasts.get(revisit.timesBack() % pasts.size());
+    Judge.Plan plan = prepare(List.of(past.creation()), revisit.fault() != null).orElseThrow();
+    List<Answer> answers =
+        revisit.fault() == null
+            ? List.of(act(plan.actions().getFirst()))
+            : race(new Event.Race(past.creation(), revisit.cue(), revisit.fault()), plan.actions());
+    conclude(plan, answers);
+    world.count("past " + answers.getFirst());
+    // A branch that was refused is dropped in the background.
+    director.sleep(saboteur.untilCalm().plusSeconds(1));
+    if (answers.contains(Answer.Plain.DONE)) {
+      past.visit().forEach(this::take);
+    }
+    return true;
   }
 
   private void strike(Event.Fault fault, @Nullable Machine cued) {
@@ -210,6 +248,7 @@ final class Player {
         switch (action) {
           case Action.Sql sql -> sessions.send(sql);
           case Action.Command command -> operator.give(command);
+          case Action.CreateAt create -> operator.create(create);
         };
     note(action + "  => " + reply);
     if (action instanceof Action.Command command) {
@@ -226,6 +265,7 @@ final class Player {
   private void conclude(Judge.Plan plan, List<Answer> answers) {
     State before = state();
     judge.judge(plan, answers);
+    pasts.replaceAll(past -> past.before(state()));
     if (answers.contains(Answer.Plain.UNKNOWN)) {
       // What the statement set going must have ended, one way or the other.
       director.sleep(Saboteur.AFTERMATH);

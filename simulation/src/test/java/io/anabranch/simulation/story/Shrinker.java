@@ -75,7 +75,8 @@ final class Shrinker {
   /** Leaves out the faults, and takes racing steps one after the other. */
   private static Stream<Event> calmly(Event event) {
     return switch (event) {
-      case Event.Take _, Event.Wait _ -> Stream.of(event);
+      case Event.Take _, Event.Wait _, Event.Remember _ -> Stream.of(event);
+      case Event.Revisit revisit -> Stream.of(new Event.Revisit(revisit.timesBack(), 0, null));
       case Event.Race race ->
           Stream.concat(Stream.of(new Event.Take(race.step())), calmly(race.rival()));
       case Event.Fault _, Event.Sleep _ -> Stream.empty();

@@ -31,24 +31,36 @@ class StorySimulationTest {
     Seeds.runInForks(Runtime.getRuntime().availableProcessors(), WithForeignKeys.class, "23503");
   }
 
+  @Test
+  void aBranchOfThePastShowsProductionAsItWas() {
+    Seeds.runInForks(Runtime.getRuntime().availableProcessors(), LookingBack.class, "past DONE");
+  }
+
+  private static final class LookingBack implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      tell(world, world.seed() % 4 == 0, true);
+    }
+  }
+
   private static final class Scenario implements Consumer<World> {
     @Override
     public void accept(World world) {
-      tell(world, false);
+      tell(world, false, false);
     }
   }
 
   private static final class WithForeignKeys implements Consumer<World> {
     @Override
     public void accept(World world) {
-      tell(world, true);
+      tell(world, true, false);
     }
   }
 
-  private static void tell(World world, boolean withForeignKeys) {
+  private static void tell(World world, boolean withForeignKeys, boolean looksBack) {
     Player.Performance first =
         Player.perform(
-            world, player -> new Author(new Dice(world.seed()), player, withForeignKeys).tell());
+            world, player -> new Author(new Dice(world.seed()), player, withForeignKeys, looksBack).tell());
     if (first.failure().isPresent()) {
       Player.Performance shortest = Shrinker.shrink(world, first);
       Throwable failure = shortest.failure().orElseThrow();

@@ -1,5 +1,6 @@
 package io.anabranch.simulation.story.model;
 
+import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 
@@ -60,6 +61,8 @@ public sealed interface Action {
       return EnumSet.range(MERGE, FINISH).contains(this);
     }
   }
+
+  record CreateAt(String branch, Instant time) implements Action {}
 
   record Command(Verb verb, String branch, List<String> tables) implements Action {
     @Override

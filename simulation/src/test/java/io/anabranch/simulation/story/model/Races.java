@@ -83,6 +83,7 @@ public final class Races {
 
   private static String databaseOf(Step step, State state) {
     return switch (step.action(state)) {
+      case Action.CreateAt create -> create.branch();
       case Action.Sql sql -> sql.connection().database();
       case Action.Command command -> command.branch();
     };
