@@ -27,3 +27,6 @@ CREATE TABLE visits (n int PRIMARY KEY DEFAULT nextval('app.numbers'), what code
 COMMENT ON DOMAIN code IS 'short'; COMMENT ON SEQUENCE untouched IS 'so far';
 INSERT INTO visits (n, raw, origin) VALUES (100, '{"b": 1,  "b": 2}', '10.0.0.1/8'), (110, NULL, '::1');
 SELECT setval('app.numbers', 110);
+CREATE VIEW totals AS SELECT a.id, a.name, a.m, count(*) AS lines FROM accounts a JOIN app."Order Lines" l ON l.account_id = a.id WHERE a.m = 'ok' GROUP BY a.id;
+CREATE VIEW app.busy (who) AS SELECT t.name FROM totals t WHERE t.lines > 0;
+COMMENT ON VIEW totals IS 'needs the primary key';

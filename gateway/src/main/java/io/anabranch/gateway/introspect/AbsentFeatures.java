@@ -133,12 +133,6 @@ final class AbsentFeatures {
                   .nulls("prattrs", Type.INT2VECTOR))
           .put("pg_range", SystemTable.empty().fixed("rngtypid rngsubtype rngmultitypid", 0))
           .put(
-              "pg_rewrite",
-              SystemTable.empty()
-                  .fixed("oid ev_class", 0)
-                  .nulls("rulename ev_type ev_enabled")
-                  .fixed("is_instead", false))
-          .put(
               "pg_seclabel",
               SystemTable.empty().fixed("objoid classoid objsubid", 0).nulls("provider label"))
           .put(
@@ -187,7 +181,6 @@ final class AbsentFeatures {
               SystemTable.empty()
                   .fixed("oid tmplnamespace tmplinit tmpllexize", 0)
                   .nulls("tmplname"))
-          .put("pg_views", SystemTable.empty().nulls("schemaname viewname viewowner definition"))
           .buildOrThrow();
 
   private AbsentFeatures() {}

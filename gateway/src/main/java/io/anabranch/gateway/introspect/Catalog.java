@@ -1,7 +1,5 @@
 package io.anabranch.gateway.introspect;
 
-import io.anabranch.model.schema.Domain;
-import io.anabranch.model.schema.Check;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -9,20 +7,23 @@ import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Domain;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.schema.View;
 import io.anabranch.query.run.Execution;
 import io.anabranch.sql.edit.DefaultNames;
 import io.anabranch.sql.print.FullNames;
 import io.anabranch.sql.print.KeyPrinter;
 import io.anabranch.sql.print.SqlPrinter;
-import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.print.ViewPrinter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,7 +62,17 @@ final class Catalog {
 
     List<Column> asColumns() {
       return attributes().stream()
-          .map(part -> new Column(new ColumnId(0), part instanceof Expr.ColumnRef column ? table.column(column.column()).name() : "expr", part.type(), false, null, null, null))
+          .map(part ->
+              new Column(
+                  new ColumnId(0),
+                  part instanceof Expr.ColumnRef column
+                      ? table.column(column.column()).name()
+                      : "expr",
+                  part.type(),
+                  false,
+                  null,
+                  null,
+                  null))
           .toList();
     }
 
@@ -71,14 +82,24 @@ final class Catalog {
   }
 
   /** A column of a table, or a part of an index. */
-  record Attribute(long relation, Table table, int number, Column column, long typeOid, @Nullable String sequenceName) {
+  record Attribute(
+      long relation,
+      Table table,
+      int number,
+      Column column,
+      long typeOid,
+      @Nullable String sequenceName) {
     /** Returns the default or the generating expression, as pg_attrdef holds both. */
     @Nullable String definition() {
       if (isSerial()) {
-        return "nextval(%s::regclass)".formatted(SqlPrinter.literal(FullNames.of(table.namespace(), Objects.requireNonNull(sequenceName))));
+        return "nextval(%s::regclass)"
+            .formatted(
+                SqlPrinter.literal(
+                    FullNames.of(table.namespace(), Objects.requireNonNull(sequenceName))));
       }
       Expr value = column.generated() != null ? column.generated() : column.defaultValue();
-      if (value == null || (column.domain() != null && value.equals(column.domain().defaultValue()))) {
+      if (value == null
+          || (column.domain() != null && value.equals(column.domain().defaultValue()))) {
         return null;
       }
       String printed =
@@ -93,7 +114,7 @@ final class Catalog {
 
     /** A column holds a copy of its domain's NOT NULL, which is not its own. */
     boolean notNull() {
-      return column.domain() != null && column.domain().notNull() && column.identity() == null
+      return (column.domain() != null && column.domain().notNull() && column.identity() == null)
           ? table.primaryKey().columns().contains(column.id())
           : column.notNull();
     }
@@ -157,14 +178,21 @@ final class Catalog {
   private final Supplier<Map<Long, Rel>> relations =
       Suppliers.memoize(() ->
           byOid(
-              Streams.<Rel>concat(tables().stream().map(this::placed),
+              Streams.<Rel>concat(
+                  tables().stream().map(this::placed),
                   keys().stream().map(Rel.OfIndex::new),
-                  sequences().stream()),
+                  sequences().stream(),
+                  views().stream()),
               Rel::oid));
   private final Supplier<Map<Long, Constraint>> constraints =
       Suppliers.memoize(() ->
           byOid(
-              Streams.concat(keyConstraints(), checks(), foreignKeys(), Placements.marks(this), TypeCatalog.checks(schema())),
+              Streams.concat(
+                  keyConstraints(),
+                  checks(),
+                  foreignKeys(),
+                  Placements.marks(this),
+                  TypeCatalog.checks(schema())),
               Constraint::oid));
 
   private Catalog(Session session) {
@@ -187,10 +215,12 @@ final class Catalog {
   }
 
   private Rel placed(Table table) {
-    return new Rel.OfTable(table,
+    return new Rel.OfTable(
+        table,
         Placements.showsAsTablespace(this) ? Oids.of(table.id()) : 0,
         !table.foreignKeys().isEmpty() || referenced.get().contains(table.id()),
-        table.checks().stream().filter(Check::isOfTable).count() + (Placements.mark(this, table).isPresent() ? 1 : 0));
+        table.checks().stream().filter(Check::isOfTable).count()
+            + (Placements.mark(this, table).isPresent() ? 1 : 0));
   }
 
   Schema schema() {
@@ -252,19 +282,38 @@ final class Catalog {
     return SequenceCatalogs.all(schema());
   }
 
-  /** Returns the columns of all tables. */
+  List<Rel.OfView> views() {
+    var printer = new ViewPrinter(schema());
+    return schema().all(View.class).stream()
+        .map(view -> new Rel.OfView(view, view.asTable(schema()), printer))
+        .toList();
+  }
+
+  /** Returns the columns of all tables and views. */
   List<Attribute> columns() {
-    return tables().stream().flatMap(table -> numbered(Oids.of(table.id()), table, table.visibleColumns())).toList();
+    return Stream.concat(tables().stream(), views().stream().map(Rel.OfView::shape))
+        .flatMap(table -> numbered(Oids.of(table.id()), table, table.visibleColumns()))
+        .toList();
   }
 
   /** Returns those, and the parts of all indexes. */
   List<Attribute> attributes() {
-    return Stream.concat(columns().stream(), keys().stream().flatMap(key -> numbered(key.oid(), key.table(), key.asColumns()))).toList();
+    return Stream.concat(
+            columns().stream(),
+            keys().stream().flatMap(key -> numbered(key.oid(), key.table(), key.asColumns())))
+        .toList();
   }
 
   private Stream<Attribute> numbered(long relation, Table table, List<Column> columns) {
     return IntStream.range(0, columns.size())
-        .mapToObj(i -> new Attribute(relation, table, i + 1, columns.get(i), typeOid(columns.get(i)), sequenceNames.get().get(columns.get(i).id())));
+        .mapToObj(i ->
+            new Attribute(
+                relation,
+                table,
+                i + 1,
+                columns.get(i),
+                typeOid(columns.get(i)),
+                sequenceNames.get().get(columns.get(i).id())));
   }
 
   private long typeOid(Column column) {
@@ -297,7 +346,8 @@ final class Catalog {
   private Stream<Constraint> checks() {
     return tables().stream()
         .flatMap(table ->
-            table.checks().stream().filter(Check::isOfTable)
+            table.checks().stream()
+                .filter(Check::isOfTable)
                 .map(check ->
                     new Constraint(
                         table,

@@ -20,7 +20,12 @@ final class ConstraintCatalog {
         .name("conname", Catalog.Constraint::name)
         .number("connamespace", constraint -> Oids.ofNamespace(constraint.table().schemaName()))
         .text("contype", constraint -> constraint.kind().substring(0, 1).toLowerCase(Locale.ROOT))
-        .number("conrelid", constraint -> constraint.isOfDomain() ? 0 : Oids.of(constraint.table().id())).number("contypid", constraint -> constraint.isOfDomain() ? Oids.of(constraint.table().id()) : 0)
+        .number(
+            "conrelid",
+            constraint -> constraint.isOfDomain() ? 0 : Oids.of(constraint.table().id()))
+        .number(
+            "contypid",
+            constraint -> constraint.isOfDomain() ? Oids.of(constraint.table().id()) : 0)
         .number(
             "conindid",
             constraint ->

@@ -1,14 +1,14 @@
 package io.anabranch.gateway.introspect;
 
-import java.util.Optional;
-import io.anabranch.model.type.EnumType;
-import io.anabranch.model.schema.SequenceCalls;
-import io.anabranch.model.schema.ColumnId;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.EnumType;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** The table pg_depend, by which tools find a column's sequence and pg_restore orders its work. */
@@ -62,15 +62,28 @@ final class DependCatalog {
   private static List<Dependency> all(Catalog catalog) {
     List<Rel.OfSequence> sequences = catalog.sequences();
     ListMultimap<String, Rel.OfSequence> byName = Multimaps.index(sequences, Rel::name);
-    ListMultimap<Optional<ColumnId>, Rel.OfSequence> byOwner = Multimaps.index(sequences, each -> Optional.ofNullable(each.sequence().owner()));
+    ListMultimap<Optional<ColumnId>, Rel.OfSequence> byOwner =
+        Multimaps.index(sequences, each -> Optional.ofNullable(each.sequence().owner()));
     List<Catalog.Attribute> columns = catalog.columns();
     return Streams.concat(
-        columns.stream().flatMap(column -> byOwner.get(Optional.of(column.column().id())).stream().map(owned -> ofOwned(owned, column))),
-        columns.stream().flatMap(column ->
-            Stream.concat(Stream.ofNullable(column.sequenceName()).filter(_ -> column.isSerial()), SequenceCalls.usedBy(column.column()))
-                .flatMap(name -> byName.get(name).stream())
-                .map(used -> new Address("pg_attrdef", Oids.of(column.column().id()), 0).needs(Address.relation(used.oid())))),
-        columns.stream().filter(column -> column.typeOid() >= EnumType.FIRST_OID).map(column -> Address.of(column).needs(new Address("pg_type", column.typeOid(), 0))),
+            columns.stream()
+                .flatMap(column ->
+                    byOwner.get(Optional.of(column.column().id())).stream()
+                        .map(owned -> ofOwned(owned, column))),
+            columns.stream()
+                .flatMap(column ->
+                    Stream.concat(
+                            Stream.ofNullable(column.sequenceName()).filter(_ -> column.isSerial()),
+                            SequenceCalls.usedBy(column.column()))
+                        .flatMap(name -> byName.get(name).stream())
+                        .map(used ->
+                            new Address("pg_attrdef", Oids.of(column.column().id()), 0)
+                                .needs(Address.relation(used.oid())))),
+            columns.stream()
+                .filter(column -> column.typeOid() >= EnumType.FIRST_OID)
+                .map(column ->
+                    Address.of(column).needs(new Address("pg_type", column.typeOid(), 0))),
+            catalog.views().stream().flatMap(view -> ofView(view, catalog)),
             catalog.keys().stream().map(DependCatalog::ofIndex),
             catalog.constraints().stream().flatMap(DependCatalog::ofConstraint))
         .toList();
@@ -78,7 +91,26 @@ final class DependCatalog {
 
   private static Dependency ofOwned(Rel.OfSequence owned, Catalog.Attribute column) {
     Address sequence = Address.relation(owned.oid());
-    return owned.counted() == null || column.isSerial() ? sequence.goesWith(Address.of(column)) : sequence.isPartOf(Address.of(column));
+    return owned.counted() == null || column.isSerial()
+        ? sequence.goesWith(Address.of(column))
+        : sequence.isPartOf(Address.of(column));
+  }
+
+  private static Stream<Dependency> ofView(Rel.OfView view, Catalog catalog) {
+    var rule = new Address("pg_rewrite", view.oid(), 0);
+    List<Long> sources = view.view().sources();
+    Stream<Address> needed =
+        Stream.concat(
+            view.view()
+                .needs()
+                .map(id ->
+                    new Address(sources.contains(id) ? "pg_class" : "pg_type", Oids.ofId(id), 0)),
+            view.view().keys().stream()
+                .map(key ->
+                    Address.constraint(
+                        Oids.of(catalog.schema().table(key.table()).primaryKey().id()))));
+    return Stream.concat(
+        Stream.of(rule.isPartOf(Address.relation(view.oid()))), needed.distinct().map(rule::needs));
   }
 
   private static Dependency ofIndex(Catalog.Key key) {

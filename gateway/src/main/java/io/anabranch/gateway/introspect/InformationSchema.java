@@ -1,8 +1,8 @@
 package io.anabranch.gateway.introspect;
 
-import io.anabranch.model.schema.Domain;
 import com.google.common.collect.ImmutableMap;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Domain;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Reference;
@@ -54,11 +54,18 @@ final class InformationSchema {
                   .text("catalog_name", In::database)
                   .text("schema_name", In::object),
           "tables",
-              ofTable(view(Catalog::tables), table -> table)
-                  .fixed("table_type", "BASE TABLE")
+              ofRelation(
+                      view(catalog ->
+                          catalog.relations().stream()
+                              .filter(relation ->
+                                  relation instanceof Rel.OfTable || relation instanceof Rel.OfView)
+                              .toList()))
+                  .text(
+                      "table_type",
+                      row -> row.object() instanceof Rel.OfView ? "VIEW" : "BASE TABLE")
                   .nulls(
                       "self_referencing_column_name reference_generation user_defined_type_catalog user_defined_type_schema user_defined_type_name")
-                  .fixed("is_insertable_into", "YES")
+                  .text("is_insertable_into", row -> yesOrNo(row.object() instanceof Rel.OfTable))
                   .fixed("is_typed", "NO")
                   .nulls("commit_action"),
           "columns", columns(),
@@ -87,14 +94,16 @@ final class InformationSchema {
           "constraint_column_usage", constraintColumns(_ -> true, KeyColumn::used),
           "referential_constraints", references(),
           "views",
-              SystemTable.empty().nulls("table_catalog table_schema table_name view_definition"));
+              ofRelation(view(Catalog::views))
+                  .text("view_definition", row -> row.object().definition())
+                  .fixed("check_option", "NONE")
+                  .fixed("is_updatable is_insertable_into", "NO"));
 
   private InformationSchema() {}
 
   private static SystemTable<?> columns() {
     SystemTable<In<Catalog.Attribute>> view =
-        ofTable(
-view(Catalog::columns), Catalog.Attribute::table);
+        ofTable(view(Catalog::columns), Catalog.Attribute::table);
     Function<In<Catalog.Attribute>, Column> column = row -> row.object().column();
     Function<In<Catalog.Attribute>, Type> type = column.andThen(Column::type);
     return view.text("column_name", row -> column.apply(row).name())
@@ -124,7 +133,10 @@ view(Catalog::columns), Catalog.Attribute::table);
         .number("numeric_precision_radix", row -> radix(type.apply(row)))
         .number("numeric_scale", row -> scale(type.apply(row)))
         .number("datetime_precision", row -> timePrecision(type.apply(row)))
-        .nulls("interval_type interval_precision character_set_name collation_name").text("domain_name", row -> Optional.ofNullable(column.apply(row).domain()).map(Domain::name).orElse(null))
+        .nulls("interval_type interval_precision character_set_name collation_name")
+        .text(
+            "domain_name",
+            row -> Optional.ofNullable(column.apply(row).domain()).map(Domain::name).orElse(null))
         .text("udt_catalog", In::database)
         .text("udt_schema", row -> type.apply(row).isEnum() ? "public" : "pg_catalog")
         .text("udt_name", row -> type.apply(row).catalogName())
@@ -232,6 +244,12 @@ view(Catalog::columns), Catalog.Attribute::table);
     return view.text("table_catalog", In::database)
         .text("table_schema", row -> table.apply(row.object()).schemaName())
         .text("table_name", row -> table.apply(row.object()).name());
+  }
+
+  private static <T extends Rel> SystemTable<In<T>> ofRelation(SystemTable<In<T>> view) {
+    return view.text("table_catalog", In::database)
+        .text("table_schema", row -> row.object().schemaName())
+        .text("table_name", row -> row.object().name());
   }
 
   private static <T> SystemTable<In<T>> ofConstraint(

@@ -4,12 +4,10 @@ import com.google.common.collect.ImmutableMap;
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.ArrayValue;
-import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,6 +33,7 @@ final class PgCatalog {
               .put("pg_enum", TypeCatalog.labels())
               .put("pg_description", Descriptions.table())
               .putAll(SequenceCatalogs.TABLES)
+              .putAll(ViewCatalogs.TABLES)
               .put("pg_depend", DependCatalog.table())
               .put("pg_tablespace", Placements.tablespaces())
               .put("pg_opclass", OperatorClasses.table())
@@ -125,22 +124,41 @@ final class PgCatalog {
         .name("relname", Rel::name)
         .number("relnamespace", relation -> Oids.ofNamespace(relation.schemaName()))
         .fixed("relowner", Oids.OWNER)
-        .number("relam", relation -> switch (relation) { case Rel.OfTable _ -> Oids.HEAP; case Rel.OfIndex _ -> Oids.BTREE; default -> 0L; })
+        .number(
+            "relam",
+            relation ->
+                switch (relation) {
+                  case Rel.OfTable _ -> Oids.HEAP;
+                  case Rel.OfIndex _ -> Oids.BTREE;
+                  default -> 0L;
+                })
         .text("relkind", Rel::kind)
-        .flag("relhasindex", relation -> relation instanceof Rel.OfTable table && hasIndex(table.table()))
-        .number("relnatts", relation -> switch (relation) { case Rel.OfTable table -> table.table().visibleColumns().size(); case Rel.OfIndex index -> index.key().attributes().size(); case Rel.OfSequence _ -> 0; })
+        .flag(
+            "relhasindex",
+            relation -> relation instanceof Rel.OfTable table && hasIndex(table.table()))
+        .number(
+            "relnatts",
+            relation ->
+                switch (relation) {
+                  case Rel.OfTable table -> table.table().visibleColumns().size();
+                  case Rel.OfIndex index -> index.key().attributes().size();
+                  case Rel.OfView view -> view.view().columns().size();
+                  case Rel.OfSequence _ -> 0;
+                })
         .number("relchecks", relation -> relation instanceof Rel.OfTable table ? table.checks() : 0)
-        .number("reltablespace", relation -> relation instanceof Rel.OfTable table ? table.tablespace() : 0)
+        .number(
+            "reltablespace",
+            relation -> relation instanceof Rel.OfTable table ? table.tablespace() : 0)
         .fixed("reltype reloftype reltoastrelid relpages relallvisible relfrozenxid relminmxid", 0)
         .fixed("reltuples", -1)
         .fixed("relispopulated", true)
         .fixed("relpersistence", "p")
         .fixed("relreplident", "d")
+        .flag("relhasrules", Rel.OfView.class::isInstance)
         // psql looks for foreign keys only where it is told of their triggers.
         .flag("relhastriggers", relation -> relation instanceof Rel.OfTable table && table.linked())
         .fixed(
-            "relhasrules relhassubclass relrowsecurity relforcerowsecurity relispartition relisshared",
-            false)
+            "relhassubclass relrowsecurity relforcerowsecurity relispartition relisshared", false)
         .nulls("relacl reloptions", TEXTS)
         .nulls("relpartbound");
   }
@@ -156,7 +174,10 @@ final class PgCatalog {
         .number("atttypid", Catalog.Attribute::typeOid)
         .number("attlen", attribute -> attribute.column().type().size())
         .number("attnum", Catalog.Attribute::number)
-        .number("atttypmod", attribute -> attribute.column().domain() == null ? attribute.column().type().typmod() : -1)
+        .number(
+            "atttypmod",
+            attribute ->
+                attribute.column().domain() == null ? attribute.column().type().typmod() : -1)
         .flag("attnotnull", Catalog.Attribute::notNull)
         .flag("atthasdef", attribute -> attribute.definition() != null)
         .text("attidentity", Catalog.Attribute::identity)

@@ -1,21 +1,21 @@
 package io.anabranch.gateway.introspect;
 
-import java.util.stream.Stream;
-import java.util.Objects;
-import java.util.Map;
-import java.util.List;
-import io.anabranch.sql.edit.DefaultNames;
+import com.google.common.collect.ImmutableMap;
 import io.anabranch.model.schema.Column;
-import io.anabranch.model.schema.Table;
-import io.anabranch.model.schema.Sequence;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
-import com.google.common.collect.ImmutableMap;
+import io.anabranch.model.schema.Sequence;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
+import io.anabranch.sql.edit.DefaultNames;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
- * The tables of pg_catalog that show sequences. Each serial or identity column has one too, by which
- * tools tell it from a column with an ordinary default.
+ * The tables of pg_catalog that show sequences. Each serial or identity column has one too, by
+ * which tools tell it from a column with an ordinary default.
  */
 final class SequenceCatalogs {
   static final ImmutableMap<String, SystemTable<?>> TABLES =
@@ -51,13 +51,24 @@ final class SequenceCatalogs {
             schema.tables().stream()
                 .flatMap(table ->
                     table.columns().stream()
-                        .flatMap(column -> Stream.ofNullable(names.get(column.id())).map(name -> of(table, column, name)))))
+                        .flatMap(column ->
+                            Stream.ofNullable(names.get(column.id()))
+                                .map(name -> of(table, column, name)))))
         .toList();
   }
 
   private static Rel.OfSequence of(Table table, Column column, String name) {
     Column.Identity counter = Objects.requireNonNull(column.identity());
-    var range = new Sequence.Range(column.type(), counter.start(), counter.increment(), Math.min(1, counter.start()), column.largestCount());
-    return new Rel.OfSequence(new Sequence(column.id().value(), table.namespace(), name, range, counter.start(), column.id()), column);
+    var range =
+        new Sequence.Range(
+            column.type(),
+            counter.start(),
+            counter.increment(),
+            Math.min(1, counter.start()),
+            column.largestCount());
+    return new Rel.OfSequence(
+        new Sequence(
+            column.id().value(), table.namespace(), name, range, counter.start(), column.id()),
+        column);
   }
 }

@@ -1,23 +1,22 @@
 package io.anabranch.gateway.introspect;
 
-import java.util.StringJoiner;
-import io.anabranch.model.type.Type;
-import io.anabranch.gateway.session.Counter;
-import io.anabranch.protocol.DatabaseId;
-import io.anabranch.model.schema.SequenceCalls;
-import io.anabranch.model.schema.Table;
-import io.anabranch.model.schema.Sequence;
 import com.google.common.math.LongMath;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.session.Counter;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Sequence;
+import io.anabranch.model.schema.SequenceCalls;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Type;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.print.SqlPrinter;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** The one row that a sequence gives when it is read as a table. */
@@ -39,24 +38,31 @@ public final class SequenceRows {
   }
 
   private static String text(Schema schema, Sequence sequence) {
-    var candidates = new StringJoiner(", ").add("pg_sequence_last_value(" + Oids.ofId(sequence.id()) + ")");
+    var candidates =
+        new StringJoiner(", ").add("pg_sequence_last_value(" + Oids.ofId(sequence.id()) + ")");
     for (Table table : schema.tables()) {
       table.columns().stream()
           .filter(column -> holdsValuesOf(sequence, column))
           .map(column ->
               "CASE WHEN current_database() <> 'production' THEN (SELECT max(%1$s) FROM %2$s WHERE %1$s BETWEEN %3$d AND %4$d) END"
-                  .formatted(SqlPrinter.identifier(column.name()), SqlPrinter.name(table), sequence.floor(), sequence.range().maximum()))
+                  .formatted(
+                      SqlPrinter.identifier(column.name()),
+                      SqlPrinter.name(table),
+                      sequence.floor(),
+                      sequence.range().maximum()))
           .forEach(candidates::add);
     }
     return """
-        SELECT coalesce(last, %d) AS last_value, 0::bigint AS log_cnt, last IS NOT NULL AS is_called
-        FROM (SELECT greatest(%s)::bigint AS last) AS counter
-        """.formatted(sequence.floor(), candidates);
+    SELECT coalesce(last, %d) AS last_value, 0::bigint AS log_cnt, last IS NOT NULL AS is_called
+    FROM (SELECT greatest(%s)::bigint AS last) AS counter
+    """
+        .formatted(sequence.floor(), candidates);
   }
 
   private static boolean holdsValuesOf(Sequence sequence, Column column) {
     return (column.type().isInteger() || column.type().kind() == Type.Kind.NUMERIC)
-        && (column.id().equals(sequence.owner()) || SequenceCalls.usedBy(column).anyMatch(sequence.name()::equals));
+        && (column.id().equals(sequence.owner())
+            || SequenceCalls.usedBy(column).anyMatch(sequence.name()::equals));
   }
 
   /** Returns the end of the last block that a gateway has taken, or null if none has. */
@@ -72,7 +78,9 @@ public final class SequenceRows {
     if (next <= counter.floor()) {
       return null;
     }
-    long last = LongMath.saturatedAdd(counter.origin(), LongMath.saturatedMultiply(next - counter.stride(), counter.unit()));
+    long last =
+        LongMath.saturatedAdd(
+            counter.origin(), LongMath.saturatedMultiply(next - counter.stride(), counter.unit()));
     return Math.clamp(last, found.range().minimum(), found.range().maximum());
   }
 }

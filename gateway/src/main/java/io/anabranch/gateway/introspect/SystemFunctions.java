@@ -12,11 +12,8 @@ import io.anabranch.base.SqlState;
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.ArrayValue;
-import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
-import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.parse.Parser;
-import io.anabranch.sql.print.FullNames;
 import io.anabranch.sql.print.SqlPrinter;
 import io.anabranch.sql.syntax.RelationName;
 import java.math.RoundingMode;
@@ -230,10 +227,11 @@ public final class SystemFunctions {
         List.of(TEXT, TEXT),
         2,
         call -> {
-          if (!(relation(call).orElseThrow(() -> missingRelation(call)) instanceof Rel.OfTable found)) {
- return null;
-}
-Table table = found.table();
+          if (!(relation(call).orElseThrow(() -> missingRelation(call))
+              instanceof Rel.OfTable found)) {
+            return null;
+          }
+          Table table = found.table();
           String name =
               SequenceFunctions.ownedBy(table.column(call.text(1)), call.catalog().schema())
                   .orElse(null);
@@ -262,11 +260,7 @@ Table table = found.table();
         BOOLEAN,
         List.of(BIGINT),
         1,
-        call ->
-            call.catalog()
-                .relation(call.number(0))
-                .map(Rel::namespace)
-                .isEmpty());
+        call -> call.catalog().relation(call.number(0)).map(Rel::namespace).isEmpty());
     define("pg_is_other_temp_schema", BOOLEAN, List.of(BIGINT), 1, _ -> false);
     define("pg_table_size", BIGINT, List.of(BIGINT), 1, SystemFunctions::unknownSize);
     define("pg_size_pretty", TEXT, List.of(BIGINT), 1, call -> prettySize(call.number(0)));
@@ -288,6 +282,12 @@ Table table = found.table();
                 .constraint(call.number(0))
                 .map(Catalog.Constraint::definition)
                 .orElse(null));
+    define(
+        "pg_get_viewdef",
+        TEXT,
+        List.of(Type.UNKNOWN, BOOLEAN),
+        1,
+        call -> ViewCatalogs.definition(call, relationOid(call)));
     // There are no triggers.
     define("pg_get_triggerdef", TEXT, List.of(BIGINT, BOOLEAN), 1, _ -> null);
     define(
@@ -301,12 +301,7 @@ Table table = found.table();
                 .map(relation -> relation instanceof Rel.OfIndex index ? index.key() : null)
                 .map(key -> indexDefinition(key, (Long) call.optional(1).orElse(0L)))
                 .orElse(null));
-    define(
-        "format_type regtypeout",
-        TEXT,
-        List.of(BIGINT, BIGINT),
-        1,
-TypeCatalog::format);
+    define("format_type regtypeout", TEXT, List.of(BIGINT, BIGINT), 1, TypeCatalog::format);
     define("regtypein", BIGINT, List.of(TEXT), 1, TypeCatalog::oid);
     define("to_regtype", BIGINT, List.of(TEXT), 1, SystemFunctions::typeOidIfAny);
     define(

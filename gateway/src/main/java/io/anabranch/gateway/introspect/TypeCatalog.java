@@ -1,20 +1,20 @@
 package io.anabranch.gateway.introspect;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.List;
-import io.anabranch.sql.parse.Parser;
-import io.anabranch.sql.bind.Binder;
-import io.anabranch.model.type.Type;
-import io.anabranch.sql.syntax.TypeName;
+import io.anabranch.model.schema.Domain;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.EnumType;
-import io.anabranch.sql.print.SqlPrinter;
+import io.anabranch.model.type.Type;
+import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.print.DefinitionPrinter;
 import io.anabranch.sql.print.FullNames;
-import io.anabranch.model.schema.Schema;
-import io.anabranch.model.schema.Domain;
-import io.anabranch.model.schema.Table;
+import io.anabranch.sql.print.SqlPrinter;
+import io.anabranch.sql.syntax.TypeName;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The tables pg_type and pg_enum, and the functions that name types. */
@@ -30,7 +30,9 @@ final class TypeCatalog {
     }
 
     @Nullable String defaultValue() {
-      return domain == null || domain.defaultValue() == null ? null : SqlPrinter.defaultValue(domain.defaultValue(), DefinitionPrinter.scope(domain));
+      return domain == null || domain.defaultValue() == null
+          ? null
+          : SqlPrinter.defaultValue(domain.defaultValue(), DefinitionPrinter.scope(domain));
     }
   }
 
@@ -42,7 +44,8 @@ final class TypeCatalog {
   static SystemTable<?> types() {
     return new SystemTable<>(catalog -> rows(catalog.schema()).toList())
         .number("oid", Row::oid)
-        .name("typname", row -> row.domain() == null ? row.type().catalogName() : row.domain().name())
+        .name(
+            "typname", row -> row.domain() == null ? row.type().catalogName() : row.domain().name())
         .number("typnamespace", row -> row.isOfSchema() ? Oids.PUBLIC : Oids.PG_CATALOG)
         .fixed("typowner", Oids.OWNER)
         .number("typlen", row -> row.type().size())
@@ -53,8 +56,12 @@ final class TypeCatalog {
         .fixed("typstorage", "p")
         .fixed("typisdefined", true)
         .flag("typnotnull", row -> row.domain() != null && row.domain().notNull())
-        .number("typelem", row -> row.type().isArray() && !row.isOfSchema() ? row.type().scalar().oid() : 0)
-        .number("typarray", row -> row.type().isArray() || row.isOfSchema() ? 0 : row.type().array().oid())
+        .number(
+            "typelem",
+            row -> row.type().isArray() && !row.isOfSchema() ? row.type().scalar().oid() : 0)
+        .number(
+            "typarray",
+            row -> row.type().isArray() || row.isOfSchema() ? 0 : row.type().array().oid())
         .fixed("typrelid typcollation typndims", 0)
         .number("typbasetype", row -> row.domain() == null ? 0 : row.type().oid())
         .number("typtypmod", row -> row.domain() == null ? -1 : row.type().typmod())
@@ -63,7 +70,9 @@ final class TypeCatalog {
         .nulls("typacl", Type.TEXT.array());
   }
 
-  /** Returns the checks of all domains. They have no ids, so their numbers derive from their names. */
+  /**
+   * Returns the checks of all domains. They have no ids, so their numbers derive from their names.
+   */
   static Stream<Catalog.Constraint> checks(Schema schema) {
     return schema.all(Domain.class).stream()
         .flatMap(domain -> {
@@ -71,8 +80,14 @@ final class TypeCatalog {
           return domain.checks().stream()
               .map(check ->
                   new Catalog.Constraint(
-                      scope, Oids.ofName(domain.id() + " " + check.name()), check.name(), Catalog.Constraint.OF_DOMAIN, List.of(),
-                      "CHECK (" + SqlPrinter.condition(check, scope) + ")", true, null));
+                      scope,
+                      Oids.ofName(domain.id() + " " + check.name()),
+                      check.name(),
+                      Catalog.Constraint.OF_DOMAIN,
+                      List.of(),
+                      "CHECK (" + SqlPrinter.condition(check, scope) + ")",
+                      true,
+                      null));
         });
   }
 
@@ -80,8 +95,12 @@ final class TypeCatalog {
     int typmod = ((Long) call.optional(1).orElse(-1L)).intValue();
     return Type.ofOid((int) call.number(0))
         .map(type -> new Row(type, null))
-        .or(() -> rows(call.catalog().schema()).filter(row -> row.oid() == call.number(0)).findFirst())
-        .map(row -> row.domain() == null ? FullNames.of(withTypmod(row.type(), typmod)) : DefinitionPrinter.name(row.domain()))
+        .or(() ->
+            rows(call.catalog().schema()).filter(row -> row.oid() == call.number(0)).findFirst())
+        .map(row ->
+            row.domain() == null
+                ? FullNames.of(withTypmod(row.type(), typmod))
+                : DefinitionPrinter.name(row.domain()))
         .orElse("???");
   }
 
@@ -91,12 +110,14 @@ final class TypeCatalog {
         .filter(given -> !given.array() && !Type.isBuiltIn(given.name()))
         .flatMap(given -> call.catalog().schema().find(Domain.class, given.name()))
         .map(domain -> Oids.ofId(domain.id()))
-        .orElseGet(() -> (long) Binder.type(name, own -> call.catalog().schema().findType(own)).oid());
+        .orElseGet(
+            () -> (long) Binder.type(name, own -> call.catalog().schema().findType(own)).oid());
   }
 
   private static Stream<Row> rows(Schema schema) {
     return Stream.concat(
-        Stream.concat(Type.predefined(), schema.types().stream().map(EnumType::asType)).map(type -> new Row(type, null)),
+        Stream.concat(Type.predefined(), schema.types().stream().map(EnumType::asType))
+            .map(type -> new Row(type, null)),
         schema.all(Domain.class).stream().map(domain -> new Row(domain.base(), domain)));
   }
 
@@ -144,5 +165,4 @@ final class TypeCatalog {
       case BYTEA, UUID, JSON, JSONB, UNKNOWN -> "U";
     };
   }
-
 }

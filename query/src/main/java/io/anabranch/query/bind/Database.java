@@ -23,6 +23,7 @@ public interface Database {
   /**
    * A function that needs the session or the schema.
    *
+   * @param parameters an unknown one takes any value, as its text
    * @param required how many of the parameters must be given
    */
   record Routine(

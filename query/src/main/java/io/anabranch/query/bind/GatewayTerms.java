@@ -145,8 +145,10 @@ final class GatewayTerms {
             .mapToObj(i -> {
               Term argument = call.arguments().get(i);
               Type type = function.parameters().get(i);
-              return binder.bindAs(
-                  type.isInteger() ? asOid(argument) : asName(argument), type, call.name());
+              return type.equals(Type.UNKNOWN)
+                  ? Typing.cast(binder.bind(argument), Type.TEXT)
+                  : binder.bindAs(
+                      type.isInteger() ? asOid(argument) : asName(argument), type, call.name());
             })
             .toList();
     List<Formula> arguments = Formula.all(bound);

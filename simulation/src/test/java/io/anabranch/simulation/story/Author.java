@@ -158,11 +158,15 @@ final class Author {
 
   private Event lookBack() {
     if (dice.chance(0.7)) {
-      return new Event.Revisit(dice.below(3), 1 + dice.below(8), dice.chance(faults * 10) ? fault(null) : null);
+      return new Event.Revisit(
+          dice.below(3), 1 + dice.below(8), dice.chance(faults * 10) ? fault(null) : null);
     }
     var on = new Connection(Connection.PRODUCTION, SPARE_CONNECTION);
     return new Event.Remember(
-        tables(on).stream().flatMap(table -> statements.audit(table).stream()).map(select -> new Query(on, select)).toList());
+        tables(on).stream()
+            .flatMap(table -> statements.audit(table).stream())
+            .map(select -> new Query(on, select))
+            .toList());
   }
 
   private boolean playAWait() {

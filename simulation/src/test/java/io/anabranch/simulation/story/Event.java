@@ -1,9 +1,9 @@
 package io.anabranch.simulation.story;
 
-import java.util.List;
 import io.anabranch.simulation.story.model.Control;
 import io.anabranch.simulation.story.model.Query;
 import io.anabranch.simulation.story.model.Step;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a story. */

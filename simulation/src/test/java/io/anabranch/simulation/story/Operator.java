@@ -81,10 +81,10 @@ final class Operator {
   }
 
   private static Reply refusal(ApiException e) {
-      Problem.Kind kind = e.problem().kind();
-      return new Reply(
-          kind == Problem.Kind.REFUSED ? Answer.Plain.REFUSED : new Answer.Failed(kind.name()),
-          e.getMessage());
+    Problem.Kind kind = e.problem().kind();
+    return new Reply(
+        kind == Problem.Kind.REFUSED ? Answer.Plain.REFUSED : new Answer.Failed(kind.name()),
+        e.getMessage());
   }
 
   private <R> R call(Endpoint<?, R> endpoint, String name) {

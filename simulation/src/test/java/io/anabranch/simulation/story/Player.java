@@ -1,7 +1,5 @@
 package io.anabranch.simulation.story;
 
-import io.anabranch.simulation.story.model.Past;
-import java.time.Instant;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.simulation.SimulatedProcess;
 import io.anabranch.simulation.World;
@@ -11,11 +9,13 @@ import io.anabranch.simulation.cluster.Machine;
 import io.anabranch.simulation.story.model.Action;
 import io.anabranch.simulation.story.model.Answer;
 import io.anabranch.simulation.story.model.Command;
+import io.anabranch.simulation.story.model.Past;
 import io.anabranch.simulation.story.model.Races;
 import io.anabranch.simulation.story.model.State;
 import io.anabranch.simulation.story.model.Step;
 import io.anabranch.simulation.story.model.Waiting;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /** Plays a story on a new cluster, and writes down what happens. */
 final class Player {
   /** Also covers how far the catalog's clock may be from the director's. */
-  private static final Duration UNTIL_A_MOMENT = Duration.ofSeconds(3);
+  private static final Duration UNTIL_A_MOMENT = Duration.ofSeconds(8);
+
   private static final Duration LONGEST_STEP = Duration.ofSeconds(90);
 
   /** The events that took place, a line for each answer, and what went wrong. */
@@ -117,7 +118,8 @@ final class Player {
       return false;
     }
     director.sleep(saboteur.untilCalm().plus(UNTIL_A_MOMENT));
-    pasts.addFirst(Past.of(Instant.ofEpochMilli(director.epochMillis()), state(), remember.audit()));
+    pasts.addFirst(
+        Past.of(Instant.ofEpochMilli(director.epochMillis()), state(), remember.audit()));
     note("it is " + pasts.getFirst().time());
     director.sleep(UNTIL_A_MOMENT);
     return true;

@@ -55,7 +55,8 @@ final class Saboteur {
   }
 
   Duration untilCalm() {
-    return Duration.ofNanos(disturbedUntil.values().stream().reduce(world.nanos(), Math::max) - world.nanos());
+    return Duration.ofNanos(
+        disturbedUntil.values().stream().reduce(world.nanos(), Math::max) - world.nanos());
   }
 
   /** Faults of the catalog, or of the other cluster, excuse nothing. */

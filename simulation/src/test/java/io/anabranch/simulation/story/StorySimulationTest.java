@@ -60,7 +60,9 @@ class StorySimulationTest {
   private static void tell(World world, boolean withForeignKeys, boolean looksBack) {
     Player.Performance first =
         Player.perform(
-            world, player -> new Author(new Dice(world.seed()), player, withForeignKeys, looksBack).tell());
+            world,
+            player ->
+                new Author(new Dice(world.seed()), player, withForeignKeys, looksBack).tell());
     if (first.failure().isPresent()) {
       Player.Performance shortest = Shrinker.shrink(world, first);
       Throwable failure = shortest.failure().orElseThrow();

@@ -14,7 +14,6 @@ import io.anabranch.sql.parse.Names;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Writes the objects of a schema that store no rows. */
 public final class DefinitionPrinter {

@@ -49,8 +49,7 @@ final class ExpressionPrinter {
           "nextval(%s::regclass)"
               .formatted(
                   SqlPrinter.literal(
-                      FullNames.of(
-                          SequenceCalls.namespaceIn(call), SequenceCalls.nameIn(call))));
+                      FullNames.of(SequenceCalls.namespaceIn(call), SequenceCalls.nameIn(call))));
       case Expr.Call call -> call(call, operands);
       case Expr.Compare compare -> infix(compare.comparison().symbol(), operands);
       case Expr.And _ -> infix("AND", operands);

@@ -186,7 +186,8 @@ class DumpTest {
     try (Connection connection = TestCluster.connect(database)) {
       assertThat(Sql.query(connection, "INSERT INTO accounts DEFAULT VALUES RETURNING id > 2"))
           .containsExactly("t");
-      assertThat(Sql.query(connection, "SELECT nextval('app.numbers'), nextval('untouched')")).containsExactly("120|40");
+      assertThat(Sql.query(connection, "SELECT nextval('app.numbers'), nextval('untouched')"))
+          .containsExactly("120|40");
       assertThat(Sql.query(connection, "INSERT INTO unused DEFAULT VALUES RETURNING id"))
           .containsExactly("1");
     }

@@ -1,8 +1,8 @@
 package io.anabranch.simulation.story.model;
 
-import java.util.stream.Stream;
-import java.util.List;
 import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Production as it was at a quiet time, which a branch of the past must show (past.md). That branch
@@ -36,14 +36,19 @@ public record Past(Instant time, State then, List<Query> audit, boolean mayBeRef
     boolean blurred =
         !then.production().editsBeyond(later.production()).isEmpty()
             || later.production().editsBeyond(then.production()).stream()
-                .anyMatch(edit -> edit.destroys() || edit instanceof Edit.DropTable || edit instanceof Edit.Rekey);
+                .anyMatch(edit ->
+                    edit.destroys()
+                        || edit instanceof Edit.DropTable
+                        || edit instanceof Edit.Rekey);
     return new Past(time, then, audit, mayBeRefused || blurred);
   }
 
   public Step creation() {
     return new Aside(
         new Action.CreateAt(BRANCH, time),
-        mayBeRefused ? List.of(Answer.Plain.DONE, Answer.Plain.REFUSED) : List.of(Answer.Plain.DONE));
+        mayBeRefused
+            ? List.of(Answer.Plain.DONE, Answer.Plain.REFUSED)
+            : List.of(Answer.Plain.DONE));
   }
 
   /** Returns the steps that check the branch, and then drop it. */
@@ -51,7 +56,9 @@ public record Past(Instant time, State then, List<Query> audit, boolean mayBeRef
     return Stream.concat(
             audit.stream().flatMap(this::read),
             Stream.of(Action.Verb.VERIFY, Action.Verb.DROP)
-                .map(verb -> new Aside(new Action.Command(verb, BRANCH, List.of()), List.of(Answer.Plain.DONE))))
+                .map(verb ->
+                    new Aside(
+                        new Action.Command(verb, BRANCH, List.of()), List.of(Answer.Plain.DONE))))
         .toList();
   }
 
