@@ -19,7 +19,7 @@ Elements are stored as rows store them, so `int[]` to `bigint[]` and `varchar(3)
 | --- | --- |
 | a first subscript other than 1 | Kept. The plan was to refuse it, but `indkey::int2[]` counts from 0 in PostgreSQL, and tools subscript it. |
 | several dimensions | Refused: every function would need a second meaning. |
-| arrays of enums in a table | Refused. A `USING` keeps the labels' texts of the time it was written by a `CASE` over the value, and there is no such expression for each element. |
+| arrays of enums in a table | Refused at first. A `USING` keeps the labels' texts of the time it was written by a `CASE` over the value, and there is no such expression for each element. That was too quick: a chain of `array_replace` over `text[]` is one, if swapped labels go by way of a spare text. |
 | `int[] @> bigint[]` | Allowed, though PostgreSQL refuses it. Otherwise widening a column would break the application that is still running. |
 
 `= ANY($1)` still plans a slot for each element, because keys and shards are found that way. Other operators now loop over the array.

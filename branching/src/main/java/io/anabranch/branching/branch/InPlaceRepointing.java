@@ -133,7 +133,7 @@ final class InPlaceRepointing {
             .map(column -> undone(column.reference()))
             // A step that was joined with an earlier one is watched by that one's guard.
             .filter(step ->
-                !step.type().isEnum()
+                !step.type().scalar().isEnum()
                     || !way.anchor().takesShortcuts()
                     || mapping.values().stream().flatMap(Exprs::walk).anyMatch(step::equals));
     Stream<Expr> checks =

@@ -30,7 +30,7 @@ public final class Detours {
         value,
         node ->
             node instanceof Expr.ExactCast outer
-                    && outer.type().isEnum()
+                    && outer.type().scalar().isEnum()
                     && outer.operand() instanceof Expr.ExactCast inner
                     && Casts.keepsBytes(outer.type(), inner.type())
                     && Casts.keepsBytes(inner.type(), inner.operand().type())

@@ -1,8 +1,13 @@
 package io.anabranch.model.change;
 
+import org.jspecify.annotations.Nullable;
+import io.anabranch.model.type.Casts;
+import com.google.common.collect.BiMap;
+import java.util.Collections;
+import io.anabranch.model.type.Zone;
+import io.anabranch.model.type.Identifiers;
+import com.google.common.collect.ImmutableBiMap;
 import com.google.common.collect.Streams;
-import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
@@ -27,17 +32,7 @@ public final class EnumVersions {
     this.versions = Map.copyOf(versions);
   }
 
-  /** Refuses an array of an enum, which would not follow the enum to its next version. */
-  public static Type requireStorable(Type type) {
-    if (type.isArray() && type.scalar().isEnum()) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "an array of an enum is not supported in a table's definition",
-          null,
-          "Use text[].");
-    }
-    return type;
-  }
+  
 
   /** Returns the enums that a table's columns and expressions use, with repeats. */
   public static Stream<EnumType> usedBy(Table table) {
@@ -50,7 +45,7 @@ public final class EnumVersions {
   }
 
   public static Stream<EnumType> usedBy(Expr expr) {
-    return Exprs.walk(expr).map(Expr::type).filter(Type::isEnum).map(Type::asEnum);
+    return Exprs.walk(expr).map(node -> node.type().scalar()).filter(Type::isEnum).map(Type::asEnum);
   }
 
   public static Stream<EnumType> usedBy(Column column) {
@@ -68,26 +63,28 @@ public final class EnumVersions {
             parses(node)
                 ? Stream.of(node)
                 : prints(node) ? Exprs.children(node).stream() : Stream.empty())
-        .map(Expr::type)
-        .filter(Type::isEnum)
+        .map(node -> node.type().scalar()).filter(Type::isEnum)
         .map(Type::asEnum);
   }
 
   private static boolean parses(Expr node) {
-    return isCast(node) && node.type().isEnum() && !Exprs.children(node).getFirst().type().isEnum();
+    return isCast(node) && hasEnums(node) && !hasEnums(Exprs.children(node).getFirst()); }
+
+/** Returns whether it gives an enum, or an array of one. */
+private static boolean hasEnums(Expr node) { return node.type().scalar().isEnum();
   }
 
   /** Returns whether a node takes any enum among its operands as text. */
   private static boolean prints(Expr node) {
     return (isCast(node) || node instanceof Expr.Call)
-        && (node.type().isText() || node.type().isJson());
+        && (node.type().scalar().isText() || node.type().isJson());
   }
 
   private static boolean isCast(Expr node) {
     return node instanceof Expr.Cast || node instanceof Expr.ExactCast;
   }
 
-  public Type type(Type type) {
+  public Type type(Type type) { if (type.isArray() && type.scalar().isEnum()) { return type(type.scalar()).array(); }
     return type.isEnum() ? versions.getOrDefault(type.asEnum().id(), type.asEnum()).asType() : type;
   }
 
@@ -120,12 +117,14 @@ public final class EnumVersions {
         Exprs.mapChildren(
             expr,
             child ->
-                (prints(expr) && child.type().isEnum()) ? printedAsBefore(child) : fill(child));
+                (prints(expr) && hasEnums(child)) ? printedAsBefore(child) : fill(child));
     return parses(expr) ? parsedAsBefore(restated) : retyped(restated);
   }
 
   private Expr printedAsBefore(Expr operand) {
-    Expr value = fill(operand);
+    Expr value = fill(operand); if (operand.type().isArray()) {
+ BiMap<String, String> texts = newTexts(operand.type().scalar());
+ return texts.isEmpty() ? value : respelled(value, texts.inverse()); }
     List<Expr.When> renamed =
         renamed(operand.type())
             .map(old ->
@@ -138,7 +137,9 @@ public final class EnumVersions {
         : new Expr.Case(Type.TEXT, renamed, new Expr.Cast(Type.TEXT, value, true));
   }
 
-  private Expr parsedAsBefore(Expr cast) {
+  private Expr parsedAsBefore(Expr cast) { if (cast.type().isArray()) {
+ BiMap<String, String> texts = newTexts(cast.type().scalar());
+ return retyped(texts.isEmpty() ? cast : Exprs.mapChildren(cast, array -> respelled(array, texts))); }
     Expr text = Typing.cast(Exprs.children(cast).getFirst(), Type.TEXT);
     List<Expr.When> renamed =
         renamed(cast.type())
@@ -152,7 +153,21 @@ public final class EnumVersions {
         : new Expr.Case(type(cast.type()), renamed, retyped(cast));
   }
 
-  private static Expr equal(Expr left, Expr right) {
+  /** Returns the present text for each text of an older version that has changed. */
+private BiMap<String, String> newTexts(Type old) { return renamed(old).collect(ImmutableBiMap.toImmutableBiMap(EnumType.Label::text, label -> type(old).asEnum().adopt(label).text())); }
+
+/** Replaces texts in an array. Two may be swapped, so each goes by way of one that is too long for a value. */
+private static Expr respelled(Expr array, Map<String, String> texts) {
+ String spare = Collections.disjoint(texts.keySet(), texts.values()) ? "" : "_".repeat(Identifiers.MAX_BYTES + 1);
+ Expr result = Typing.cast(array, Type.TEXT.array());
+ for (var text : texts.entrySet()) { result = replaced(result, text.getKey(), text.getValue() + spare); }
+ for (String text : texts.values()) { result = replaced(result, text + spare, text); }
+ return result;
+}
+
+private static Expr replaced(Expr array, String from, String to) { return from.equals(to) ? array : Typing.function("array_replace", List.of(array, Exprs.constant(Type.TEXT, from), Exprs.constant(Type.TEXT, to))); }
+
+private static Expr equal(Expr left, Expr right) {
     return Typing.compare(Expr.Comparison.EQUAL, left, right);
   }
 
@@ -168,7 +183,7 @@ public final class EnumVersions {
 
   /** Gives one node its new type. A cast between two versions has nothing left to do. */
   private Expr retyped(Expr node) {
-    if (!node.type().isEnum()) {
+    if (!hasEnums(node)) {
       return node;
     }
     Type type = type(node.type());
@@ -179,9 +194,7 @@ public final class EnumVersions {
       case Expr.Constant constant ->
           Exprs.constant(
               type,
-              Exprs.value(constant) instanceof EnumType.Label label
-                  ? type.asEnum().adopt(label)
-                  : null);
+              adopted(Exprs.value(constant), constant.type(), type));
       case Expr.ColumnRef reference -> new Expr.ColumnRef(type, reference.column());
       case Expr.Input input -> new Expr.Input(type, input.index());
       case Expr.Cast cast -> new Expr.Cast(type, cast.operand(), cast.explicit());
@@ -194,7 +207,9 @@ public final class EnumVersions {
     };
   }
 
-  /** Carries the values of a column over to its type's new version, if there is one. */
+  private static @Nullable Object adopted(@Nullable Object value, Type from, Type to) { return value == null ? null : Casts.convert(from, to, value, false, Zone.UTC); }
+
+/** Carries the values of a column over to its type's new version, if there is one. */
   public void convert(Column old, ColumnLineage.Builder lineage) {
     Column column = column(old);
     if (!column.type().equals(old.type())) {

@@ -33,7 +33,7 @@ public final class OneToOne {
   private static boolean keepsValues(Expr.Cast cast) {
     Type from = cast.operand().type();
     Type to = cast.type();
-    return (from.isEnum() && to.isEnum())
+    return (from.scalar().isEnum() && to.scalar().isEnum())
         || (from.isInteger() && to.isInteger())
         || (from.isInteger() && to.isText() && to.length() < 0)
         || Conversions.widens(from, to);

@@ -110,7 +110,7 @@ final class NodeCompiler {
     Type to = cast.type();
     Node operand = compile(cast.operand());
     // An enum's value carries its text, which another version may have changed.
-    if (Casts.keepsBytes(from, to) && !to.isEnum()) {
+    if (Casts.keepsBytes(from, to) && !to.scalar().isEnum()) {
       return operand;
     }
     if (from.isInteger() && to.isInteger() && from.alias() == to.alias()) {

@@ -220,7 +220,7 @@ public final class Typing {
   }
 
   private static Expr comparable(Expr operand, Type type) {
-    return !type.isEnum() && Casts.keepsBytes(operand.type(), type)
+    return !type.scalar().isEnum() && Casts.keepsBytes(operand.type(), type)
         ? operand
         : coerce(operand, type, false);
   }

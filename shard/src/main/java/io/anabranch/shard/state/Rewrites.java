@@ -1,5 +1,6 @@
 package io.anabranch.shard.state;
 
+import io.anabranch.model.type.Type;
 import com.google.common.collect.MapMaker;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.change.Conversions;
@@ -89,9 +90,7 @@ public final class Rewrites {
   }
 
   private static boolean reassignsTexts(Column old, Column column) {
-    return old.type().isEnum()
-        && column.type().isEnum()
-        && column.type().asEnum().reassignsTextsOf(old.type().asEnum());
+    Type from = old.type().scalar(); Type to = column.type().scalar(); return from.isEnum() && to.isEnum() && to.asEnum().reassignsTextsOf(from.asEnum());
   }
 
   /** Returns whether the value is the column's own, as an assignment would convert it. */

@@ -3,7 +3,6 @@ package io.anabranch.sql.bind;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.expr.Aggregate;
 import io.anabranch.model.expr.ArrayTyping;
 import io.anabranch.model.expr.Expr;
@@ -150,10 +149,7 @@ public final class Binder {
     return type(name, _ -> Optional.empty());
   }
 
-  /** Resolves a type that a column can have. */
-  public static Type type(TypeName name, Enums enums) {
-    return EnumVersions.requireStorable(anyType(name, enums));
-  }
+  
 
   /** Returns the domain that a type's name stands for, if any. */
   public static Optional<Domain> domain(TypeName name, Enums enums) {
@@ -173,7 +169,8 @@ public final class Binder {
         SqlState.SYNTAX_ERROR, "type modifier is not allowed for type \"" + name.name() + "\"");
   }
 
-  private static Type anyType(TypeName name, Enums enums) {
+  /** Resolves a type that a column can have. */
+public static Type type(TypeName name, Enums enums) {
     Domain domain = domain(name, enums).orElse(null);
     if (domain != null) {
       if (domain.notNull() || !domain.checks().isEmpty()) {
@@ -182,7 +179,7 @@ public final class Binder {
       return domain.base();
     }
     if (name.array()) {
-      return anyType(name.element(), enums).array();
+      return type(name.element(), enums).array();
     }
     // The parser has turned the keyword CHAR into bpchar, so this one was quoted.
     if (name.name().equals("char")) {
@@ -225,10 +222,10 @@ public final class Binder {
       case Term.Quantified quantified -> quantified(quantified);
       case Term.Call call -> call(call);
       case Term.Cast(Term array, TypeName name) when name.array() ->
-          castToArray(array, anyType(name, enums));
+          castToArray(array, type(name, enums));
       case Term.Cast cast -> {
         Type type =
-            isPlainLetter(cast) ? Type.named("char", List.of()) : anyType(cast.type(), enums);
+            isPlainLetter(cast) ? Type.named("char", List.of()) : type(cast.type(), enums);
         yield apply(cast.children(), operands -> Typing.cast(operands.getFirst(), type));
       }
       case Term.Collate collate -> {

@@ -68,7 +68,22 @@ class EnumMergesMatchPostgresTest {
           "COMMENT ON COLUMN t.x IS NULL",
           "COMMENT ON TYPE $e IS '$v'");
 
-  private static Oracle oracle;
+  /** The same with arrays, where $c is one of t's columns. */
+private static final List<String> ARRAY_EDITS = Stream.concat(EDITS.stream().filter(edit -> edit.matches("[A-Z]+ TYPE [^;]*")), Stream.of(
+ "ALTER TYPE $e RENAME VALUE '$v' TO '$w'",
+ "ALTER TYPE $e RENAME VALUE 'a' TO 's'; ALTER TYPE $e RENAME VALUE 'b' TO 'a'; ALTER TYPE $e RENAME VALUE 's' TO 'b'",
+ "ALTER TABLE t ALTER $c TYPE text[]", "ALTER TABLE t ALTER $c TYPE $e[] USING $c::text[]::$e[]", "ALTER TABLE t ALTER $c TYPE $e[] USING $c::text::$e[]",
+ "ALTER TABLE t ALTER $c TYPE text USING array_to_string($c, '-')", "ALTER TABLE t ALTER $c SET DEFAULT '{$v}'", "ALTER TABLE t ADD n$w $e[] DEFAULT '{$v}'",
+ "CREATE INDEX i$w ON t ($c) WHERE '$v' = ANY ($c)")).toList();
+
+private static final String ARRAY_BASE = """
+      CREATE TYPE e1 AS ENUM ('a', 'b', 'c');
+      CREATE TYPE e2 AS ENUM ('c', 'b', 'a');
+      CREATE TABLE t (k int PRIMARY KEY, x e1[], y e2[], z text[])
+      """;
+private static final String ARRAY_ROWS = "INSERT INTO t VALUES (1, '{a,b}', '{}', '{b,a}'), (2, '{c,NULL,a}', '{a,c,b}', NULL)";
+
+private static Oracle oracle;
   private final List<String> history = new ArrayList<>();
 
   @BeforeAll
@@ -87,17 +102,21 @@ class EnumMergesMatchPostgresTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void mergesAsItsScriptSays(int seed) {
+  void mergesAsItsScriptSays(int seed) { merge(seed, BASE, ROWS, EDITS); }
+
+@ParameterizedTest @MethodSource("seeds") void arraysMergeAsTheScriptSays(int seed) { merge(seed, ARRAY_BASE, ARRAY_ROWS, ARRAY_EDITS); }
+
+private void merge(int seed, String tables, String inserts, List<String> forms) {
     var random = new SplittableRandom(seed);
     var base = new TrackedSchema();
-    base.apply(BASE);
-    oracle.fresh("production").execute(BASE, ROWS);
+    base.apply(tables);
+    oracle.fresh("production").execute(tables, inserts);
     StoredRows rows = StoredRows.read(oracle.session(), base.schema());
-    List<String> shared = edits(random, random.nextInt(3));
-    TrackedSchema production = edited(base, rows, shared, edits(random, random.nextInt(6)));
+    List<String> shared = edits(forms, random, random.nextInt(3));
+    TrackedSchema production = edited(base, rows, shared, edits(forms, random, random.nextInt(6)));
     history.add("-- the branch");
-    oracle.fresh("branch").execute(BASE, ROWS);
-    TrackedSchema branch = edited(base, rows, shared, edits(random, random.nextInt(1, 16)));
+    oracle.fresh("branch").execute(tables, inserts);
+    TrackedSchema branch = edited(base, rows, shared, edits(forms, random, random.nextInt(1, 16)));
 
     MergeResult result = ThreeWayMerge.merge(base.schema(), production.change(), branch.change());
     assertThat(ThreeWayMerge.merge(base.schema(), branch.change(), production.change()).isClean())
@@ -142,10 +161,10 @@ class EnumMergesMatchPostgresTest {
         .containsExactlyInAnyOrderElementsOf(result.changes());
   }
 
-  private static List<String> edits(SplittableRandom random, int count) {
+  private static List<String> edits(List<String> forms, SplittableRandom random, int count) {
     return IntStream.range(0, count)
         .mapToObj(_ ->
-            pick(random, EDITS)
+            pick(random, forms)
                 .replace("$t", pick(random, List.of("t", "t", "u")))
                 .replace("$e", pick(random, List.of("e1", "e1", "e2", "e2", "e3")))
                 .replace("$f", pick(random, List.of("e1", "e2", "e3", "e3", "e4")))
