@@ -32,7 +32,7 @@ costs time and never a row, and the keys can pass through projections, groups an
 of its query instead of those of the kept copy. Reading found a third: `RETURNING (SELECT ... FROM old)` ran the `WITH` query after the write. An existing test caught that `excluded` had stopped making names ambiguous.
 
 **Checked.** 4,800 generated statements, from 12 seeds, gave PostgreSQL's answers. So did 6,828 queries sampled at even steps from 11 files of sqllogictest (`select1` to `select5`, and the first of four `random`
-and two `index` sets), on two shards, with unique indexes made plain and rows compared without their order. 32 of the billing application's 37 cases are now a test; the others need isolation levels, views or foreign keys. Nothing was timed.
+and two `index` sets), on two shards, with unique indexes made plain and rows compared without their order. 32 of the billing application's 37 cases are now a test; the others needed isolation levels, views or foreign keys; three of them have run since. Nothing was timed.
 
 A later run took all 8,884 queries of `select1` to `select5`, two `index/delete` files whole (8,513), and every twelfth query of the other 575 `index` and `random` files, without those on views.
 Of the 463,629 that PostgreSQL answered, 17 failed here and none differed. The 17 overflowed or divided by zero; in the three that were read, PostgreSQL drops that part because a NULL beside it decides the result.

@@ -9,3 +9,5 @@
 **What was tried.** That query, sent by itself, gets `0A000` for `RECURSIVE`, so accepting the setting would only move the error. Recursive queries are a feature that the manual never offered.
 
 **Left as it is.** The manual's line on asyncpg gives the way around it, which was tried with the driver: `status::text` and `$1::text::status`.
+
+**Fixed later.** Once recursive queries ran, the driver recursed without end, for arrays too. The lookup's own result has `array_agg(atttypid)`, which was `int4[]` here. asyncpg knows only `oid[]`, so it looked that type up first. `atttypid` is now an `oid`.

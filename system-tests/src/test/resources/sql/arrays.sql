@@ -74,3 +74,14 @@ SELECT ARRAY['a'] COLLATE "C"
 SELECT j #> ARRAY[k], j ?& ARRAY[chr(8195) || 'a'], j #- ARRAY[k], jsonb_set(j, ARRAY[k], '3') FROM (SELECT 'a' || chr(12288) AS k, jsonb_build_object('a' || chr(12288), 1, 'a', 2) AS j) s
 SELECT jsonb_set('{"a": 1}', E'{a\u3000}', '2'), '{"a,b": 1}'::jsonb #> '{a\,b}'
 SELECT array_position('{3,1}', 1), array_positions('{b,a}', 'a'), array_append(NULL, 1), array_prepend(1.5, '{2}'), array_remove('{a,b}', 'a'::text), array_replace('{1}', 1, 2)
+
+-- Arrays of an enum
+CREATE TYPE shade AS ENUM ('pale', 'dark')
+CREATE TABLE shaded (id int PRIMARY KEY, s shade[] NOT NULL DEFAULT ARRAY[]::shade[])
+INSERT INTO shaded VALUES (1, DEFAULT), (2, '{dark,pale}'), (3, ARRAY['pale'::shade])
+INSERT INTO shaded VALUES (4, '{grey}')
+UPDATE shaded SET s = array_append(s, 'dark') WHERE s @> '{pale}' RETURNING *
+SELECT id, s, s[1], 'dark' = ANY (s), to_jsonb(s) FROM shaded ORDER BY s
+SELECT format_type(atttypid, atttypmod), t.typname::text, e.typname::text, e.typarray = t.oid FROM pg_attribute JOIN pg_type t ON t.oid = atttypid JOIN pg_type e ON e.oid = t.typelem WHERE attrelid = 'shaded'::regclass AND attnum = 2
+SELECT data_type, udt_schema::text, udt_name::text FROM information_schema.columns WHERE table_name = 'shaded'
+DROP TYPE shade

@@ -11,6 +11,7 @@ CREATE TABLE shipments ( account_id bigint, shipment_id int, customer_id int NOT
 CREATE TABLE invoices ( account_id bigint, invoice_id int, customer_id int NOT NULL, number text NOT NULL, currency text NOT NULL, status text NOT NULL CHECK (status IN ('draft', 'open', 'paid', 'void')), issued_on date NOT NULL, due_on date NOT NULL, total_cents bigint NOT NULL DEFAULT 0, PRIMARY KEY (account_id, invoice_id), UNIQUE (account_id, number))
 CREATE INDEX invoices_by_customer ON invoices (account_id, customer_id, issued_on)
 CREATE TABLE invoice_lines ( account_id bigint, invoice_id int, line_no int, shipment_id int, charge_code text NOT NULL, amount_cents bigint NOT NULL, PRIMARY KEY (account_id, invoice_id, line_no))
+ALTER TABLE invoice_lines ADD FOREIGN KEY (account_id, invoice_id) REFERENCES invoices ON DELETE CASCADE
 CREATE TABLE payments ( account_id bigint, payment_id int, invoice_id int NOT NULL, received_on date NOT NULL, amount_cents bigint NOT NULL CHECK (amount_cents > 0), idempotency_key text NOT NULL, PRIMARY KEY (account_id, payment_id), UNIQUE (account_id, idempotency_key))
 CREATE TABLE ledger_balances (account_id bigint, book text, balance_cents bigint NOT NULL, PRIMARY KEY (account_id, book))
 CREATE TABLE ledger_entries ( account_id bigint, entry_id int, book text NOT NULL, posted_on date NOT NULL, amount_cents bigint NOT NULL, PRIMARY KEY (account_id, entry_id))
@@ -153,3 +154,13 @@ SELECT to_char(amount_cents / 100.0, 'FM999,999,990.00') FROM payments WHERE acc
 -- open invoices as a view
 CREATE VIEW open_invoices AS SELECT account_id, invoice_id, total_cents FROM invoices WHERE status = 'open'
 SELECT count(*), sum(total_cents) FROM open_invoices WHERE account_id = 1
+
+-- ledger transfer (REPEATABLE READ)
+BEGIN ISOLATION LEVEL REPEATABLE READ
+SELECT sum(balance_cents) FROM ledger_balances WHERE account_id = 2
+UPDATE ledger_balances SET balance_cents = balance_cents + CASE book WHEN 'cash' THEN 800 ELSE -800 END WHERE account_id = 2
+COMMIT
+
+-- lines go with their invoice
+DELETE FROM invoices WHERE account_id = 5 AND status = 'draft'
+SELECT count(*) FROM invoice_lines WHERE account_id = 5

@@ -65,7 +65,8 @@ class SqlMatchesPostgresTest {
               .lines()
               .filter(line -> !line.isBlank() && !line.startsWith("--"))
               .toList(),
-          Set.of("expressions", "types", "joins", "windows", "arrays").contains(name));
+          Set.of("expressions", "types", "joins", "windows", "arrays", "json-time-inet")
+              .contains(name));
     }
   }
 

@@ -66,7 +66,10 @@ public record KeyAges(long knownSince, Map<TableId, Long> changedAt) {
             && isKept(cast.operand(), old));
   }
 
-  private static boolean keepsValues(Type from, Type to) { if (from.isArray() && to.isArray() && from.scalar().isEnum()) { return keepsValues(from.scalar(), to.scalar()); }
+  private static boolean keepsValues(Type from, Type to) {
+    if (from.isArray() && to.isArray() && from.scalar().isEnum()) {
+      return keepsValues(from.scalar(), to.scalar());
+    }
     if (from.isEnum()
         && to.isEnum()
         && !Set.copyOf(to.asEnum().labels()).containsAll(from.asEnum().labels())) {

@@ -320,7 +320,7 @@ final class Catalog {
     return Optional.ofNullable(column.domain())
         .flatMap(domain -> schema().find(Domain.class, domain.name()))
         .map(domain -> Oids.ofId(domain.id()))
-        .orElse((long) column.type().oid());
+        .orElse((long) Oids.of(column.type()));
   }
 
   private Stream<Constraint> keyConstraints() {

@@ -138,7 +138,7 @@ final class InformationSchema {
             "domain_name",
             row -> Optional.ofNullable(column.apply(row).domain()).map(Domain::name).orElse(null))
         .text("udt_catalog", In::database)
-        .text("udt_schema", row -> type.apply(row).isEnum() ? "public" : "pg_catalog")
+        .text("udt_schema", row -> type.apply(row).scalar().isEnum() ? "public" : "pg_catalog")
         .text("udt_name", row -> type.apply(row).catalogName())
         .text("is_identity", row -> yesOrNo(!row.object().identity().isEmpty()))
         .text(

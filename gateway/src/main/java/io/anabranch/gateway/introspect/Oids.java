@@ -9,6 +9,7 @@ import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.EnumType;
+import io.anabranch.model.type.Type;
 
 /**
  * The numbers by which the system catalogs know objects. They derive from ids, so all gateways
@@ -82,6 +83,9 @@ public final class Oids {
 
   private static final long FIRST = EnumType.FIRST_OID;
 
+  /** Above the numbers that derive from names. */
+  private static final long ARRAYS_OF_ENUMS = 1L << 30;
+
   private Oids() {}
 
   public static long of(TableId table) {
@@ -113,6 +117,13 @@ public final class Oids {
 
   static long of(IndexId index) {
     return FIRST + index.value();
+  }
+
+  /** An array of an enum has a number only in the catalogs. The protocol describes it as text[]. */
+  static long of(Type type) {
+    return type.isArray() && type.scalar().isEnum()
+        ? ARRAYS_OF_ENUMS + type.scalar().oid()
+        : type.oid();
   }
 
   static long of(Check check) {

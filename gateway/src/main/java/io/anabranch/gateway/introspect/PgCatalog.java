@@ -171,7 +171,7 @@ final class PgCatalog {
     return new SystemTable<>(Catalog::attributes)
         .number("attrelid", Catalog.Attribute::relation)
         .name("attname", attribute -> attribute.column().name())
-        .number("atttypid", Catalog.Attribute::typeOid)
+        .column("atttypid", Type.OID, Catalog.Attribute::typeOid)
         .number("attlen", attribute -> attribute.column().type().size())
         .number("attnum", Catalog.Attribute::number)
         .number(

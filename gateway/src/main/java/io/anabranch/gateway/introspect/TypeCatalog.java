@@ -22,11 +22,11 @@ final class TypeCatalog {
   /** A row of pg_type: a type, or a domain over it. */
   private record Row(Type type, @Nullable Domain domain) {
     long oid() {
-      return domain == null ? type.oid() : Oids.ofId(domain.id());
+      return domain == null ? Oids.of(type) : Oids.ofId(domain.id());
     }
 
     boolean isOfSchema() {
-      return domain != null || type.isEnum();
+      return domain != null || type.scalar().isEnum();
     }
 
     @Nullable String defaultValue() {
@@ -58,10 +58,10 @@ final class TypeCatalog {
         .flag("typnotnull", row -> row.domain() != null && row.domain().notNull())
         .number(
             "typelem",
-            row -> row.type().isArray() && !row.isOfSchema() ? row.type().scalar().oid() : 0)
+            row -> row.type().isArray() && row.domain() == null ? row.type().scalar().oid() : 0)
         .number(
             "typarray",
-            row -> row.type().isArray() || row.isOfSchema() ? 0 : row.type().array().oid())
+            row -> row.type().isArray() || row.domain() != null ? 0 : Oids.of(row.type().array()))
         .fixed("typrelid typcollation typndims", 0)
         .number("typbasetype", row -> row.domain() == null ? 0 : row.type().oid())
         .number("typtypmod", row -> row.domain() == null ? -1 : row.type().typmod())
@@ -110,13 +110,16 @@ final class TypeCatalog {
         .filter(given -> !given.array() && !Type.isBuiltIn(given.name()))
         .flatMap(given -> call.catalog().schema().find(Domain.class, given.name()))
         .map(domain -> Oids.ofId(domain.id()))
-        .orElseGet(
-            () -> (long) Binder.type(name, own -> call.catalog().schema().findType(own)).oid());
+        .orElseGet(() -> Oids.of(Binder.type(name, own -> call.catalog().schema().findType(own))));
   }
 
   private static Stream<Row> rows(Schema schema) {
     return Stream.concat(
-        Stream.concat(Type.predefined(), schema.types().stream().map(EnumType::asType))
+        Stream.concat(
+                Type.predefined(),
+                schema.types().stream()
+                    .map(EnumType::asType)
+                    .flatMap(type -> Stream.of(type, type.array())))
             .map(type -> new Row(type, null)),
         schema.all(Domain.class).stream().map(domain -> new Row(domain.base(), domain)));
   }

@@ -1,8 +1,8 @@
 package io.anabranch.gateway.plan;
 
-import io.anabranch.base.SqlState;
 import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.LinkedReads;
 import io.anabranch.gateway.introspect.PositionFunctions;
 import io.anabranch.gateway.introspect.SequenceRows;
@@ -64,11 +64,11 @@ final class Planning implements Database {
   private final List<FirstStep> firstSteps = new ArrayList<>();
 
   private final Set<TableId> writtenInWith = new HashSet<>();
-  
-/** The tables that the actions of foreign keys may write because of those writes. */
-private final Set<TableId> cascadedInWith = new HashSet<>();
 
-private boolean usesTables;
+  /** The tables that the actions of foreign keys may write because of those writes. */
+  private final Set<TableId> cascadedInWith = new HashSet<>();
+
+  private boolean usesTables;
   private boolean isQuery;
 
   Planning(
@@ -194,7 +194,8 @@ private boolean usesTables;
       throw SqlException.unsupported("a write in WITH to a table that its transaction creates");
     }
     WritePlan plan = Planner.write(this, write, names);
-    writtenInWith.addAll(changedBy(write)); cascadedInWith.addAll(KeyActions.writtenAfter(write, table(write.table().name()), schema));
+    writtenInWith.addAll(changedBy(write));
+    cascadedInWith.addAll(KeyActions.writtenAfter(write, table(write.table().name()), schema));
     shards.readsAgainOrLate();
     return first(plan.returning(), plan.step(), () -> true);
   }
@@ -203,10 +204,14 @@ private boolean usesTables;
    * Refuses a write that would find the rows which an earlier part of the statement has written.
    */
   void requireUnwritten(Write.OfTable write) {
- // PostgreSQL runs the actions after the whole statement, when they find the inserted rows too.
- if (!cascadedInWith.isEmpty() && cascadedInWith.contains(table(write.table().name()).id())) {
-   throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "writing a table that an earlier WITH query changes through a foreign key's action is not supported", null, "Use two statements in one transaction.");
- }
+    // PostgreSQL runs the actions after the whole statement, when they find the inserted rows too.
+    if (!cascadedInWith.isEmpty() && cascadedInWith.contains(table(write.table().name()).id())) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "writing a table that an earlier WITH query changes through a foreign key's action is not supported",
+          null,
+          "Use two statements in one transaction.");
+    }
     if (writesInWith()
         && !(write instanceof Write.Insert insert
             && (insert.onConflict() == null || insert.onConflict().assignments().isEmpty()))

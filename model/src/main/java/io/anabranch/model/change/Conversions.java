@@ -198,7 +198,8 @@ public final class Conversions {
             return node;
           }
           if (outer.operand() instanceof Expr.Cast parsed
-              && parsed.operand().type().scalar().isText() && onlyGainsValues(parsed.type().scalar(), outer.type().scalar())) {
+              && parsed.operand().type().scalar().isText()
+              && onlyGainsValues(parsed.type().scalar(), outer.type().scalar())) {
             // Adding the value that a conversion lacked ends the misfits that have it.
             return new Expr.Cast(outer.type(), parsed.operand(), parsed.explicit());
           }

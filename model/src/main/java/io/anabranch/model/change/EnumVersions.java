@@ -1,11 +1,6 @@
 package io.anabranch.model.change;
 
-import org.jspecify.annotations.Nullable;
-import io.anabranch.model.type.Casts;
 import com.google.common.collect.BiMap;
-import java.util.Collections;
-import io.anabranch.model.type.Zone;
-import io.anabranch.model.type.Identifiers;
 import com.google.common.collect.ImmutableBiMap;
 import com.google.common.collect.Streams;
 import io.anabranch.model.expr.Expr;
@@ -16,12 +11,17 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.EnumType;
+import io.anabranch.model.type.Identifiers;
 import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Zone;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Restates columns, expressions and changes in other versions of their enum types. */
 public final class EnumVersions {
@@ -31,8 +31,6 @@ public final class EnumVersions {
   public EnumVersions(Map<Long, EnumType> versions) {
     this.versions = Map.copyOf(versions);
   }
-
-  
 
   /** Returns the enums that a table's columns and expressions use, with repeats. */
   public static Stream<EnumType> usedBy(Table table) {
@@ -45,7 +43,10 @@ public final class EnumVersions {
   }
 
   public static Stream<EnumType> usedBy(Expr expr) {
-    return Exprs.walk(expr).map(node -> node.type().scalar()).filter(Type::isEnum).map(Type::asEnum);
+    return Exprs.walk(expr)
+        .map(node -> node.type().scalar())
+        .filter(Type::isEnum)
+        .map(Type::asEnum);
   }
 
   public static Stream<EnumType> usedBy(Column column) {
@@ -63,15 +64,18 @@ public final class EnumVersions {
             parses(node)
                 ? Stream.of(node)
                 : prints(node) ? Exprs.children(node).stream() : Stream.empty())
-        .map(node -> node.type().scalar()).filter(Type::isEnum)
+        .map(node -> node.type().scalar())
+        .filter(Type::isEnum)
         .map(Type::asEnum);
   }
 
   private static boolean parses(Expr node) {
-    return isCast(node) && hasEnums(node) && !hasEnums(Exprs.children(node).getFirst()); }
+    return isCast(node) && hasEnums(node) && !hasEnums(Exprs.children(node).getFirst());
+  }
 
-/** Returns whether it gives an enum, or an array of one. */
-private static boolean hasEnums(Expr node) { return node.type().scalar().isEnum();
+  /** Returns whether it gives an enum, or an array of one. */
+  private static boolean hasEnums(Expr node) {
+    return node.type().scalar().isEnum();
   }
 
   /** Returns whether a node takes any enum among its operands as text. */
@@ -84,7 +88,10 @@ private static boolean hasEnums(Expr node) { return node.type().scalar().isEnum(
     return node instanceof Expr.Cast || node instanceof Expr.ExactCast;
   }
 
-  public Type type(Type type) { if (type.isArray() && type.scalar().isEnum()) { return type(type.scalar()).array(); }
+  public Type type(Type type) {
+    if (type.isArray() && type.scalar().isEnum()) {
+      return type(type.scalar()).array();
+    }
     return type.isEnum() ? versions.getOrDefault(type.asEnum().id(), type.asEnum()).asType() : type;
   }
 
@@ -116,15 +123,16 @@ private static boolean hasEnums(Expr node) { return node.type().scalar().isEnum(
     Expr restated =
         Exprs.mapChildren(
             expr,
-            child ->
-                (prints(expr) && hasEnums(child)) ? printedAsBefore(child) : fill(child));
+            child -> (prints(expr) && hasEnums(child)) ? printedAsBefore(child) : fill(child));
     return parses(expr) ? parsedAsBefore(restated) : retyped(restated);
   }
 
   private Expr printedAsBefore(Expr operand) {
-    Expr value = fill(operand); if (operand.type().isArray()) {
- BiMap<String, String> texts = newTexts(operand.type().scalar());
- return texts.isEmpty() ? value : respelled(value, texts.inverse()); }
+    Expr value = fill(operand);
+    if (operand.type().isArray()) {
+      BiMap<String, String> texts = newTexts(operand.type().scalar());
+      return texts.isEmpty() ? value : respelled(value, texts.inverse());
+    }
     List<Expr.When> renamed =
         renamed(operand.type())
             .map(old ->
@@ -137,9 +145,12 @@ private static boolean hasEnums(Expr node) { return node.type().scalar().isEnum(
         : new Expr.Case(Type.TEXT, renamed, new Expr.Cast(Type.TEXT, value, true));
   }
 
-  private Expr parsedAsBefore(Expr cast) { if (cast.type().isArray()) {
- BiMap<String, String> texts = newTexts(cast.type().scalar());
- return retyped(texts.isEmpty() ? cast : Exprs.mapChildren(cast, array -> respelled(array, texts))); }
+  private Expr parsedAsBefore(Expr cast) {
+    if (cast.type().isArray()) {
+      BiMap<String, String> texts = newTexts(cast.type().scalar());
+      return retyped(
+          texts.isEmpty() ? cast : Exprs.mapChildren(cast, array -> respelled(array, texts)));
+    }
     Expr text = Typing.cast(Exprs.children(cast).getFirst(), Type.TEXT);
     List<Expr.When> renamed =
         renamed(cast.type())
@@ -154,20 +165,41 @@ private static boolean hasEnums(Expr node) { return node.type().scalar().isEnum(
   }
 
   /** Returns the present text for each text of an older version that has changed. */
-private BiMap<String, String> newTexts(Type old) { return renamed(old).collect(ImmutableBiMap.toImmutableBiMap(EnumType.Label::text, label -> type(old).asEnum().adopt(label).text())); }
+  private BiMap<String, String> newTexts(Type old) {
+    return renamed(old)
+        .collect(
+            ImmutableBiMap.toImmutableBiMap(
+                EnumType.Label::text, label -> type(old).asEnum().adopt(label).text()));
+  }
 
-/** Replaces texts in an array. Two may be swapped, so each goes by way of one that is too long for a value. */
-private static Expr respelled(Expr array, Map<String, String> texts) {
- String spare = Collections.disjoint(texts.keySet(), texts.values()) ? "" : "_".repeat(Identifiers.MAX_BYTES + 1);
- Expr result = Typing.cast(array, Type.TEXT.array());
- for (var text : texts.entrySet()) { result = replaced(result, text.getKey(), text.getValue() + spare); }
- for (String text : texts.values()) { result = replaced(result, text + spare, text); }
- return result;
-}
+  /**
+   * Replaces texts in an array. Two may be swapped, so each goes by way of one that is too long for
+   * a value.
+   */
+  private static Expr respelled(Expr array, Map<String, String> texts) {
+    String spare =
+        Collections.disjoint(texts.keySet(), texts.values())
+            ? ""
+            : "_".repeat(Identifiers.MAX_BYTES + 1);
+    Expr result = Typing.cast(array, Type.TEXT.array());
+    for (var text : texts.entrySet()) {
+      result = replaced(result, text.getKey(), text.getValue() + spare);
+    }
+    for (String text : texts.values()) {
+      result = replaced(result, text + spare, text);
+    }
+    return result;
+  }
 
-private static Expr replaced(Expr array, String from, String to) { return from.equals(to) ? array : Typing.function("array_replace", List.of(array, Exprs.constant(Type.TEXT, from), Exprs.constant(Type.TEXT, to))); }
+  private static Expr replaced(Expr array, String from, String to) {
+    return from.equals(to)
+        ? array
+        : Typing.function(
+            "array_replace",
+            List.of(array, Exprs.constant(Type.TEXT, from), Exprs.constant(Type.TEXT, to)));
+  }
 
-private static Expr equal(Expr left, Expr right) {
+  private static Expr equal(Expr left, Expr right) {
     return Typing.compare(Expr.Comparison.EQUAL, left, right);
   }
 
@@ -192,9 +224,7 @@ private static Expr equal(Expr left, Expr right) {
     }
     return switch (node) {
       case Expr.Constant constant ->
-          Exprs.constant(
-              type,
-              adopted(Exprs.value(constant), constant.type(), type));
+          Exprs.constant(type, adopted(Exprs.value(constant), constant.type(), type));
       case Expr.ColumnRef reference -> new Expr.ColumnRef(type, reference.column());
       case Expr.Input input -> new Expr.Input(type, input.index());
       case Expr.Cast cast -> new Expr.Cast(type, cast.operand(), cast.explicit());
@@ -207,9 +237,11 @@ private static Expr equal(Expr left, Expr right) {
     };
   }
 
-  private static @Nullable Object adopted(@Nullable Object value, Type from, Type to) { return value == null ? null : Casts.convert(from, to, value, false, Zone.UTC); }
+  private static @Nullable Object adopted(@Nullable Object value, Type from, Type to) {
+    return value == null ? null : Casts.convert(from, to, value, false, Zone.UTC);
+  }
 
-/** Carries the values of a column over to its type's new version, if there is one. */
+  /** Carries the values of a column over to its type's new version, if there is one. */
   public void convert(Column old, ColumnLineage.Builder lineage) {
     Column column = column(old);
     if (!column.type().equals(old.type())) {

@@ -80,7 +80,7 @@ public record RowMapping(Layout from, Layout to, List<Expr> values) {
     if (!isSmall(value)) {
       throw tooLarge();
     }
-    
+
     return value;
   }
 

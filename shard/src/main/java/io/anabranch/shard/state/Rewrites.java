@@ -1,6 +1,5 @@
 package io.anabranch.shard.state;
 
-import io.anabranch.model.type.Type;
 import com.google.common.collect.MapMaker;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.change.Conversions;
@@ -16,6 +15,7 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.type.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -90,7 +90,9 @@ public final class Rewrites {
   }
 
   private static boolean reassignsTexts(Column old, Column column) {
-    Type from = old.type().scalar(); Type to = column.type().scalar(); return from.isEnum() && to.isEnum() && to.asEnum().reassignsTextsOf(from.asEnum());
+    Type from = old.type().scalar();
+    Type to = column.type().scalar();
+    return from.isEnum() && to.isEnum() && to.asEnum().reassignsTextsOf(from.asEnum());
   }
 
   /** Returns whether the value is the column's own, as an assignment would convert it. */

@@ -149,8 +149,6 @@ public final class Binder {
     return type(name, _ -> Optional.empty());
   }
 
-  
-
   /** Returns the domain that a type's name stands for, if any. */
   public static Optional<Domain> domain(TypeName name, Enums enums) {
     Optional<Domain> domain =
@@ -170,7 +168,7 @@ public final class Binder {
   }
 
   /** Resolves a type that a column can have. */
-public static Type type(TypeName name, Enums enums) {
+  public static Type type(TypeName name, Enums enums) {
     Domain domain = domain(name, enums).orElse(null);
     if (domain != null) {
       if (domain.notNull() || !domain.checks().isEmpty()) {
@@ -224,8 +222,7 @@ public static Type type(TypeName name, Enums enums) {
       case Term.Cast(Term array, TypeName name) when name.array() ->
           castToArray(array, type(name, enums));
       case Term.Cast cast -> {
-        Type type =
-            isPlainLetter(cast) ? Type.named("char", List.of()) : type(cast.type(), enums);
+        Type type = isPlainLetter(cast) ? Type.named("char", List.of()) : type(cast.type(), enums);
         yield apply(cast.children(), operands -> Typing.cast(operands.getFirst(), type));
       }
       case Term.Collate collate -> {

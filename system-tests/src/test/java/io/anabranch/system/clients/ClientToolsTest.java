@@ -64,6 +64,21 @@ class ClientToolsTest {
         .contains(" listed ", " files ");
   }
 
+  /** It looks up each type that it does not know, with a recursive query of the catalogs. */
+  @Test
+  void asyncpgSendsArraysAndEnums() throws Exception {
+    assertThat(
+            Program.start(
+                    production,
+                    Program.RESOURCES,
+                    "/usr/bin/python3",
+                    "-B",
+                    "asyncpg-types.py",
+                    production.toString())
+                .succeeded())
+        .contains("(2, [3, None], 'wet', ['wet', 'dry'])");
+  }
+
   @Test
   void psqlDescribesWhereATableLives() throws Exception {
     cluster.execute(

@@ -110,20 +110,30 @@ class PreparedAcrossMergesTest {
             cluster.query(
                 PRODUCTION, "SELECT array_agg(h ORDER BY h) FROM unnest('{blue,red}'::hue[]) h"))
         .containsExactly("{red,blue}");
-    cluster.execute(PRODUCTION, "CREATE TABLE hues (id int PRIMARY KEY, h hue[] DEFAULT '{red}' CHECK (h && '{red,blue}'))", "CREATE INDEX ON hues (h)", "INSERT INTO hues VALUES (1, '{blue,NULL,red}')");
-cluster.ok("branch", "create", "old_hues"); cluster.ok("branch", "create", "new_hues");
-cluster.execute("new_hues", "ALTER TYPE hue RENAME VALUE 'red' TO 'rose'", "ALTER TYPE hue ADD VALUE 'red' BEFORE 'rose'");
-cluster.merge("new_hues");
-cluster.execute(PRODUCTION, "INSERT INTO hues VALUES (2, DEFAULT), (3, '{red,rose}')");
-String all = "SELECT h FROM hues ORDER BY h";
-assertThat(cluster.query(PRODUCTION, all)).containsExactly("{red,rose}", "{rose}", "{blue,NULL,rose}");
-assertThat(cluster.query(PRODUCTION, "SELECT id FROM hues WHERE h = '{rose}'")).containsExactly("2");
-cluster.ok("branch", "wait", "old_hues");
-assertThat(cluster.query("old_hues", all)).containsExactly("{red}", "{blue,NULL,red}");
-cluster.execute(PRODUCTION, "DELETE FROM hues WHERE 'red' = ANY (h)");
-cluster.ok("merge", "revert", "new_hues");
-assertThat(cluster.query(PRODUCTION, all)).containsExactly("{red}", "{blue,NULL,red}");
-cluster.ok("branch", "drop", "old_hues");
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE hues (id int PRIMARY KEY, h hue[] DEFAULT '{red}' CHECK (h && '{red,blue}'))",
+        "CREATE INDEX ON hues (h)",
+        "INSERT INTO hues VALUES (1, '{blue,NULL,red}')");
+    cluster.ok("branch", "create", "old_hues");
+    cluster.ok("branch", "create", "new_hues");
+    cluster.execute(
+        "new_hues",
+        "ALTER TYPE hue RENAME VALUE 'red' TO 'rose'",
+        "ALTER TYPE hue ADD VALUE 'red' BEFORE 'rose'");
+    cluster.merge("new_hues");
+    cluster.execute(PRODUCTION, "INSERT INTO hues VALUES (2, DEFAULT), (3, '{red,rose}')");
+    String all = "SELECT h FROM hues ORDER BY h";
+    assertThat(cluster.query(PRODUCTION, all))
+        .containsExactly("{red,rose}", "{rose}", "{blue,NULL,rose}");
+    assertThat(cluster.query(PRODUCTION, "SELECT id FROM hues WHERE h = '{rose}'"))
+        .containsExactly("2");
+    cluster.ok("branch", "wait", "old_hues");
+    assertThat(cluster.query("old_hues", all)).containsExactly("{red}", "{blue,NULL,red}");
+    cluster.execute(PRODUCTION, "DELETE FROM hues WHERE 'red' = ANY (h)");
+    cluster.ok("merge", "revert", "new_hues");
+    assertThat(cluster.query(PRODUCTION, all)).containsExactly("{red}", "{blue,NULL,red}");
+    cluster.ok("branch", "drop", "old_hues");
   }
 
   @Test

@@ -69,21 +69,31 @@ class EnumMergesMatchPostgresTest {
           "COMMENT ON TYPE $e IS '$v'");
 
   /** The same with arrays, where $c is one of t's columns. */
-private static final List<String> ARRAY_EDITS = Stream.concat(EDITS.stream().filter(edit -> edit.matches("[A-Z]+ TYPE [^;]*")), Stream.of(
- "ALTER TYPE $e RENAME VALUE '$v' TO '$w'",
- "ALTER TYPE $e RENAME VALUE 'a' TO 's'; ALTER TYPE $e RENAME VALUE 'b' TO 'a'; ALTER TYPE $e RENAME VALUE 's' TO 'b'",
- "ALTER TABLE t ALTER $c TYPE text[]", "ALTER TABLE t ALTER $c TYPE $e[] USING $c::text[]::$e[]", "ALTER TABLE t ALTER $c TYPE $e[] USING $c::text::$e[]",
- "ALTER TABLE t ALTER $c TYPE text USING array_to_string($c, '-')", "ALTER TABLE t ALTER $c SET DEFAULT '{$v}'", "ALTER TABLE t ADD n$w $e[] DEFAULT '{$v}'",
- "CREATE INDEX i$w ON t ($c) WHERE '$v' = ANY ($c)")).toList();
+  private static final List<String> ARRAY_EDITS =
+      Stream.concat(
+              EDITS.stream().filter(edit -> edit.matches("[A-Z]+ TYPE [^;]*")),
+              Stream.of(
+                  "ALTER TYPE $e RENAME VALUE '$v' TO '$w'",
+                  "ALTER TYPE $e RENAME VALUE 'a' TO 's'; ALTER TYPE $e RENAME VALUE 'b' TO 'a'; ALTER TYPE $e RENAME VALUE 's' TO 'b'",
+                  "ALTER TABLE t ALTER $c TYPE text[]",
+                  "ALTER TABLE t ALTER $c TYPE $e[] USING $c::text[]::$e[]",
+                  "ALTER TABLE t ALTER $c TYPE $e[] USING $c::text::$e[]",
+                  "ALTER TABLE t ALTER $c TYPE text USING array_to_string($c, '-')",
+                  "ALTER TABLE t ALTER $c SET DEFAULT '{$v}'",
+                  "ALTER TABLE t ADD n$w $e[] DEFAULT '{$v}'",
+                  "CREATE INDEX i$w ON t ($c) WHERE '$v' = ANY ($c)"))
+          .toList();
 
-private static final String ARRAY_BASE = """
+  private static final String ARRAY_BASE =
+      """
       CREATE TYPE e1 AS ENUM ('a', 'b', 'c');
       CREATE TYPE e2 AS ENUM ('c', 'b', 'a');
       CREATE TABLE t (k int PRIMARY KEY, x e1[], y e2[], z text[])
       """;
-private static final String ARRAY_ROWS = "INSERT INTO t VALUES (1, '{a,b}', '{}', '{b,a}'), (2, '{c,NULL,a}', '{a,c,b}', NULL)";
+  private static final String ARRAY_ROWS =
+      "INSERT INTO t VALUES (1, '{a,b}', '{}', '{b,a}'), (2, '{c,NULL,a}', '{a,c,b}', NULL)";
 
-private static Oracle oracle;
+  private static Oracle oracle;
   private final List<String> history = new ArrayList<>();
 
   @BeforeAll
@@ -102,11 +112,17 @@ private static Oracle oracle;
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void mergesAsItsScriptSays(int seed) { merge(seed, BASE, ROWS, EDITS); }
+  void mergesAsItsScriptSays(int seed) {
+    merge(seed, BASE, ROWS, EDITS);
+  }
 
-@ParameterizedTest @MethodSource("seeds") void arraysMergeAsTheScriptSays(int seed) { merge(seed, ARRAY_BASE, ARRAY_ROWS, ARRAY_EDITS); }
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void arraysMergeAsTheScriptSays(int seed) {
+    merge(seed, ARRAY_BASE, ARRAY_ROWS, ARRAY_EDITS);
+  }
 
-private void merge(int seed, String tables, String inserts, List<String> forms) {
+  private void merge(int seed, String tables, String inserts, List<String> forms) {
     var random = new SplittableRandom(seed);
     var base = new TrackedSchema();
     base.apply(tables);

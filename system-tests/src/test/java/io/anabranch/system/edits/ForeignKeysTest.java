@@ -32,15 +32,23 @@ class ForeignKeysTest {
     t.run(
         PRODUCTION,
         "CREATE TABLE @_p (k int, id int, v int, PRIMARY KEY (k, id)); CREATE TABLE @_c (k int, id int, p int, PRIMARY KEY (k, id))",
-        "INSERT INTO @_p SELECT k, id FROM generate_series(1, 4) k, generate_series(1, 4) id"); }
+        "INSERT INTO @_p SELECT k, id FROM generate_series(1, 4) k, generate_series(1, 4) id");
+  }
 
-@Test void aChildCannotBeInsertedBehindACascadeOfTheSameStatement() throws SQLException {
- t.run(PRODUCTION, ADD + " ON DELETE CASCADE");
- t.fails(PRODUCTION, "WITH gone AS (DELETE FROM @_p WHERE k = 1) INSERT INTO @_c VALUES (1, 1, 1)", "0A000", "through a foreign key's action");
- t.run(PRODUCTION, "WITH made AS (INSERT INTO @_p VALUES (5, 1) RETURNING *) INSERT INTO @_c SELECT k, 1, id FROM made");
-}
+  @Test
+  void aChildCannotBeInsertedBehindACascadeOfTheSameStatement() throws SQLException {
+    t.run(PRODUCTION, ADD + " ON DELETE CASCADE");
+    t.fails(
+        PRODUCTION,
+        "WITH gone AS (DELETE FROM @_p WHERE k = 1) INSERT INTO @_c VALUES (1, 1, 1)",
+        "0A000",
+        "through a foreign key's action");
+    t.run(
+        PRODUCTION,
+        "WITH made AS (INSERT INTO @_p VALUES (5, 1) RETURNING *) INSERT INTO @_c SELECT k, 1, id FROM made");
+  }
 
-@Test
+  @Test
   void whatNoShardCanCheckAloneIsRefused() throws SQLException {
     t.fails(
         PRODUCTION,
