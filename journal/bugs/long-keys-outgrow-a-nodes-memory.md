@@ -16,6 +16,18 @@
 | that from 1 MB, files of 16 MB that count their index, and no compression of it | 706 | 432 |
 
 None keeps the limit, and each would cost every other table: a cache lookup for each read, or four times the files. So none was kept. A lower limit on keys would have to be about 2 KB, which is not far above what users bring.
-A fix would store long keys under a prefix and a hash, which changes the order of every tree.
 
-**Test.** The script is expected to fail.
+**Fix.** RocksDB can change a family's table options while it runs, so only a family that has such keys need pay. After each flush `LongKeys` reads the files' properties. Where the index's keys are long, later files store one whole key in 128, and
+give a partition room for eight whole ones. The builder's reader learned that form.
+
+| one node, one run each | peak with 1,000 keys, MB | with 4,000 |
+| --- | --- | --- |
+| keys that differ early | 436 | 450 |
+| first try: data blocks of four keys' length | 530 and 588 | 844 |
+| packed index | 450 | 515 |
+
+The first try assumed that a block would then hold dozens of keys. It held three: a row's value repeats its key.
+
+**What is left.** The growth is much slower, not gone, as the last figure shows. Keys that are alike only in pairs share little, and gain only from the larger partitions. A family's first file is not packed, nor is that of a compaction which starts as the store opens.
+
+**Test.** `TablesTest.longKeysThatAreAlikeGetPackedIndexesWhichTheScanReads`, and the script.

@@ -3,7 +3,7 @@
 Trigger: a table gets 1,000 keys of 120 KB that differ only at their ends.
 Right: its node of 512MB has never had more. The control's keys differ at their beginnings.
 
-Status: open
+Status: fixed
 """
 
 import time

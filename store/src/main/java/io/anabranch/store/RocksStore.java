@@ -77,7 +77,8 @@ final class RocksStore implements Store, Ledger.Listener {
     donors = folder.resolve("donors");
     Folders.delete(donors);
     Path builds = Folders.create(folder.resolve("builds"));
-    ledger = new Ledger(rocks, storage.batchBytes(), this);
+    rocks.families().fitIndexesToKeys();
+ledger = new Ledger(rocks, storage.batchBytes(), this);
     builder = new Builder(rocks, ledger, loop, storage.workers(), builds, this::requestSweep);
     sweeper =
         new Sweeper(rocks, ledger, builder, loop, storage.workers(), builds, this::flushGently);

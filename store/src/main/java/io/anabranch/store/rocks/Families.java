@@ -29,7 +29,8 @@ public final class Families {
   private final Map<Long, ColumnFamilyHandle> handles = new ConcurrentHashMap<>();
   private final Set<Long> reserved = ConcurrentHashMap.newKeySet();
   private final LiveCompactions compactions = new LiveCompactions();
-  private final AtomicLong next;
+  private final LongKeys longKeys = new LongKeys();
+private final AtomicLong next;
 
   /** Keeps a family from being dropped while its files are joined. */
   private final Object joining = new Object();
@@ -280,7 +281,19 @@ public final class Families {
    */
   synchronized void flushing(Failures.Action call) {
     Failures.run(call);
+    fitIndexesToKeys();
     flushed.run();
+  }
+
+  /** See {@link LongKeys}. Each flush does it too. */
+public synchronized void fitIndexesToKeys() {
+    if (use == Rocks.Use.SERVE && !tuning.repeatable()) {
+      handles.forEach((family, handle) -> {
+        if (family != Space.LOG_FAMILY) {
+          rocks.run(db -> longKeys.review(db, family, handle));
+        }
+      });
+    }
   }
 
   void close() {

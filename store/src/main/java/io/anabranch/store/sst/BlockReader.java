@@ -21,6 +21,7 @@ final class BlockReader {
   private int valueFrom;
   private int valueLength;
   private boolean repeated;
+private Format.Handle lastHandle = new Format.Handle(0, 0);
 
   BlockReader load(BlockFile file, Format.Handle handle) {
     file.read(handle, block);
@@ -73,12 +74,20 @@ final class BlockReader {
   /** Steps to an entry of an index. */
   Format.Handle nextHandle() {
     int shared = (int) in.varint();
-    if (shared != 0) {
-      throw Failures.damaged("an index entry is not a restart");
-    }
+    
     int length = (int) in.varint();
-    readKey(in.array(), in.skip(length), 0, length);
-    return Format.Handle.read(in);
+    readKey(in.array(), in.skip(length), shared, length);
+    if (shared == 0) {
+      lastHandle = Format.Handle.read(in);
+    } else {
+      // The block follows the last one, and only the change of size is stored, in zigzag form.
+      long change = in.varint();
+      lastHandle =
+          new Format.Handle(
+              lastHandle.offset() + lastHandle.size() + Format.TRAILER_BYTES,
+              Math.toIntExact(lastHandle.size() + ((change >>> 1) ^ -(change & 1))));
+    }
+    return lastHandle;
   }
 
   private boolean continuesKey(byte[] bytes, int at, int shared, int rest) {

@@ -166,6 +166,36 @@ class TablesTest {
   }
 
   @Test
+  void longKeysThatAreAlikeGetPackedIndexesWhichTheScanReads() {
+    var random = new SplittableRandom(1);
+    NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
+    for (int count : List.of(20, 2_000)) {
+      Writes writes = new Writes(rocks);
+      while (entries.size() < count) {
+        Bytes key = Bytes.wrap(ByteBuffer.allocate(5_000).putLong(4_990, random.nextLong()).array());
+        byte[] value = new byte[17_000];
+        Arrays.fill(value, 0, random.nextInt(value.length), (byte) 1);
+        entries.put(key, Bytes.wrap(Arrays.copyOf(value, value.length + random.nextInt(3_000))));
+        writes.set(space, key, entries.get(key));
+      }
+      writes.commit();
+      rocks.families().flush();
+    }
+
+    
+    List<TableFile> files = link();
+    for (TableFile table : files) {
+      try (var file = new BlockFile(folder.resolve(table.name()), caching)) {
+        var top = new Encoder();
+        file.read(file.contents().index(), top);
+        assertThat(top.length()).as("the pinned level of an index").isLessThan(200_000);
+      }
+      TableCheck.verify(folder.resolve(table.name()), caching, _ -> {});
+    }
+    assertThat(read(new MergeScan(folder, caching, files, space, KeyRange.ALL, MergeScan.LATEST)).equals(List.copyOf(entries.entrySet()))).isTrue();
+  }
+
+  @Test
   void longKeysStayOutOfTheIndex() throws IOException {
     var random = new Random(1);
     NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
