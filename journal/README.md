@@ -83,6 +83,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [first-branch](first-branch.md) | Where the first branch's seconds went |
 | [bounded-lag](bounded-lag.md) | A follower whose builds queue up hurries, or takes a snapshot |
 | [one-copy](one-copy.md) | A first branch answers from one replica's copy |
+| [each-branch-pays](each-branch-pays.md) | Changes are priced before they are logged, and a branch that cannot pay is held |
 | [feed-costs](feed-costs.md) | What the feed costs, and how it catches up |
 | [one-build-for-a-migration](one-build-for-a-migration.md) | The statements of a migration share one build |
 | [branches-across-merges](branches-across-merges.md) | Other branches stay fed through a merge |

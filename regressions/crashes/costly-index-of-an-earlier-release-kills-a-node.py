@@ -5,7 +5,7 @@ Trigger: 0.2.0 has made an index that computes 800 values at once (`costly_index
 upgrade, a row makes each of them 1 MB long. A new index of that kind gives 54000.
 Right: the INSERT works or is refused, and the node lives. The control's row makes short values.
 
-Status: open
+Status: fixed, checked
 """
 
 import shutil

@@ -11,6 +11,7 @@ import io.anabranch.branching.branch.ClashWatch;
 import io.anabranch.branching.branch.FollowedRows;
 import io.anabranch.branching.branch.Quota;
 import io.anabranch.branching.branch.Rules;
+import io.anabranch.branching.feed.FeedBudget;
 import io.anabranch.branching.feed.Feeder;
 import io.anabranch.branching.feed.MirrorHost;
 import io.anabranch.branching.feed.ProductionLink;
@@ -71,6 +72,7 @@ public final class BranchRole implements ShardRole {
 
   private final MirrorHost host;
   private final ProductionLink production;
+  private final FeedBudget budget;
   private final SeedCopier copier;
   private final Handlers handlers;
   private final ClashWatch clashes;
@@ -80,6 +82,11 @@ public final class BranchRole implements ShardRole {
   private volatile boolean awaitsFirstCopy;
 
   public BranchRole(ShardHost shard, Transport transport, Topology topology) {
+    this(shard, transport, topology, FeedBudget.DEFAULT);
+  }
+
+  public BranchRole(ShardHost shard, Transport transport, Topology topology, FeedBudget budget) {
+    this.budget = budget;
     host = new MirrorHost(shard, this::data, new Waiters(shard.loop()));
     production = new ProductionLink(transport, shard.scheduler(), topology, shard.shard());
     copier = new SeedCopier(shard, transport, this::data);
@@ -387,7 +394,7 @@ public final class BranchRole implements ShardRole {
   public void startLeading() {
     upgradeRules();
     copier.setLeading(true);
-    Feeder feeder = new Feeder(host, production, copier);
+    Feeder feeder = new Feeder(host, production, copier, budget);
     leadership =
         new Leadership(
             feeder,

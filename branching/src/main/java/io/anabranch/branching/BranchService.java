@@ -289,7 +289,8 @@ final class BranchService {
               0,
               false,
               0,
-              BranchRequests.Building.NONE);
+              BranchRequests.Building.NONE,
+              null);
     }
     LogTail applied = host.data().applied(branch);
     BranchRequests.Building building = leadership.get().builds().report(entry.id(), branch);
@@ -309,7 +310,8 @@ final class BranchService {
           misfits.rows(),
           misfits.trails(),
           branch.ownRows(store),
-          building);
+          building,
+          branch.overdraft() == null ? null : branch.overdraft().describe(branch.schema()));
     };
   }
 

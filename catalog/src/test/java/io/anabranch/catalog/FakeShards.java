@@ -488,7 +488,8 @@ final class FakeShards {
           0,
           false,
           0,
-          BranchRequests.Building.NONE);
+          BranchRequests.Building.NONE,
+          null);
     }
 
     private Done step(DatabaseId id, long step, Runnable action) {

@@ -9,6 +9,8 @@ import io.anabranch.net.Done;
 import io.anabranch.net.Request;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,7 +141,7 @@ public final class BranchRequests {
       implements Request<Verification> {}
 
   /**
-   * How a branch is being fed on one shard. CATCHING_UP stands still while its tables are rebuilt.
+   * How a branch is being fed on one shard. CATCHING_UP stands still until its tables are rebuilt.
    */
   public enum Feeding {
     @WireTag(0xab1692)
@@ -174,6 +176,7 @@ public final class BranchRequests {
    * @param cutId that of the last marker that it acted on
    * @param mirrorVersion the version of production's schema that the shard has come to
    * @param misfitsTrail whether their count is in part that of an earlier search
+   * @param shedBecause a clause that says why it is not fed, if that is for its cost
    */
   public record BranchReport(
       DatabaseId branch,
@@ -188,7 +191,13 @@ public final class BranchRequests {
       long misfitRows,
       boolean misfitsTrail,
       long ownRows,
-      Building building) {}
+      Building building,
+      @Nullable String shedBecause) {
+    /** Returns the reason of the first shard that has shed the branch. */
+    public static Optional<String> firstShed(List<BranchReport> shards) {
+      return shards.stream().map(BranchReport::shedBecause).filter(Objects::nonNull).findFirst();
+    }
+  }
 
   /**
    * A branch's builds on the replica that serves a shard.

@@ -78,7 +78,7 @@ final class RocksStore implements Store, Ledger.Listener {
     Folders.delete(donors);
     Path builds = Folders.create(folder.resolve("builds"));
     rocks.families().fitIndexesToKeys();
-ledger = new Ledger(rocks, storage.batchBytes(), this);
+    ledger = new Ledger(rocks, storage.batchBytes(), this);
     builder = new Builder(rocks, ledger, loop, storage.workers(), builds, this::requestSweep);
     sweeper =
         new Sweeper(rocks, ledger, builder, loop, storage.workers(), builds, this::flushGently);

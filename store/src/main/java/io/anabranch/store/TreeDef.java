@@ -9,6 +9,7 @@ import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,19 @@ public sealed interface TreeDef {
 
     /** Returns the frozen view of the source that this tree is built from once, or null if live. */
     @Nullable FreezeId at();
+
+    /** Returns all that it computes of a source row. */
+    default List<Expr> expressions() {
+      return switch (this) {
+        case Rows rows -> rows.mapping().values();
+        case Entries index ->
+            Stream.concat(
+                    index.parts().stream().map(Index.Part::value),
+                    Stream.ofNullable(index.predicate()))
+                .toList();
+        case Rule rule -> List.of(rule.condition());
+      };
+    }
   }
 
   /**

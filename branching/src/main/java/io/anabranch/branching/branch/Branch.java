@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param fed complete trees that follow the mirror, or null if the branch's schema has none
  * @param catchUp trees that are being built to follow the mirror, and will be the fed ones
  * @param keepsRows true from its first switch that says so: it copies no table for a widening
+ * @param overdraft set while it is shed. Nothing that it adds follows the mirror then.
  */
 public record Branch(
     long startPosition,
@@ -46,7 +47,8 @@ public record Branch(
     @Nullable Hold hold,
     @Nullable Base catchUp,
     @Nullable Pending pending,
-    @Nullable Boolean keepsRows) {
+    @Nullable Boolean keepsRows,
+    @Nullable Overdraft overdraft) {
   /**
    * A schema switch under way.
    *
@@ -100,7 +102,8 @@ public record Branch(
         hold,
         catchUp,
         nextPending,
-        keepsRows);
+        keepsRows,
+        overdraft);
   }
 
   public Schema schema() {
@@ -134,7 +137,17 @@ public record Branch(
 
   public Branch with(Hold next) {
     return new Branch(
-        startPosition, cutId, paused, anchor, overlay, fed, next, catchUp, pending, keepsRows);
+        startPosition,
+        cutId,
+        paused,
+        anchor,
+        overlay,
+        fed,
+        next,
+        catchUp,
+        pending,
+        keepsRows,
+        overdraft);
   }
 
   /** Returns a table as clients see it. */
@@ -162,7 +175,7 @@ public record Branch(
     if (fed != null) {
       return BranchRequests.Feeding.LIVE;
     }
-    return catchUp != null
+    return catchUp != null || overdraft != null
         ? BranchRequests.Feeding.CATCHING_UP
         : BranchRequests.Feeding.NEEDS_REBASE;
   }

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * trees that can, and is fed again when they are complete; if its schema cannot be derived from
  * production's at all, it stays held until a rebase.
  *
+ * <p>A branch that costs too much to feed is shed: it is held, and builds no trees that follow the
+ * mirror until it is readmitted or its schema changes.
+ *
  * <p>Every branch is also held while the mirror has only part of a transaction. No hold ends in
  * that time, and no switch swaps to trees that follow the mirror.
  *
@@ -51,6 +54,7 @@ public final class BranchDraft {
   private @Nullable Base fed;
   private @Nullable Hold hold;
   private Branch.@Nullable Pending pending;
+  private @Nullable Overdraft overdraft;
 
   public BranchDraft(ChangeContext context, Branch branch, OldRules oldRules) {
     this.context = context;
@@ -65,6 +69,7 @@ public final class BranchDraft {
     fed = branch.fed();
     hold = branch.hold();
     pending = branch.pending();
+    overdraft = branch.overdraft();
   }
 
   /**
@@ -78,7 +83,17 @@ public final class BranchDraft {
     Base base =
         context.plan(context.livePlanner(false), mirror, anchor, schema, Map.of()).orElseThrow();
     return new Branch(
-        0, 0, false, anchor, Overlay.create(context.draft(), schema), base, null, null, null, null);
+        0,
+        0,
+        false,
+        anchor,
+        Overlay.create(context.draft(), schema),
+        base,
+        null,
+        null,
+        null,
+        null,
+        null);
   }
 
   public void startAt(long cut, LogTail marker) {
@@ -127,6 +142,16 @@ public final class BranchDraft {
     }
   }
 
+  /** Holds the branch at the mirror's position, unless it is held already, and stops its feed. */
+  public void shed(Overdraft why, LogTail at, Tables mirror) {
+    detach(at, mirror);
+    overdraft = why;
+  }
+
+  public void readmit() {
+    overdraft = null;
+  }
+
   public void resume() {
     paused = false;
   }
@@ -172,6 +197,7 @@ public final class BranchDraft {
     fed = done.live() ? base : null;
     hold = done.live() ? null : Objects.requireNonNull(hold).withBase(base);
     pending = null;
+    overdraft = null;
   }
 
   /** Feeds the branch from the trees that it was waiting for. */
@@ -332,10 +358,16 @@ public final class BranchDraft {
     Base catchUp = null;
     if (fed == null) {
       Base planned = planLive(mirror, Map.of()).orElse(null);
-      if (planned != null && context.complete().containsAll(planned.trees())) {
-        fed = planned;
-      } else if (!paused) {
-        catchUp = planned;
+      if (planned == null && pending == null) {
+        // Only a rebase helps it now.
+        overdraft = null;
+      }
+      if (planned != null && overdraft == null) {
+        if (context.complete().containsAll(planned.trees())) {
+          fed = planned;
+        } else if (!paused) {
+          catchUp = planned;
+        }
       }
     }
     if (hold != null) {
@@ -344,8 +376,8 @@ public final class BranchDraft {
               ? oldRules.untilFed(hold, fed, overlay, pending != null, whole)
               : oldRules.lasting(hold);
     }
-    Branch.Pending planned =
-        pending == null ? null : plan(pending, mirror, paused || (!whole && switchesOnHold()));
+    boolean staysHeld = paused || overdraft != null || (!whole && switchesOnHold());
+    Branch.Pending planned = pending == null ? null : plan(pending, mirror, staysHeld);
     if (fed != null) {
       fed = withTargets(fed, context.livePlanner(keepsRows), planned);
     }
@@ -368,7 +400,8 @@ public final class BranchDraft {
             hold,
             catchUp,
             planned,
-            keepsRows ? true : null);
+            keepsRows ? true : null,
+            overdraft);
     return oldRules.finish(next, mirror);
   }
 

@@ -76,13 +76,14 @@ final class CommitSizer {
     return forest == otherForest && tables == otherTables;
   }
 
-  /** Returns how many entries at the head of the list are commits that fit one command. */
-  int fittingCommits(List<LogEntry> entries) {
+  /** Returns the changes of each commit at the head of the list, as far as they fit one command. */
+  List<List<RowChange>> fittingCommits(List<LogEntry> entries) {
     Budget budget = new Budget();
-    return (int)
-        entries.stream()
-            .takeWhile(entry -> entry.isCommit() && changes(entry).stream().allMatch(budget::spend))
-            .count();
+    return entries.stream()
+        .takeWhile(LogEntry::isCommit)
+        .map(CommitSizer::changes)
+        .takeWhile(changes -> changes.stream().allMatch(budget::spend))
+        .toList();
   }
 
   /** Returns how many changes at the head of the list go into one command, and at least one. */

@@ -35,15 +35,19 @@ final class FeedWriter {
   /** How long the mirror stays whole for a branch's switch that waited, so that it can swap. */
   private static final Duration TURN_OF_A_SWITCH = Duration.ofSeconds(2);
 
+  private static final Duration SWITCH_POLL = Duration.ofMillis(5);
+
   private final MirrorHost host;
   private final SeedWatch watch;
+  private final FeedCosts costs;
   private volatile boolean stopped;
   private CompletableFuture<Void> inFlight = CompletableFuture.completedFuture(null);
   private @Nullable CompletableFuture<Void> shadowsBuilt;
   private long turnEndsAtNanos;
 
-  FeedWriter(MirrorHost host, SeedWatch watch) {
+  FeedWriter(MirrorHost host, SeedWatch watch, FeedCosts costs) {
     this.watch = watch;
+    this.costs = costs;
     this.host = host;
     turnEndsAtNanos = host.scheduler().nanos();
   }
@@ -101,12 +105,40 @@ final class FeedWriter {
     }
     MirrorData.Parts parts =
         host.onLoop(() -> Optional.ofNullable(host.data().parts())).orElse(null);
-    int count = parts == null ? sizer.fittingCommits(entries) : 0;
+    int count = parts == null ? sendCommits(entries, sizer) : 0;
     if (count == 0) {
       return applyInParts(first, parts, sizer) ? 1 : 0;
     }
-    log(new MirrorCommand.ApplyCommits(LogRun.of(entries.subList(0, count))));
+    settle();
     return count;
+  }
+
+  /** Sends the commits at the head of a list that fit one command, and returns how many. */
+  int sendCommits(List<LogEntry> entries, CommitSizer sizer) {
+    List<List<RowChange>> commits = sizer.fittingCommits(entries);
+    if (!commits.isEmpty()) {
+      shedFor(commits.stream().flatMap(List::stream).toList());
+      send(new MirrorCommand.ApplyCommits(LogRun.of(entries.subList(0, commits.size()))));
+    }
+    return commits.size();
+  }
+
+  /** Sheds the branches that cannot pay for these changes. */
+  private void shedFor(List<RowChange> changes) {
+    for (MirrorCommand.Shed shed : costs.charge(changes)) {
+      Failpoints.reach("feed.shedding");
+      while (!logBetweenSwitches(shed, () -> true) && !stopped) {
+        host.scheduler().sleep(SWITCH_POLL);
+      }
+    }
+  }
+
+  /** Has the branches rebuilt that were shed and can pay again. */
+  void readmit() {
+    for (MirrorCommand.Readmit readmit : costs.readmissions()) {
+      Failpoints.reach("feed.readmitting");
+      logBetweenSwitches(readmit, () -> true);
+    }
   }
 
   /** Goes on from where an earlier try, or an earlier leader, left the commit. */
@@ -122,6 +154,7 @@ final class FeedWriter {
     List<RowChange> changes = CommitSizer.changes(entry);
     for (int from = begun == null ? 0 : begun.changesApplied(); from < changes.size(); ) {
       int to = from + sizer.fittingChanges(changes.subList(from, changes.size()));
+      shedFor(changes.subList(from, to));
       send(new MirrorCommand.ApplyPart(commit, from, changes.subList(from, to)));
       Failpoints.reach("feed.part-sent");
       from = to;

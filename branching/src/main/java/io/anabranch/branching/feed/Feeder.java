@@ -68,6 +68,7 @@ public final class Feeder {
   private final ProductionLink production;
   private final SeedCopier copier;
   private final SeedWatch watch;
+  private final FeedCosts costs;
   private final FeedWriter writer;
   private final Promoter promoter;
   private final LenderTrial lenders;
@@ -85,12 +86,13 @@ public final class Feeder {
   private @Nullable Meeting meeting;
   private @Nullable CommitSizer sizer;
 
-  public Feeder(MirrorHost host, ProductionLink production, SeedCopier copier) {
+  public Feeder(MirrorHost host, ProductionLink production, SeedCopier copier, FeedBudget budget) {
     this.host = host;
     this.production = production;
     this.copier = copier;
     watch = new SeedWatch(host.shard(), host.state(), copier, production::tellReplica);
-    writer = new FeedWriter(host, watch);
+    costs = new FeedCosts(host, budget);
+    writer = new FeedWriter(host, watch, costs);
     promoter = new Promoter(host);
     lenders = new LenderTrial(host.scheduler(), production, copier);
     freshness = new Freshness(host.scheduler());
@@ -108,6 +110,7 @@ public final class Feeder {
     torn = host.data().torn();
     watch.stateChanged();
     promoter.review();
+    costs.stateChanged();
   }
 
   public void stop() {
@@ -300,6 +303,7 @@ public final class Feeder {
     }
     boolean busy = false;
     if (!seeding) {
+      writer.readmit();
       meet(applied);
       if (received.position() > applied) {
         int drained = apply(view, readSpool(view));
@@ -325,11 +329,11 @@ public final class Feeder {
    */
   private List<LogEntry> applyBacklog(View view, List<LogEntry> entries, long applied) {
     while (readAhead != null && meetingsWanted.isEmpty()) {
-      int count = sizer(view).fittingCommits(entries);
+      int count = writer.sendCommits(entries, sizer(view));
       if (count == 0) {
         break;
       }
-      writer.send(new MirrorCommand.ApplyCommits(LogRun.of(entries.subList(0, count))));
+
       entries =
           count < entries.size()
               ? entries.subList(count, entries.size())

@@ -3,6 +3,7 @@ package io.anabranch.branching.mirror;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.base.WireTag;
+import io.anabranch.branching.branch.Overdraft;
 import io.anabranch.branching.branch.Rules;
 import io.anabranch.branching.legacy.NotedUpdates;
 import io.anabranch.branching.log.FeedRequests;
@@ -120,6 +121,14 @@ public sealed interface MirrorCommand {
   /** Makes leaders refuse a branch's writes, or take them again. */
   @WireTag(0x10c4ed)
   record Lock(DatabaseId branch, long step, boolean locked) implements MirrorCommand {}
+
+  /** Holds a branch at its P, and stops feeding the trees that only it needs. */
+  @WireTag(0x5bed03)
+  record Shed(DatabaseId branch, Overdraft overdraft) implements MirrorCommand {}
+
+  /** Lets a branch that was shed build its trees again. */
+  @WireTag(0x5bed04)
+  record Readmit(DatabaseId branch) implements MirrorCommand {}
 
   /** Ends a pause. */
   @WireTag(0x69065b)

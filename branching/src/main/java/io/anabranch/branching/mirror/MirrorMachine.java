@@ -119,6 +119,9 @@ public final class MirrorMachine {
           edit(batch, built.branch(), draft -> draft.built(built.trees()));
         }
       }
+      case MirrorCommand.Shed(DatabaseId id, var why) ->
+          edit(batch, id, draft -> draft.shed(why, data.feed().applied(), data.tables().current()));
+      case MirrorCommand.Readmit(DatabaseId id) -> edit(batch, id, BranchDraft::readmit);
       case MirrorCommand.Order order -> order(batch, order);
       case MirrorCommand.Rewind(DatabaseId id, FreezeId freeze, RewindStep step) -> {
         if (data.isPausedIn(id, freeze)) {

@@ -271,15 +271,20 @@ final class BranchDriver {
       requireKnown();
       secureMirror();
       showCut("pausing", tries);
-      if (needsRebase(shards.askAll(new BranchRequests.Await(id, 0, 0)))) {
+      List<BranchReport> reports = shards.askAll(new BranchRequests.Await(id, 0, 0));
+      if (needsRebase(reports)) {
         throw stayLive(
             Failure.refused(
                 "branch "
                     + task.databaseName()
                     + " needs a rebase before it can be paused at a cut"));
       }
+      // A branch that is shed would let the cut pass, so production is spared it.
+      Optional<String> shed = BranchReport.firstShed(reports);
       CutMaker.Result cut =
-          cuts.tryCut(cutId -> new BranchRequests.PauseAt(id, cutId, cutId), () -> {});
+          shed.isPresent()
+              ? new CutMaker.Missed("the branch has fallen behind: " + shed.get())
+              : cuts.tryCut(cutId -> new BranchRequests.PauseAt(id, cutId, cutId), () -> {});
       if (cut instanceof CutMaker.Made(long cutId) && actedOn(cutId)) {
         break;
       }

@@ -166,6 +166,11 @@ final class BranchReports {
       return "production has changed %s in a way that this branch cannot follow; run: anabranch branch rebase %s"
           .formatted(tables.isEmpty() ? "its schema" : "the rows of " + tables, branch.name());
     }
+    Optional<String> shed = BranchReport.firstShed(reportsOn(branch, shards));
+    if (shed.isPresent() && fed != BranchState.PAUSED) {
+      return "it has fallen behind, since %s; it catches up when that drops, or the edit is undone"
+          .formatted(shed.get());
+    }
     return fed == BranchState.PAUSED
         ? null
         : shards.stream()

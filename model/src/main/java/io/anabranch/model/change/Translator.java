@@ -8,6 +8,7 @@ import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Frame;
+import io.anabranch.model.expr.Steps;
 import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.row.Buffer;
 import io.anabranch.model.row.RowCodec;
@@ -67,6 +68,12 @@ public final class Translator {
     frame = new Frame(mapping.from());
     target = new RowCodec(mapping.to());
     targetView = new RowView(mapping.to());
+  }
+
+  /** Counts the work of its expressions. */
+  public Translator counting(Steps counter) {
+    frame.counting(counter);
+    return this;
   }
 
   private static Step compile(Expr value, Layout from) {

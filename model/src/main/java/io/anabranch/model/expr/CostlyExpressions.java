@@ -1,6 +1,8 @@
 package io.anabranch.model.expr;
 
 import io.anabranch.model.type.Type;
+import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Tells which stored expressions need {@link Expr.Bounded}. One with few long values cannot do much
@@ -10,7 +12,40 @@ public final class CostlyExpressions {
   private static final int FEW_LONG_VALUES = 32;
   private static final int FEW_AT_ONCE = 3;
 
+  private static final Pattern SLOW_FUNCTIONS =
+      Pattern.compile("~.*|regexp_.*|substring|translate|power|pow|\\^|exp|ln|log.*");
+
   private CostlyExpressions() {}
+
+  /**
+   * Returns about how long each of these expressions' {@link Steps} takes, going by the slowest
+   * kind of work among them. No result may depend on it.
+   */
+  public static int nanosPerStep(List<Expr> expressions) {
+    boolean slow =
+        expressions.stream()
+            .flatMap(Exprs::walk)
+            .anyMatch(node ->
+                (node.type().isJson() && !Exprs.children(node).isEmpty())
+                    || (node instanceof Expr.Call call
+                        && (SLOW_FUNCTIONS.matcher(call.function()).matches()
+                            || call.arguments().stream().anyMatch(arg -> arg.type().isJson()))));
+    return slow ? 20 : 2;
+  }
+
+  /** Returns whether it would get a bound today and has none, as one from before 0.3.0 may. */
+  public static boolean lacksBound(Expr expr) {
+    return Exprs.walk(expr).noneMatch(Expr.Bounded.class::isInstance) && !bound(expr).equals(expr);
+  }
+
+  /** Returns whether its work on a row could be far more than the row's length. */
+  public static boolean mayBeSlow(Expr expr) {
+    return Exprs.walk(expr)
+        .anyMatch(node ->
+            node instanceof Expr.Call call
+                && (mayBeLong(call)
+                    || call.arguments().stream().anyMatch(CostlyExpressions::mayBeLong)));
+  }
 
   /** Returns an expression that gives the same values, but whose work on a row has a bound. */
   public static Expr bound(Expr expr) {

@@ -33,6 +33,8 @@ public final class Steps {
   private final Runnable check;
   private final LongConsumer room;
   private long taken;
+  private long ofEarlierRows;
+  private boolean refused;
   private long checkAt = BETWEEN_CHECKS;
   private long held;
   private long reserved;
@@ -64,13 +66,31 @@ public final class Steps {
     return new Steps(Long.MAX_VALUE, check, room);
   }
 
+  /**
+   * Returns the steps of the present row, which are the most that it may take if it met a limit.
+   */
+  public long taken() {
+    return refused ? MOST_FOR_A_ROW : taken;
+  }
+
+  public boolean metBound() {
+    return refused;
+  }
+
+  /** Returns the steps of all rows so far. */
+  public long total() {
+    return ofEarlierRows + taken;
+  }
+
   /** Returns whether the present row has taken a millisecond or more, as a rule. */
   boolean areMany() {
     return taken > BETWEEN_CHECKS;
   }
 
   void beginRow() {
+    ofEarlierRows += taken;
     taken = 0;
+    refused = false;
     checkAt = BETWEEN_CHECKS;
   }
 
@@ -100,6 +120,7 @@ public final class Steps {
       return;
     }
     if (held > MOST_HELD) {
+      refused = true;
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "an expression holds more than %d MB of values at once".formatted(MOST_HELD >> 20));
@@ -127,7 +148,8 @@ public final class Steps {
     }
   }
 
-  private static SqlException tooMany() {
+  private SqlException tooMany() {
+    refused = true;
     return new SqlException(
         SqlState.PROGRAM_LIMIT_EXCEEDED, "the expressions take too many steps on one row");
   }

@@ -76,6 +76,12 @@ public final class EntryEncoder {
             .orElse(0);
   }
 
+  /** Counts the work of its expressions. */
+  public EntryEncoder counting(Steps counter) {
+    frame.counting(counter);
+    return this;
+  }
+
   /** An index with a limit on its entries was made since expressions have had a bound. */
   public static boolean isBounded(List<Index.Part> parts) {
     return parts.stream().anyMatch(part -> part.mostEntryBytes() != null);

@@ -23,6 +23,7 @@ import io.anabranch.shard.txn.TableAccess;
 import io.anabranch.shard.txn.Transactions;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.Store;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -274,6 +275,11 @@ final class RunningStatement extends RunningStep {
         term.later(() -> guarded(this::workOnItems));
         return;
       }
+      Duration rest = transactions.slowRows().rest(statement.database());
+      if (rest.isPositive()) {
+        after(term.after(rest), _ -> workOnItems());
+        return;
+      }
       if (!workOnItem(rows)) {
         return;
       }
@@ -314,6 +320,7 @@ final class RunningStatement extends RunningStep {
   /** Returns false if the statement now waits for a lock. */
   private boolean workOnItem(RowWork rows) {
     failingRow = inserts ? next : -1;
+    long counted = rows.table().rules().countedNanos();
     try {
       if (!(inserts ? rows.insert(translated(newRows.get(next))) : takeCandidate(rows))) {
         transactions.locks().releaseLatest(transaction, locksBeforeItem);
@@ -337,6 +344,10 @@ final class RunningStatement extends RunningStep {
         return false;
       }
       transactions.locks().releaseLatest(transaction, locksBeforeItem);
+    } finally {
+      transactions
+          .slowRows()
+          .charge(statement.database(), rows.table().rules().countedNanos() - counted);
     }
     lastKey = null;
     return true;

@@ -1,11 +1,14 @@
 package io.anabranch.shard.query;
 
+import com.google.common.collect.Streams;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.CostlyExpressions;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Frame;
+import io.anabranch.model.expr.Steps;
 import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.KeyRange;
@@ -27,6 +30,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a table demands of a row, compiled. It is for one thread. */
@@ -44,12 +48,19 @@ public final class TableRules {
 
   private record Condition(Check rule, Evaluator holds) {}
 
-  private record Encoder(Index index, EntryEncoder entries) {}
+  /**
+   * An index's encoders. They differ for one from before 0.3.0, which has no bound on its work and
+   * must give stored rows their entries for ever. New rows are tried with the bound.
+   */
+  private record Encoder(Index index, EntryEncoder entries, EntryEncoder bounded) {}
 
   private final Table table;
   private final Links links;
   private final Layout layout;
   private final RowCodec codec;
+  private final Steps steps = Steps.boundedForEachRow();
+  private final int nanosPerStep;
+  private final List<Encoder> slow;
   private final Frame frame;
   private final RowView view;
   private final int visibleFields;
@@ -73,7 +84,7 @@ public final class TableRules {
     this.layout = table.layout();
     this.codec = new RowCodec(layout);
     this.view = new RowView(layout);
-    this.frame = new Frame(layout);
+    this.frame = new Frame(layout).counting(steps);
     this.hidden = Hidden.hasColumns(table) ? new HiddenFields(table) : null;
     this.shardKeyField = field(table.shardKey());
     this.visibleFields = Hidden.strip(table).columns().size();
@@ -92,13 +103,46 @@ public final class TableRules {
         .sorted(Comparator.comparing(Check::name))
         .forEach(check ->
             checks.add(new Condition(check, Evaluator.compile(check.condition(), layout))));
-    table
-        .indexes()
-        .forEach(index ->
-            encoders.add(
-                new Encoder(index, new EntryEncoder(layout, index.parts(), index.predicate()))));
+    table.indexes().forEach(index -> encoders.add(compile(index)));
+    this.slow =
+        encoders.stream()
+            .filter(each -> expressionsOf(each.index()).anyMatch(CostlyExpressions::mayBeSlow))
+            .toList();
+    this.nanosPerStep =
+        CostlyExpressions.nanosPerStep(
+            Streams.concat(
+                    expressions.values().stream(),
+                    table.checks().stream().map(Check::condition),
+                    slow.stream().flatMap(each -> expressionsOf(each.index())))
+                .toList());
     this.uniques = encoders.stream().filter(encoder -> encoder.index().unique()).toList();
     this.fallible = encoders.stream().filter(encoder -> hasExpressions(encoder.index())).toList();
+  }
+
+  private Encoder compile(Index index) {
+    var bounded = new EntryEncoder(layout, index.parts(), index.predicate()).counting(steps);
+    return EntryEncoder.isBounded(index.parts()) || !hasExpressions(index)
+        ? new Encoder(index, bounded, bounded)
+        : new Encoder(index, new EntryEncoder(layout, index.parts(), index.predicate()), bounded);
+  }
+
+  private static Stream<Expr> expressionsOf(Index index) {
+    return Stream.concat(
+        index.parts().stream().map(Index.Part::value), Stream.ofNullable(index.predicate()));
+  }
+
+  /** Returns about how long all its expressions have taken so far, by their count of steps. */
+  public long countedNanos() {
+    return steps.total() * nanosPerStep;
+  }
+
+  /** Returns likewise what a commit will spend on the expressions of a row's index entries. */
+  public long nanosOfEntries(Bytes key, @Nullable Bytes row) {
+    long earlier = countedNanos();
+    for (int i = 0; row != null && i < slow.size(); i++) {
+      var _ = entryIfAny(slow.get(i).bounded(), key, row);
+    }
+    return countedNanos() - earlier;
   }
 
   public Table table() {
@@ -135,6 +179,7 @@ public final class TableRules {
       Bytes completed = generated == null ? row : generated.applyTo(frame.row(row));
       requireSize(completed, replaced);
       check(completed, true);
+      requireSizeOfKeys(completed, replaced);
       return completed;
     } finally {
       letGo();
@@ -148,6 +193,9 @@ public final class TableRules {
         RowLimits.require(bytes, RowLimits.STORED_BYTES);
       }
     }
+  }
+
+  private void requireSizeOfKeys(Bytes row, @Nullable Bytes replaced) {
     if (fallible.isEmpty() && hasShortKeys(row)) {
       return;
     }
@@ -175,7 +223,7 @@ public final class TableRules {
     Bytes key = key(row);
     long bytes = key.length();
     for (int i = 0; i < encoders.size() && bytes <= most; i++) {
-      EntryEncoder.Entry entry = entryIfAny(encoders.get(i), key, row);
+      EntryEncoder.Entry entry = entryIfAny(encoders.get(i).entries(), key, row);
       bytes += entry == null ? 0 : entry.bytes().length();
     }
     return bytes;
@@ -220,7 +268,7 @@ public final class TableRules {
     List<Encoder> tried = hasShortKeys(row) ? fallible : encoders;
     Bytes key = tried.isEmpty() ? Bytes.EMPTY : key(row);
     for (Encoder encoder : tried) {
-      encoder.entries().encode(key, row);
+      encoder.bounded().encode(key, row);
     }
   }
 
@@ -231,7 +279,7 @@ public final class TableRules {
     }
     var values = new ArrayList<UniqueValue>(uniques.size());
     for (Encoder encoder : uniques) {
-      EntryEncoder.Entry entry = entryIfAny(encoder, Bytes.EMPTY, row);
+      EntryEncoder.Entry entry = entryIfAny(encoder.entries(), Bytes.EMPTY, row);
       if (entry != null && !entry.hasNull()) {
         values.add(new UniqueValue(encoder.index().id(), entry.bytes()));
       }
@@ -250,7 +298,7 @@ public final class TableRules {
 
   /** Returns the row's entry in an index, or null if the index leaves it out. */
   public @Nullable Bytes entry(IndexId index, Bytes key, Bytes row) {
-    EntryEncoder.Entry entry = entryIfAny(encoder(index), key, row);
+    EntryEncoder.Entry entry = entryIfAny(encoder(index).entries(), key, row);
     return entry == null ? null : entry.bytes();
   }
 
@@ -275,9 +323,10 @@ public final class TableRules {
   }
 
   /** A branch may show a misfit whose index expression fails. It has no entry, but can be fixed. */
-  private static EntryEncoder.@Nullable Entry entryIfAny(Encoder encoder, Bytes key, Bytes row) {
+  private static EntryEncoder.@Nullable Entry entryIfAny(
+      EntryEncoder encoder, Bytes key, Bytes row) {
     try {
-      return encoder.entries().encode(key, row);
+      return encoder.encode(key, row);
     } catch (SqlException e) {
       return null;
     }

@@ -31,8 +31,12 @@ public final class Drains {
     this.lane = lane;
   }
 
-  /** Drains a committed transaction, and then runs what frees its locks. */
-  void start(TransactionId id, Runnable drained) {
+  /**
+   * Drains a committed transaction, and then runs what frees its locks.
+   *
+   * @param computing what a row costs besides its writes
+   */
+  void start(TransactionId id, int computing, Runnable drained) {
     if (draining.isEmpty()) {
       firstOfSpell = id;
     }
@@ -48,7 +52,7 @@ public final class Drains {
         };
     // A slice is whatever comes next, so one can be logged while another is applied.
     for (int turn = 0; turn < BulkLane.AT_ONCE; turn++) {
-      drain(id, finish);
+      drain(id, computing, finish);
     }
   }
 
@@ -69,25 +73,26 @@ public final class Drains {
     return pause;
   }
 
-  private void drain(TransactionId id, Runnable drained) {
+  private void drain(TransactionId id, int computing, Runnable drained) {
     StagedWrites staged = term.state().staged().get(id);
     if (staged == null) {
       drained.run();
       return;
     }
     lane.run(() ->
-            term.propose(slice(id, staged)).thenRun(() -> Failpoints.reach("commit.draining")))
-        .thenRun(() -> term.later(() -> drain(id, drained)));
+            term.propose(slice(id, staged, computing))
+                .thenRun(() -> Failpoints.reach("commit.draining")))
+        .thenRun(() -> term.later(() -> drain(id, computing, drained)));
   }
 
-  private ShardCommand slice(TransactionId id, StagedWrites staged) {
+  private ShardCommand slice(TransactionId id, StagedWrites staged, int computing) {
     Database database = term.shard().role().database(staged.database());
     int trees =
         database == null ? 1 : staged.tables().stream().mapToInt(database::rowCost).max().orElse(1);
     int cost = lane.sliceCost();
     return new ShardCommand.Drain(
         id,
-        Math.max(1, cost / trees),
+        Math.max(1, cost / (trees + computing)),
         (long) cost * StagingLimits.BYTES_PER_UNIT,
         term.epochMillis());
   }

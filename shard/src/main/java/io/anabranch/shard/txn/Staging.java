@@ -10,6 +10,7 @@ import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.store.StoreReader;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a transaction that has left the leader's memory. Only {@link Stager} changes it. */
 public final class Staging {
+  private final IntSummaryStatistics computing = new IntSummaryStatistics();
   private @Nullable StagedWrites writes;
   private @Nullable CompletableFuture<Void> moving;
 
@@ -157,5 +159,10 @@ public final class Staging {
     if (--moves == 0) {
       moving = null;
     }
+  }
+
+  /** Returns what the rows' index expressions cost, as far as this leader has seen them written. */
+  IntSummaryStatistics computing() {
+    return computing;
   }
 }

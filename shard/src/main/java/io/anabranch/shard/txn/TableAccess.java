@@ -18,6 +18,7 @@ import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.shard.staging.StagedTable;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.LockKey;
+import io.anabranch.shard.term.StagingLimits;
 import io.anabranch.shard.term.Term;
 import java.util.ArrayList;
 import java.util.List;
@@ -318,7 +319,12 @@ public final class TableAccess {
   private void put(
       Bytes key, @Nullable Bytes before, @Nullable Bytes after, @Nullable Bytes source) {
     Bytes known = source != null ? source : committed.table().sourceOf(false);
-    transaction.writes().put(step, new RowChange(table, key, before, after, known), trees);
+    long nanos = rules.nanosOfEntries(key, before) + rules.nanosOfEntries(key, after);
+    int computing = (int) Math.min(nanos / StagingLimits.NANOS_PER_UNIT, Short.MAX_VALUE);
+    transaction.staging().computing().accept(computing);
+    transaction
+        .writes()
+        .put(step, new RowChange(table, key, before, after, known), trees + computing);
   }
 
   /**

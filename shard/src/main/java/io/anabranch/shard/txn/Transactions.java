@@ -33,6 +33,7 @@ public final class Transactions {
   private final LockTable locks;
   private final EarlyReleases earlyReleases;
   private final Saves saves;
+  private final SlowRows slowRows;
   private final StagedLocks stagedLocks;
   private final Stager stager;
   private final UnappliedRows unapplied = new UnappliedRows();
@@ -58,6 +59,7 @@ public final class Transactions {
     this.saves = new Saves(term, earlyReleases);
     this.moveHistory =
         new MoveHistory(term.shard().store().appliedIndex(), term.shard().versions()::oldestIndex);
+    this.slowRows = new SlowRows(term);
     this.finished = new Finished(term.state());
     this.crossedSwaps = new CrossedSwaps(term, compiler);
     this.lastToken = term.shard().scheduler().random().nextLong(Long.MAX_VALUE / 2);
@@ -88,6 +90,10 @@ public final class Transactions {
 
   public LockTable locks() {
     return locks;
+  }
+
+  public SlowRows slowRows() {
+    return slowRows;
   }
 
   public Saves saves() {
@@ -323,6 +329,7 @@ public final class Transactions {
         .drains()
         .start(
             transaction.id(),
+            (int) transaction.staging().computing().getAverage(),
             () -> {
               stagedLocks.update(transaction, null);
               free(transaction);

@@ -1,6 +1,7 @@
 package io.anabranch.simulation.cluster;
 
 import io.anabranch.branching.BranchRole;
+import io.anabranch.branching.feed.FeedBudget;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.branching.production.ProductionRole;
 import io.anabranch.catalog.Catalog;
@@ -60,20 +61,29 @@ public final class Cluster implements AutoCloseable {
   private final World world;
   private final Topology topology;
   private final LogRetention retention;
+  private final FeedBudget budget;
   private final List<Machine> machines = new ArrayList<>();
   private final Map<NodeId, Api> apis = new LinkedHashMap<>();
   private final Map<NodeId, Gateway> gateways = new LinkedHashMap<>();
 
   /** In one seed of eight, every merge is built during its review, as a large one is. */
   public static Cluster sometimesBuildingAhead(World world, LogRetention retention) {
-    return new Cluster(world, retention, world.seed() % 8 == 7);
+    return new Cluster(world, retention, world.seed() % 8 == 7, FeedBudget.DEFAULT);
+  }
+
+  /** Likewise, and in one seed of three any change that reaches a branch's own trees sheds it. */
+  public static Cluster sometimesShedding(World world, LogRetention retention) {
+    var none = new FeedBudget(0, 0, 0, Duration.ofSeconds(1));
+    return new Cluster(
+        world, retention, world.seed() % 8 == 7, world.seed() % 3 == 2 ? none : FeedBudget.DEFAULT);
   }
 
   public Cluster(World world, LogRetention retention) {
-    this(world, retention, false);
+    this(world, retention, false, FeedBudget.DEFAULT);
   }
 
-  private Cluster(World world, LogRetention retention, boolean buildsAhead) {
+  private Cluster(World world, LogRetention retention, boolean buildsAhead, FeedBudget budget) {
+    this.budget = budget;
     this.buildsAhead = buildsAhead;
     this.world = world;
     this.retention = retention;
@@ -135,7 +145,7 @@ public final class Cluster implements AutoCloseable {
                   machine.onRelease(() -> host.store().abandon());
                   return production
                       ? new ProductionRole(host, transport, retention)
-                      : new BranchRole(host, transport, topology);
+                      : new BranchRole(host, transport, topology, budget);
                 },
                 machine::openRaft));
       }

@@ -57,15 +57,20 @@ final class Player {
     sessions = new Sessions(cluster, client, director);
     operator = new Operator(world, client);
     saboteur = new Saboteur(world, cluster);
-    cluster
-        .machines()
-        .forEach(machine -> machine.onFailpoint((at, name) -> atFailpoint.accept(at, name)));
+    cluster.machines().forEach(machine -> machine.onFailpoint(this::reached));
+  }
+
+  private void reached(Machine machine, String failpoint) {
+    if (failpoint.equals("feed.shedding")) {
+      world.count("shed");
+    }
+    atFailpoint.accept(machine, failpoint);
   }
 
   static Performance perform(World world, Consumer<Player> story) {
     var record = new Performance(new ArrayList<>(), new ArrayList<>(), Optional.empty());
     try (var cluster =
-        Cluster.sometimesBuildingAhead(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
+        Cluster.sometimesShedding(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
       // A merge can be reverted for longer, so the model needs no clock.
       world.run(
           Duration.ofMinutes(25),

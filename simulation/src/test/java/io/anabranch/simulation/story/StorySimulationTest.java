@@ -23,6 +23,7 @@ class StorySimulationTest {
         "55P03",
         "wait",
         "race",
+        "shed",
         "fault");
   }
 

@@ -6,10 +6,15 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.SlotCodec;
 import io.anabranch.store.BuildProgress;
+import io.anabranch.store.TreeCost;
+import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
+import io.anabranch.store.rocks.SpaceScan;
 import io.anabranch.store.rocks.View;
 import io.anabranch.store.tree.Build;
 import io.anabranch.store.tree.Ledger;
@@ -17,6 +22,7 @@ import io.anabranch.store.tree.Spaces;
 import io.anabranch.store.tree.Tally;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -49,6 +55,11 @@ final class Job {
 
   /** Ends a slice under a simulated clock too, which stands still. */
   private static final long LEAST_NANOS_PER_KEY = 4_000;
+
+  /** A slice cannot end within a row. */
+  private static final long MOST_STEPS_OF_A_COPIED_ROW = 100_000;
+
+  private static final long MOST_STEPS_OF_A_COPY = 1_000_000_000;
 
   private final Rocks rocks;
   private final Ledger ledger;
@@ -104,7 +115,7 @@ final class Job {
   Build run(Shelf shelf, Runnable verifying) {
     long began = scheduler.nanos();
     Failpoints.reach("build.started");
-    boolean small = isSmall(start, runner.workers());
+    boolean small = isSmall(start, runner.workers()) && (start.loaded() || isCheap());
     BuildFolder folder = small ? buildFolder : buildFolder.with(runner.chore(this::caching));
     Build build = start.loaded() ? start : small ? copy() : bulkLoad(folder, shelf);
     Failpoints.reach("build.loaded");
@@ -136,6 +147,28 @@ final class Job {
         millis(loaded, caughtUp),
         millis(caughtUp, scheduler.nanos()));
     return build;
+  }
+
+  /** Returns whether the loop can afford to copy a small source, by trying its rows. */
+  private boolean isCheap() {
+    Map<TreeId, TreeDef.Derived> members = new LinkedHashMap<>();
+    start.members().forEach(member -> members.put(member.id(), member.definition()));
+    return runner.runInNode(_ -> {
+      var cost = new TreeCost(start.source(), start.layout(), members, MOST_STEPS_OF_A_COPY);
+      try (View view = runner.view();
+          Scan rows = start.input().scan(view, KeyRange.ALL, SpaceScan.Order.FORWARD)) {
+        for (long earlier = 0; rows.next(); earlier = cost.computing()) {
+          runner.requireWanted();
+          Bytes row = rows.value().copy();
+          Bytes shown = start.slots() == null ? row : SlotCodec.of(start.slots()).shown(row);
+          if (!cost.add(rows.key().copy(), null, shown)
+              || cost.computing() - earlier > MOST_STEPS_OF_A_COPIED_ROW) {
+            return false;
+          }
+        }
+        return true;
+      }
+    });
   }
 
   private Caching caching() {

@@ -3,6 +3,7 @@ package io.anabranch.store.build;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.change.Translator;
+import io.anabranch.model.expr.CostlyExpressions;
 import io.anabranch.model.row.Buffer;
 import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.row.SlotCodec;
@@ -23,6 +24,8 @@ import java.util.BitSet;
  */
 final class Pipeline {
   private static final Span DUPLICATE = Span.of(Reason.DUPLICATE);
+
+  private static final int BYTES_FOR_A_SLOW_ROW = 512;
 
   private final Build build;
   private final Task task;
@@ -54,7 +57,7 @@ final class Pipeline {
   private Sink childrenOf(TreeId parent, Layout layout) {
     Sink[] sinks =
         build.childrenOf(parent).stream()
-            .map(member -> member(member, layout))
+            .map(member -> UnboundedTrees.guard(member, layout, member(member, layout)))
             .toArray(Sink[]::new);
     return rows -> {
       for (Sink sink : sinks) {
@@ -83,9 +86,11 @@ final class Pipeline {
     Buffer row = new Buffer();
     Buffer newKey = new Buffer();
     Buffer candidate = new Buffer();
+    int work = workOfARow(definition);
     return rows -> {
       byte[] data = rows.data();
       for (int i = 0; i < rows.count(); i++) {
+        worked(work);
         int key = rows.start(i);
         int keyLength = rows.keyLength(i);
         try {
@@ -127,9 +132,11 @@ final class Pipeline {
     Outlet candidates = sortedEntries(output(member, Output.Kind.CANDIDATES), definition, source);
     Buffer entry = new Buffer();
     Buffer value = new Buffer();
+    int work = workOfARow(definition);
     return rows -> {
       byte[] data = rows.data();
       for (int i = 0; i < rows.count(); i++) {
+        worked(work);
         int key = rows.start(i);
         int row = rows.split(i);
         try {
@@ -159,8 +166,10 @@ final class Pipeline {
   private Sink rule(Build.Member member, RuleTest test) {
     Outlet misfits = misfits(member);
     Span span = new Span();
+    int work = workOfARow(member.definition());
     return rows -> {
       for (int i = 0; i < rows.count(); i++) {
+        worked(work);
         Bytes reason = test.misfit(rows.value(i, span));
         if (reason != null) {
           misfits.add(rows.key(i, span), Span.of(reason));
@@ -233,6 +242,19 @@ final class Pipeline {
       claims.flush();
       shown.flush();
     };
+  }
+
+  /** A chunk of slow rows could take minutes, in which a task would neither rest nor stop. */
+  private static int workOfARow(TreeDef.Derived definition) {
+    return definition.expressions().stream().anyMatch(CostlyExpressions::mayBeSlow)
+        ? BYTES_FOR_A_SLOW_ROW
+        : 0;
+  }
+
+  private void worked(int bytes) {
+    if (bytes > 0) {
+      task.context().worked(bytes);
+    }
   }
 
   private Outlet misfits(Build.Member member) {

@@ -49,6 +49,10 @@ final class Task implements AutoCloseable {
     });
   }
 
+  TaskContext context() {
+    return context;
+  }
+
   /** Returns the sink of an output whose entries come in order. */
   Sink ordered(Output output) {
     return counted(output, file(output));

@@ -30,7 +30,7 @@ public final class Families {
   private final Set<Long> reserved = ConcurrentHashMap.newKeySet();
   private final LiveCompactions compactions = new LiveCompactions();
   private final LongKeys longKeys = new LongKeys();
-private final AtomicLong next;
+  private final AtomicLong next;
 
   /** Keeps a family from being dropped while its files are joined. */
   private final Object joining = new Object();
@@ -286,7 +286,7 @@ private final AtomicLong next;
   }
 
   /** See {@link LongKeys}. Each flush does it too. */
-public synchronized void fitIndexesToKeys() {
+  public synchronized void fitIndexesToKeys() {
     if (use == Rocks.Use.SERVE && !tuning.repeatable()) {
       handles.forEach((family, handle) -> {
         if (family != Space.LOG_FAMILY) {

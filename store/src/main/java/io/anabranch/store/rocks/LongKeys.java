@@ -1,17 +1,18 @@
 package io.anabranch.store.rocks;
 
-import org.rocksdb.Status;
-import org.rocksdb.MutableColumnFamilyOptions;
-import org.rocksdb.TableProperties;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksDB;
 import java.util.HashMap;
 import java.util.Map;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.rocksdb.TableProperties;
+
 /**
  * Packs the indexes of a family whose keys are long and alike. A file's index needs nearly a whole
- * such key for each block, and is in memory while the file is written, as its top level is for good.
- * Packed, each entry leaves out what it shares with the one before, and is slower to find.
+ * such key for each block, and is in memory while the file is written, as its top level is for
+ * good. Packed, each entry leaves out what it shares with the one before, and is slower to find.
  */
 final class LongKeys {
   private static final long LONG_BYTES = 1 << 10;
@@ -32,11 +33,12 @@ final class LongKeys {
             .orElse(0);
     if (keyBytes >= Math.max(LONG_BYTES, 2 * keyBytesOfFamily.getOrDefault(family, 0L))) {
       long partition = Math.min(WHOLE_KEYS_OF_A_PARTITION * keyBytes, MOST_PARTITION_BYTES);
-      try { db.setOptions(
-          handle,
-          tableOptions(
-              "{index_block_restart_interval=%d;metadata_block_size=%d}"
-                  .formatted(ENTRIES_AFTER_A_WHOLE_KEY, partition)));
+      try {
+        db.setOptions(
+            handle,
+            tableOptions(
+                "{index_block_restart_interval=%d;metadata_block_size=%d}"
+                    .formatted(ENTRIES_AFTER_A_WHOLE_KEY, partition)));
       } catch (RocksDBException e) {
         // RocksDB takes the options, and then rewrites a file of them that nothing reads.
         if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.IOError) {
@@ -67,5 +69,4 @@ final class LongKeys {
       throw new LinkageError("RocksDB's options have changed", e);
     }
   }
-
-  }
+}

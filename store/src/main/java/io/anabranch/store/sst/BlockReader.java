@@ -1,7 +1,6 @@
 package io.anabranch.store.sst;
 
 import io.anabranch.store.rocks.Chunk;
-import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Span;
 import java.util.Arrays;
 
@@ -21,7 +20,7 @@ final class BlockReader {
   private int valueFrom;
   private int valueLength;
   private boolean repeated;
-private Format.Handle lastHandle = new Format.Handle(0, 0);
+  private Format.Handle lastHandle = new Format.Handle(0, 0);
 
   BlockReader load(BlockFile file, Format.Handle handle) {
     file.read(handle, block);
@@ -74,7 +73,7 @@ private Format.Handle lastHandle = new Format.Handle(0, 0);
   /** Steps to an entry of an index. */
   Format.Handle nextHandle() {
     int shared = (int) in.varint();
-    
+
     int length = (int) in.varint();
     readKey(in.array(), in.skip(length), shared, length);
     if (shared == 0) {

@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Frame;
+import io.anabranch.model.expr.Steps;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.rocks.Span;
@@ -18,6 +19,12 @@ public final class RuleTest {
   public RuleTest(TreeDef.Rule rule, Layout layout) {
     condition = Evaluator.compile(rule.condition(), layout);
     frame = new Frame(layout);
+  }
+
+  /** Counts the work of its condition. */
+  public RuleTest counting(Steps counter) {
+    frame.counting(counter);
+    return this;
   }
 
   /** Returns the stored {@link Reason} why a row does not fit, or null if it does. */

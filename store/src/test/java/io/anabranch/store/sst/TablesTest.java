@@ -172,7 +172,8 @@ class TablesTest {
     for (int count : List.of(20, 2_000)) {
       Writes writes = new Writes(rocks);
       while (entries.size() < count) {
-        Bytes key = Bytes.wrap(ByteBuffer.allocate(5_000).putLong(4_990, random.nextLong()).array());
+        Bytes key =
+            Bytes.wrap(ByteBuffer.allocate(5_000).putLong(4_990, random.nextLong()).array());
         byte[] value = new byte[17_000];
         Arrays.fill(value, 0, random.nextInt(value.length), (byte) 1);
         entries.put(key, Bytes.wrap(Arrays.copyOf(value, value.length + random.nextInt(3_000))));
@@ -182,7 +183,6 @@ class TablesTest {
       rocks.families().flush();
     }
 
-    
     List<TableFile> files = link();
     for (TableFile table : files) {
       try (var file = new BlockFile(folder.resolve(table.name()), caching)) {
@@ -192,7 +192,10 @@ class TablesTest {
       }
       TableCheck.verify(folder.resolve(table.name()), caching, _ -> {});
     }
-    assertThat(read(new MergeScan(folder, caching, files, space, KeyRange.ALL, MergeScan.LATEST)).equals(List.copyOf(entries.entrySet()))).isTrue();
+    assertThat(
+            read(new MergeScan(folder, caching, files, space, KeyRange.ALL, MergeScan.LATEST))
+                .equals(List.copyOf(entries.entrySet())))
+        .isTrue();
   }
 
   @Test

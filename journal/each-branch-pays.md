@@ -1,0 +1,40 @@
+# Each branch pays for itself
+
+**The problem.** The mirror and all branches' trees are written in one batch on the shard's loop. One generated column of 12 ms a row, on a table of 20 rows that production updated 200 times a second,
+made another branch's write take 11 s. Nothing named the culprit, and dropping it waited behind its backlog for 18 s to over a minute.
+
+## Where the cost is found
+
+| Option | Verdict |
+| --- | --- |
+| Refuse costly DDL | Cost depends on the rows, and on production's rate |
+| Meter the loop, and hold the branch afterwards | Too late: one `UPDATE` of 5,000 such rows is logged by then, and holds all three replicas for two minutes |
+| Give up inside the batch | A batch cannot take back one tree's writes, and replicas differ in which trees they have built |
+| A thread and a log position for each branch | Branches share trees, and a tree is written in its source's batch |
+| Compute the branch's expressions on the feeder's thread first, and stop at its balance | Chosen. No replica ever does unpaid work, so a drop has no backlog to wait behind. The leader computes those expressions twice |
+
+The verdict is a logged command, which reuses the hold of a pause; readmission reuses the rebuild of a resume. Cost is counted, not timed, so a slow machine sheds nothing sooner.
+The leader's clock only refills the budget and spaces the retries.
+
+A shed branch is still priced for the trees that it lost, so it is readmitted when it could pay, and no build is wasted on finding that out. A new leader knows none of this, and tries after a second.
+
+The budget has a part that grows with the mirror's own work. Without it, any bulk load in production would shed every branch that has one index.
+
+## What else a branch could do to the loop
+
+- **A small table was built on the loop**, a row at a time. Its rows are now tried first, and costly ones go through files.
+- **A commit of own rows** computed all their index entries in one entry. Their steps now count towards staging, and size the slices of the drain. A new leader has not seen them, and drains in slices of the usual size.
+- **Own rows one after another** kept the loop busy in turns that nothing can interrupt. Such a branch now rests. Computing rows off the loop would be kinder to it, but every replica would still compute the entries on its own.
+
+## A wrong guess: a step is a nanosecond
+
+A branch with `regexp_replace` stayed within its budget and gave its neighbour a lag of 5 s in a run of 5 s. Timing 40 expressions on a busy machine gave:
+
+| Work | ns a step |
+| --- | --- |
+| Most functions of text, bytes and numbers | 0.3 to 5 |
+| Patterns | 5 to 20 |
+| Logarithms and powers | 6 to 50 |
+| Parsing and changing jsonb | 13 to 150 |
+
+What `Steps` counts is part of the stored format, so the price is weighted beside it: 2 ns a step, or 20 for a tree with slow work. jsonb may still be priced several times too low.
