@@ -79,7 +79,6 @@ final class Replica implements ShardHost, LocalShard {
   private final ScanQueue scans = new ScanQueue(this);
   private final Cursors cursors = new Cursors(this);
   private final StoreFolders folders;
-  private final BuildSharing buildSharing;
   private volatile Store store;
   private BuildMarks buildMarks;
   private volatile @Nullable RaftGroup<Long> raft;
@@ -113,7 +112,6 @@ final class Replica implements ShardHost, LocalShard {
     this.leaderQueries = new LeaderQueries(scheduler);
     this.disks = new DiskWatch(config.membership().voters().size());
     this.folders = folders;
-    this.buildSharing = new BuildSharing(this, config.folder().resolve("fetched-ranges"));
     this.store = folders.open();
     this.buildMarks = new BuildMarks(store);
     this.catchUp = new CatchUp(scheduler::nanos);
@@ -226,7 +224,6 @@ final class Replica implements ShardHost, LocalShard {
   private void load() {
     loaded = false;
     versions.clear();
-    store.shelf().shareWith(buildSharing::crew);
     store.onProgress(() -> {
       versions().storeChanged();
       treesChanged();
@@ -333,9 +330,6 @@ final class Replica implements ShardHost, LocalShard {
     return buildMarks;
   }
 
-  BuildSharing buildSharing() {
-    return buildSharing;
-  }
 
   Optional<NodeId> knownLeader() {
     return Optional.ofNullable(raft).map(opened -> opened.status().leader());

@@ -68,7 +68,6 @@ public final class ShardServer implements AutoCloseable {
     scheduler.await(CompletableFuture.runAsync(() -> replica.start(roles, opener), loop));
     var server = new ShardServer(replica);
     server.serveAsReplica(transport, Set.of(config.kind()));
-    server.registrations.addAll(replica.buildSharing().serve(Set.of(config.kind())));
     server.serveMoves(transport, config.kind());
     server.registrations.add(
         transport.relay(

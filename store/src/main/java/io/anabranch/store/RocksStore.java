@@ -11,7 +11,6 @@ import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.store.build.BuildRehearsal;
 import io.anabranch.store.build.Builder;
-import io.anabranch.store.build.Shelf;
 import io.anabranch.store.log.ChangeLog;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
@@ -368,10 +367,6 @@ final class RocksStore implements Store, Ledger.Listener {
     return builder.progress(tree);
   }
 
-  @Override
-  public Shelf shelf() {
-    return builder.shelf();
-  }
 
   @Override
   public void onProgress(Runnable listener) {

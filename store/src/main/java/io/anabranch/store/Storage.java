@@ -38,12 +38,6 @@ public final class Storage implements AutoCloseable {
 
   private static final long SMALL_ROWS = 5_000;
 
-  /**
-   * A third of less would not be streamed by the worker, and then costs more to fetch than to build
-   * (journal/fetch-or-build.md).
-   */
-  private static final long LEAST_SHARED_BYTES = 1536 * MIB;
-
   /** Above what a commit that is not staged writes, since a write that spills costs three. */
   private static final long BATCH_BYTES = 16 * MIB;
 
@@ -106,7 +100,6 @@ public final class Storage implements AutoCloseable {
             ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
             SMALL_ROWS,
             16 * MIB,
-            LEAST_SHARED_BYTES,
             Folders::freeBytes);
     var storage = new Storage(tuning, writeBufferBytes, BATCH_BYTES, workers, chores::shutdown);
     storage.followBudget();
@@ -153,7 +146,6 @@ public final class Storage implements AutoCloseable {
             () -> 0,
             50,
             4 * KIB,
-            0,
             freeBytes);
     return new Storage(
         new Tuning(4 * MIB, 16 * MIB, repeatable), 16 * MIB, 8 * KIB, workers, () -> {});

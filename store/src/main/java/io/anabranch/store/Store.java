@@ -3,7 +3,6 @@ package io.anabranch.store;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.budget.Priority;
-import io.anabranch.store.build.Shelf;
 import io.anabranch.store.tree.Draft;
 import java.nio.file.Path;
 import java.util.List;
@@ -58,8 +57,6 @@ public interface Store extends StoreReader, AutoCloseable {
 
   BuildProgress progress(TreeId tree);
 
-  /** Returns where its builds meet those of other replicas. Any thread. */
-  Shelf shelf();
 
   /** Sets what runs on the loop whenever a build changes phase. */
   void onProgress(Runnable listener);

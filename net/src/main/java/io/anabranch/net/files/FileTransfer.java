@@ -34,8 +34,7 @@ public final class FileTransfer {
   /** Why files are served. Each purpose has its own folders and its own readers. */
   public enum Purpose {
     SNAPSHOT(1 << 20),
-    SEED(2 << 20),
-    BUILD(3 << 20);
+    SEED(2 << 20);
 
     private final int groupOffset;
 

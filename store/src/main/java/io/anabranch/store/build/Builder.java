@@ -43,7 +43,6 @@ public final class Builder {
   private final Loop loop;
   private final Workers workers;
   private final Path folder;
-  private final Shelf shelf;
   private final Counter builtRows = Metrics.counter("anabranch.store.build.rows");
   private final Runnable onEnd;
   private final Map<Long, Job> jobs = new ConcurrentHashMap<>();
@@ -73,18 +72,12 @@ public final class Builder {
     this.workers = workers;
     this.folder = folder;
     this.onEnd = onEnd;
-    shelf = new Shelf(rocks, workers, folder.resolveSibling("offered-ranges"));
     ledger.measureBuildsWith(this::shareDone);
   }
 
   private double shareDone(Build build) {
     BuildProgress progress = progress(build.members().getFirst().id());
     return (double) progress.rowsDone() / Math.max(1, progress.rowsTotal());
-  }
-
-  /** Any thread. */
-  public Shelf shelf() {
-    return shelf;
   }
 
   public void onProgress(Runnable listener) {
@@ -190,7 +183,7 @@ public final class Builder {
     jobs.put(build.id(), job);
     workers
         .scheduler()
-        .spawn("build", () -> job.run(shelf, this::announce))
+        .spawn("build", () -> job.run(this::announce))
         .whenComplete((_, _) -> runner.finish())
         .whenCompleteAsync((built, failure) -> ended(job, built, failure), loop);
   }

@@ -57,19 +57,12 @@ final class BulkLoad {
    * Returns files that do not overlap. Rows precede their children, so candidates are judged in
    * member order.
    */
-  Product write(Shelf shelf) {
-    Plan plan =
-        runner.once(
-            BuildFolder.PLAN,
-            Plan.class,
-            () -> agreed(runner.runInNode(_ -> plan(shelf.crew().size())), shelf));
+  Product write() {
+    Plan plan = runner.once(BuildFolder.PLAN, Plan.class, () -> runner.runInNode(_ -> plan()));
     List<KeyRange> ranges = plan.ranges();
-    IntFunction<Product> scan = i -> scan(BuildFolder.scanName(i), ranges.get(i));
     Product scanned =
         Product.sum(
-            isShared(plan, shelf)
-                ? new SharedScan(build, ranges, buildFolder, runner, meter, shelf).run(scan)
-                : runner.runAll(ranges.size(), scan));
+            runner.runAll(ranges.size(), i -> scan(BuildFolder.scanName(i), ranges.get(i))));
     Verifier.requireEqual("the rows that were scanned", build.input().tally(), scanned.consumed());
     Failpoints.reach("build.scanned");
     Merger merger = new Merger(build, buildFolder, runner, plan.rangeBytes());
@@ -91,28 +84,14 @@ final class BulkLoad {
     return new Product(files, made.tallies(), scanned.consumed(), scanned.consumedBytes());
   }
 
-  private boolean isShared(Plan plan, Shelf shelf) {
-    return shelf.crew().size() > RangeBoard.WITNESSES
-        && plan.ranges().size() * plan.rangeBytes() >= runner.workers().leastSharedBytes()
-        && SharedScan.suits(build, plan.ranges());
-  }
-
-  private Plan agreed(Plan own, Shelf shelf) {
-    return isShared(own, shelf)
-        ? new Plan(
-            SharedScan.agree(build, own.ranges(), shelf, runner.workers().scheduler()),
-            own.rangeBytes())
-        : own;
-  }
-
-  private Plan plan(int builders) {
+  private Plan plan() {
     Space source = build.input().live();
     try (View view = runner.view()) {
       long sourceBytes = rocks.size(source, KeyRange.ALL);
       Folders.create(buildFolder.folder());
       buildFolder.requireRoom(
           (long) (sourceBytes * build.members().stream().mapToDouble(BulkLoad::diskShare).sum()));
-      long rangeBytes = Ranges.targetBytes(sourceBytes / builders, runner.workers());
+      long rangeBytes = Ranges.targetBytes(sourceBytes, runner.workers());
       return new Plan(
           Ranges.between(aligned(view, Ranges.cuts(rocks, view, source, rangeBytes))), rangeBytes);
     }

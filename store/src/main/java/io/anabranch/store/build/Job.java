@@ -112,12 +112,12 @@ final class Job {
   /**
    * Returns the build once it is verified. The listener runs on the loop when verification starts.
    */
-  Build run(Shelf shelf, Runnable verifying) {
+  Build run(Runnable verifying) {
     long began = scheduler.nanos();
     Failpoints.reach("build.started");
     boolean small = isSmall(start, runner.workers()) && (start.loaded() || isCheap());
     BuildFolder folder = small ? buildFolder : buildFolder.with(runner.chore(this::caching));
-    Build build = start.loaded() ? start : small ? copy() : bulkLoad(folder, shelf);
+    Build build = start.loaded() ? start : small ? copy() : bulkLoad(folder);
     Failpoints.reach("build.loaded");
     long loaded = scheduler.nanos();
     if (build.live()) {
@@ -191,7 +191,7 @@ final class Job {
     return onLoop(() -> ledger.load(placed, placed.spaces(), Map.of()));
   }
 
-  private Build bulkLoad(BuildFolder folder, Shelf shelf) {
+  private Build bulkLoad(BuildFolder folder) {
     // The source is read from its files. And finished ranges are of use after a crash only if the
     // build that they belong to survives it.
     long began = scheduler.nanos();
@@ -201,7 +201,7 @@ final class Job {
     });
     LOG.info("A build waited {} ms for its flush", millis(began, scheduler.nanos()));
     BulkLoad load = new BulkLoad(rocks, start, folder, runner, meter);
-    Product product = new DiskWait(folder, runner, meter).retrying(() -> load.write(shelf));
+    Product product = new DiskWait(folder, runner, meter).retrying(load::write);
     try (var families = new BuiltFamilies(rocks.families(), runner)) {
       families.create(start.members().size(), product).forEach(load::ingest);
       Map<Space, Tally> tallies = new HashMap<>(Map.of(start.consumed(), product.consumed()));

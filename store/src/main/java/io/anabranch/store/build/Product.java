@@ -30,15 +30,6 @@ record Product(
     return new Product(files, tallies, consumed, bytes);
   }
 
-  private record Entries(Map<Output, Tally> made, Tally consumed) {}
-
-  /** Sums up what was read and made, however that lies in files. */
-  long digest() {
-    return Hashing.sha256()
-        .hashBytes(Wire.encode(Entries.class, new Entries(tallies, consumed)).array())
-        .asLong();
-  }
-
   Tally tally(Output output) {
     return tallies.getOrDefault(output, Tally.ZERO);
   }

@@ -160,7 +160,7 @@ final class TaskRunner implements Order {
    * Returns how many tasks to have under way. It is one more than there are threads, so that builds
    * take turns, and a thread that ends one finds the next before a task of lower priority.
    */
-  int lanes() {
+  private int lanes() {
     return workers.worker().threads() + 1;
   }
 
@@ -180,7 +180,7 @@ final class TaskRunner implements Order {
   }
 
   /** Runs each lane on a thread of its own. The first that fails stops the build. */
-  void runEach(List<Runnable> lanes) {
+  private void runEach(List<Runnable> lanes) {
     Scheduler scheduler = workers.scheduler();
     List<CompletableFuture<Boolean>> running = new ArrayList<>();
     for (Runnable lane : lanes) {

@@ -21,7 +21,6 @@ import java.util.function.ToLongFunction;
  * @param smallRows the most rows that are copied on the loop, where files would cost more than they
  *     save
  * @param leastRangeBytes the least that is worth a task and a file of its own
- * @param leastSharedBytes the least source of which replicas fetch parts from each other
  * @param freeBytes tells the room on the disk of a folder
  */
 public record Workers(
@@ -31,7 +30,6 @@ public record Workers(
     LongSupplier processorNanos,
     long smallRows,
     long leastRangeBytes,
-    long leastSharedBytes,
     ToLongFunction<Path> freeBytes) {
   private static final LargeWork LARGE_ROWS = new LargeWork(1 << 20, 256 << 20);
 

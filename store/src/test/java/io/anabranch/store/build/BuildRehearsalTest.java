@@ -32,7 +32,6 @@ class BuildRehearsalTest {
             () -> 0,
             0,
             16 << 20,
-            0,
             Folders::freeBytes);
     try (Tuning tuning = new Tuning(4 << 20, 16 << 20, false)) {
       assertThat(
