@@ -46,6 +46,11 @@ public final class Replica implements AutoCloseable {
     base = store.appliedIndex();
   }
 
+  /** Returns how many ranges a build has under way. */
+  int lanes() {
+    return storage.worker().threads() + 1;
+  }
+
   <T> T ask(Function<Store, T> question) {
     return SCHEDULER.await(CompletableFuture.supplyAsync(() -> question.apply(store), loop));
   }

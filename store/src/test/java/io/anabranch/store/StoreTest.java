@@ -58,6 +58,8 @@ class StoreTest {
   private static final TreeId INDEX = new TreeId(3);
   private static final TreeDef.Rows SHADOW_ROWS =
       Tables.rows(ROOT, null, Tables.A, Tables.B, Tables.failsAt(7), Tables.D);
+  private static final TreeDef.Rows COPIED_ROWS =
+ Tables.rows(ROOT, null, Tables.A, Tables.B, Tables.D, Tables.C);
   private static final TreeDef.Entries INDEX_ENTRIES =
       Tables.index(SHADOW, null, null, true, Tables.C, Tables.B);
   private static final Map<TreeId, TreeDef> ALL =
@@ -413,49 +415,51 @@ class StoreTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"build.scanned", "build.verified"})
+  void aCrashRepeatsNoFinishedPieceOfTheReadBack(String step) throws Exception {
+    crashAt(step);
+    var read = new AtomicInteger();
+    Failpoints.listen(point -> read.addAndGet(point.equals("build.piece-read") ? 1 : 0));
+    replica.crash();
+    replica.await(Set.of(SHADOW));
+    assertThat(read).hasValue(0);
+    Content.derive(COPIED_ROWS, rows).check(replica.ask(s -> s.tree(SHADOW, null)), "shadow");
+  }
+
   @Test
-  void aCrashRepeatsOnlyTheUnfinishedPiecesOfTheReadBack() throws Exception {
+  void aLoadedBuildWhoseFilesWereNotReadBackIsReadThroughTheStore() throws Exception {
+    Path work = crashAt("build.loaded");
+    Files.delete(work.resolve("read-back.done"));
+    tables(work).forEach(StoreTest::damage);
+    replica.close();
+    replica = new Replica(replica.folder);
+    assertThat(failureOf(SHADOW)).contains("checksum");
+  }
+
+  /** Returns the build's folder. */
+  private Path crashAt(String step) throws InterruptedException {
     load(3000);
     Semaphore reached = new Semaphore(0);
     CompletableFuture<Void> release = new CompletableFuture<>();
     Failpoints.listen(point -> {
-      if (point.equals("build.verified") && !release.isDone()) {
+      if (point.equals(step) && !release.isDone()) {
         reached.release();
         release.join();
       }
     });
-    replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));
+    replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, COPIED_ROWS));
     reached.acquire();
-    Path work = Folders.list(replica.folder.resolve("builds")).getFirst();
-    Path unfinished = work.resolve("read.1.done");
-    Path finished = work.resolve("read.0.done");
-    Object written = Files.getLastModifiedTime(finished);
-    Files.delete(unfinished);
+    replica.store.flush();
     replica.store.abandon();
     release.complete(null);
-    AtomicBoolean onlyThatWasRead = new AtomicBoolean();
-    Failpoints.listen(point -> {
-      if (point.equals("build.verified")) {
-        onlyThatWasRead.set(
-            Files.exists(unfinished)
-                && written.equals(Failures.call(() -> Files.getLastModifiedTime(finished))));
-      }
-    });
-    replica.crash();
-    replica.await(Set.of(SHADOW));
-    assertThat(onlyThatWasRead).isTrue();
-    Content.derive(SHADOW_ROWS, rows).check(replica.ask(s -> s.tree(SHADOW, null)), "shadow");
+    return Folders.list(replica.folder.resolve("builds")).getFirst();
   }
 
   @Test
   void aDamagedFileFailsTheBuildAndNotTheStore() {
     load(3000);
-    Failpoints.listen(point -> {
-      if (point.equals("build.scanned")) {
-        tables(Folders.list(replica.folder.resolve("builds")).getFirst())
-            .forEach(StoreTest::damage);
-      }
-    });
+    spoilBeforeReadBack(files -> files.forEach(StoreTest::damage));
     replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));
     assertThat(failureOf(SHADOW)).contains("checksum");
     Failpoints.listen(null);
@@ -468,15 +472,27 @@ class StoreTest {
   @Test
   void readingBackFindsRowsThatWereLostAfterTheScan() {
     load(3000);
-    Failpoints.listen(point -> {
-      if (point.equals("build.scanned")) {
-        List<Path> files = tables(Folders.list(replica.folder.resolve("builds")).getFirst());
+    spoilBeforeReadBack(files ->
         Failures.run(() ->
-            Files.copy(files.getFirst(), files.getLast(), StandardCopyOption.REPLACE_EXISTING));
-      }
-    });
+            Files.copy(files.getFirst(), files.getLast(), StandardCopyOption.REPLACE_EXISTING)));
     replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));
     assertThat(failureOf(SHADOW)).startsWith("the built ");
+  }
+
+  /** Gives it the rows of the first two ranges, while all lanes wait to read theirs back. */
+  private void spoilBeforeReadBack(Consumer<List<Path>> spoil) {
+    var written = new AtomicInteger();
+    var spoilt = new CompletableFuture<Void>();
+    Failpoints.listen(point -> {
+      if (point.equals("build.file-written")) {
+        if (written.incrementAndGet() == replica.lanes()) {
+          Path work = Folders.list(replica.folder.resolve("builds")).getFirst();
+          spoil.accept(List.of(work.resolve("scan.0.0.0.sst"), work.resolve("scan.1.0.0.sst")));
+          spoilt.complete(null);
+        }
+        spoilt.join();
+      }
+    });
   }
 
   @Test

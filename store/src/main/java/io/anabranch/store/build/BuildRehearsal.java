@@ -97,10 +97,11 @@ public final class BuildRehearsal implements AutoCloseable {
   boolean run() {
     try {
       runner.workers().runChore(this::takeSteps);
-      List<TableFile> source = runner.workers().chore(this::writeSource);
+      runner.workers().runChore(this::writeSource);
+var readBack = new ReadBack(change(), buildFolder, runner);
       for (int round = 0; round < ROUNDS; round++) {
         KeyRange range = new KeyRange(group(round), group(ROWS / ROWS_PER_GROUP - round));
-        readBack(build(range), source, range);
+        build(range).files().forEach(readBack::tally);
       }
       return true;
     } finally {
@@ -122,7 +123,7 @@ public final class BuildRehearsal implements AutoCloseable {
    * Leaves overlapping files, several versions, deletions and before-images, as a table in use has.
    * The JVM compiles only the branches that it has seen, and starts again when it meets another.
    */
-  private List<TableFile> writeSource() {
+  private void writeSource() {
     write(INPUT.live(), 1, row -> row);
     rocks.families().flush();
     for (int step = CHANGED_ONE_IN; step < CHANGED_ONE_IN + 2; step++) {
@@ -133,7 +134,6 @@ public final class BuildRehearsal implements AutoCloseable {
       }
     }
     write(INPUT.images(), CHANGED_ONE_IN, row -> Frozen.image(random.nextBoolean() ? row : null));
-    return rocks.link(Space.SHARED_FAMILY, _ -> true, buildFolder.folder(), "");
   }
 
   private void write(Space space, int step, Function<Bytes, @Nullable Bytes> stored) {
@@ -204,17 +204,6 @@ public final class BuildRehearsal implements AutoCloseable {
     Meter meter = new Meter(ROWS, new SimpleMeterRegistry().counter("rows"));
     return new BulkLoad(rocks, change(), buildFolder, runner, meter)
         .scan("built", range, meter.part());
-  }
-
-  private void readBack(Product product, List<TableFile> source, KeyRange range) {
-    for (SortedFile file : product.files()) {
-      read(List.of(file.table()), file.space(), range, MergeScan.LATEST);
-    }
-    read(source, INPUT.live(), range, ROWS);
-  }
-
-  private void read(List<TableFile> files, Space space, KeyRange range, long sequence) {
-    runner.run(new TallyTask(buildFolder.range(files, space, range, sequence)));
   }
 
   private Bytes group(long number) {

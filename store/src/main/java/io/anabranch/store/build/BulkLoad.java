@@ -44,6 +44,7 @@ final class BulkLoad {
   private final BuildFolder buildFolder;
   private final TaskRunner runner;
   private final Meter meter;
+  private final ReadBack readBack;
 
   BulkLoad(Rocks rocks, Build build, BuildFolder buildFolder, TaskRunner runner, Meter meter) {
     this.rocks = rocks;
@@ -51,10 +52,11 @@ final class BulkLoad {
     this.buildFolder = buildFolder;
     this.runner = runner;
     this.meter = meter;
+readBack = new ReadBack(build, buildFolder, runner);
   }
 
   /**
-   * Returns files that do not overlap. Rows precede their children, so candidates are judged in
+   * Returns verified files that do not overlap. Rows precede their children, so candidates are judged in
    * member order.
    */
   Product write() {
@@ -81,7 +83,9 @@ final class BulkLoad {
         files.addAll(merger.untangle(output, made.files(output)));
       }
     }
-    return new Product(files, made.tallies(), scanned.consumed(), scanned.consumedBytes());
+var whole = new Product(files, made.tallies(), scanned.consumed(), scanned.consumedBytes());
+readBack.verify(whole);
+return whole;
   }
 
   private Plan plan() {
@@ -127,7 +131,7 @@ final class BulkLoad {
 
   private Product scan(String name, KeyRange range) {
     Meter.Part part = meter.part();
-    Product product = runner.makeOnce(name, () -> scan(name, range, part));
+    Product product = runner.makeOnce(name, () -> readBack.ofOrdered(scan(name, range, part)));
     part.finish(product);
     Failpoints.reach("build.range-done");
     return product;
@@ -170,7 +174,7 @@ final class BulkLoad {
    * Ingests links to the files, which themselves stay until the family is durably part of the
    * build.
    */
-  void ingest(long family, List<SortedFile> files) {
+  void ingest(long family, List<SortedFile> files, Product whole) {
     for (List<SortedFile> group : Lists.partition(files, FILES_PER_INGEST)) {
       runner.chore(() ->
           rocks.call(_ -> {
@@ -179,6 +183,12 @@ final class BulkLoad {
             return true;
           }));
       Failpoints.reach("build.ingested");
+    }
+    long expected =
+        files.stream().map(SortedFile::output).distinct().mapToLong(output -> whole.tally(output).count()).sum();
+    long found = runner.workers().chore(() -> rocks.families().entriesInFiles(family));
+    if (found != expected) {
+      throw Failures.damaged("the ingested files should have " + expected + " entries, not " + found);
     }
   }
 

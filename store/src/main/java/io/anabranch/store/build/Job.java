@@ -41,6 +41,9 @@ import org.slf4j.LoggerFactory;
 final class Job {
   private static final Logger LOG = LoggerFactory.getLogger(Job.class);
 
+  /** The record that a loaded build has if its files were read back before it was loaded. */
+  private static final String READ_BACK = "read-back";
+
   /** A commit waits for at most one slice. */
   private static final long SHORTEST_SLICE_NANOS = 150_000;
 
@@ -131,11 +134,11 @@ final class Job {
       verifying.run();
       return true;
     });
-    Verifier verifier = new Verifier(rocks, build, folder, runner);
-    if (small) {
-      verifier.verifyInPlace();
+    Verifier verifier = new Verifier(rocks, build, runner);
+    if (!small && runner.guard(() -> folder.recorded(READ_BACK, Tally.class)).isPresent()) {
+      verifier.verifyCaughtUp();
     } else {
-      verifier.verifyFiles(meter);
+      verifier.verifyInPlace();
     }
     Failpoints.reach("build.verified");
     LOG.info(
@@ -199,11 +202,14 @@ final class Job {
       rocks.families().flush();
       return true;
     });
-    LOG.info("A build waited {} ms for its flush", millis(began, scheduler.nanos()));
+long flushed = scheduler.nanos();
     BulkLoad load = new BulkLoad(rocks, start, folder, runner, meter);
     Product product = new DiskWait(folder, runner, meter).retrying(load::write);
+long written = scheduler.nanos();
     try (var families = new BuiltFamilies(rocks.families(), runner)) {
-      families.create(start.members().size(), product).forEach(load::ingest);
+      families.create(start.members().size(), product).forEach((family, files) -> load.ingest(family, files, product));
+runner.once(READ_BACK, Tally.class, product::consumed);
+LOG.info("A build took {} ms to flush, {} to write and read back, and {} to ingest {} files", millis(began, flushed), millis(flushed, written), millis(written, scheduler.nanos()), product.files().size());
       Map<Space, Tally> tallies = new HashMap<>(Map.of(start.consumed(), product.consumed()));
       Map<TreeId, Spaces> spaces = load.spaces(families, product, tallies);
       return onLoop(() -> ledger.load(start, spaces, tallies));

@@ -19,6 +19,8 @@ final class Merger {
   private static final int MOST_RUNS = 64;
   private static final int OPEN_BLOCKS_BYTES = 2 << 20;
 
+  private enum Pass { EARLY, LAST, JUDGING }
+
   private final Build build;
   private final BuildFolder buildFolder;
   private final TaskRunner runner;
@@ -45,29 +47,29 @@ final class Merger {
         cuts.add(knot.getFirst().first());
       }
     }
-    result.addAll(merge("merge-" + output.slot(), output, tangled, cuts, false).files());
+    result.addAll(merge("merge-" + output.slot(), output, tangled, cuts, Pass.LAST).files());
     return result;
   }
 
   /** Judges a member's candidates in their order, and deletes their files. */
   Product judge(Output candidates, List<SortedFile> files) {
-    return merge("judge-" + candidates.member(), candidates, files, Set.of(), true);
+    return merge("judge-" + candidates.member(), candidates, files, Set.of(), Pass.JUDGING);
   }
 
   private Product merge(
-      String name, Output output, List<SortedFile> files, Set<Bytes> cuts, boolean judges) {
+      String name, Output output, List<SortedFile> files, Set<Bytes> cuts, Pass kind) {
     List<List<SortedFile>> runs = MergeScan.runs(files, SortedFile::first, SortedFile::last);
     int mostRuns = mostRuns(files);
     for (int pass = 0; runs.size() > mostRuns; pass++) {
       List<List<SortedFile>> longer = new ArrayList<>();
       for (List<List<SortedFile>> group : Lists.partition(runs, mostRuns)) {
         longer.add(
-            mergeRuns(name + "-" + pass + "-" + longer.size(), output, group, Set.of(), false)
+            mergeRuns(name + "-" + pass + "-" + longer.size(), output, group, Set.of(), Pass.EARLY)
                 .files());
       }
       runs = longer;
     }
-    return mergeRuns(name, output, runs, cuts, judges);
+    return mergeRuns(name, output, runs, cuts, kind);
   }
 
   /** Each open run holds a block, so fewer are opened at once when entries are large. */
@@ -81,7 +83,7 @@ final class Merger {
   }
 
   private Product mergeRuns(
-      String name, Output output, List<List<SortedFile>> runs, Set<Bytes> cuts, boolean judges) {
+      String name, Output output, List<List<SortedFile>> runs, Set<Bytes> cuts, Pass kind) {
     List<SortedFile> files = runs.stream().flatMap(List::stream).toList();
     List<KeyRange> pieces = files.isEmpty() ? List.of() : pieces(files, cuts);
     List<Product> products =
@@ -89,14 +91,23 @@ final class Merger {
             pieces.size(),
             i -> {
               Task.Spec spec = buildFolder.spec(build, name + "." + i);
-              var task = new MergeTask(spec, range(files, pieces.get(i)), output, judges);
-              return runner.makeOnce(spec.name(), () -> runner.run(task));
+              var task = new MergeTask(spec, range(files, pieces.get(i)), output, kind == Pass.JUDGING);
+              return runner.makeOnce(spec.name(), () -> readBack(kind, runner.run(task)));
             });
     if (!files.isEmpty()) {
       Failpoints.reach("build.merged");
       runner.delete(Lists.transform(files, SortedFile::name));
     }
     return Product.sum(products);
+  }
+
+  private Product readBack(Pass kind, Product made) {
+    var readBack = new ReadBack(build, buildFolder, runner);
+    return switch (kind) {
+      case EARLY -> made;
+      case LAST -> readBack.ofAll(made);
+      case JUDGING -> readBack.ofOrdered(made);
+    };
   }
 
   private FileRange range(List<SortedFile> files, KeyRange range) {

@@ -44,6 +44,7 @@ final class Meter {
     /** Reports the whole range, which may have been done before a restart. */
     void finish(Product product) {
       reached(product.consumed().count(), product.consumedBytes());
+verifiedRows.addAndGet(product.consumed().count());
     }
 
     @Override
@@ -57,11 +58,6 @@ final class Meter {
       reportedRows = totalRows;
       reportedBytes = totalBytes;
     }
-  }
-
-  /** Counts one of so many pieces as read back. */
-  void verifiedOneOf(int pieces) {
-    verifiedRows.addAndGet(rowsTotal / pieces);
   }
 
   BuildProgress report(BuildProgress.Phase phase) {

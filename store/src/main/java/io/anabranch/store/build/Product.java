@@ -30,6 +30,10 @@ record Product(
     return new Product(files, tallies, consumed, bytes);
   }
 
+  Product with(List<SortedFile> others) {
+ return new Product(others, tallies, consumed, consumedBytes);
+}
+
   Tally tally(Output output) {
     return tallies.getOrDefault(output, Tally.ZERO);
   }

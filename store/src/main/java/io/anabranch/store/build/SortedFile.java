@@ -1,5 +1,6 @@
 package io.anabranch.store.build;
 
+import io.anabranch.store.tree.Tally;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.rocks.Space;
@@ -12,11 +13,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param marks keys at which a merge may be split, starting with the first
  * @param readerBytes the largest block that a reader must load, or null if that was not recorded
+ * @param readBack what was found in it, once it has been read back
  */
 record SortedFile(
-    Output output, String name, Bytes last, List<Mark> marks, @Nullable Integer readerBytes) {
+    Output output, String name, Bytes last, List<Mark> marks, @Nullable Integer readerBytes, @Nullable Tally readBack) {
   /** A key, and the bytes from it to the next mark. */
   record Mark(Bytes key, long bytes) {}
+
+  SortedFile withReadBack(Tally found) {
+ return new SortedFile(output, name, last, marks, readerBytes, found);
+}
 
   Bytes first() {
     return marks.getFirst().key();

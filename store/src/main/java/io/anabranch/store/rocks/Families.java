@@ -1,5 +1,6 @@
 package io.anabranch.store.rocks;
 
+import org.rocksdb.TableProperties;
 import com.google.common.base.Preconditions;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
@@ -90,6 +91,13 @@ public final class Families {
 
   public boolean isEmpty(long family) {
     return rocks.call(db -> db.getColumnFamilyMetaData(handle(family)).fileCount() == 0);
+  }
+
+  public long entriesInFiles(long family) {
+    return rocks.call(db ->
+        db.getPropertiesOfAllTables(handle(family)).values().stream()
+            .mapToLong(TableProperties::getNumEntries)
+            .sum());
   }
 
   public int count() {

@@ -121,6 +121,20 @@ final class BlockReader {
     into.add(key, before, keyLength - before - after, in.array(), valueFrom, valueLength);
   }
 
+  /** Shows what {@link #copy} would add. */
+  void show(int before, int after, BuiltTable.Visitor to) {
+    to.visit(key, before, keyLength - before - after, in.array(), valueFrom, valueLength);
+  }
+
+  /** Returns the end of a data block's key. */
+  long tag() {
+    return (long) Format.LONG.get(key, keyLength - Format.TAG_BYTES);
+  }
+
+  int size() {
+    return block.length();
+  }
+
   Span value(Span into) {
     return into.set(in.array(), valueFrom, valueLength);
   }

@@ -59,7 +59,7 @@ final class TableCursor implements AutoCloseable {
   }
 
   private void take(Versions into) {
-    long tag = tagOf(entries);
+    long tag = entries.tag();
     // The entries of an ingested file say zero, and have the number that the file was given.
     long sequence = Math.max(tag >>> Byte.SIZE, leastSequence);
     if (sequence <= mostSequence) {
@@ -107,16 +107,12 @@ final class TableCursor implements AutoCloseable {
   private void refuseDeletedRanges(Format.Handle block) {
     for (BlockReader ranges = new BlockReader().load(file, block); ranges.hasNext(); ) {
       ranges.next();
-      if (tagOf(ranges) >>> Byte.SIZE <= mostSequence
+      if (ranges.tag() >>> Byte.SIZE <= mostSequence
           && compare(ranges, Format.TAG_BYTES, to) < 0
           && ranges.value(new Span()).compareTo(Span.of(Bytes.wrap(from))) > 0) {
         throw file.damaged("deletes a range of the keys that are being read");
       }
     }
-  }
-
-  private static long tagOf(BlockReader entry) {
-    return (long) Format.LONG.get(entry.key(), entry.keyLength() - Format.TAG_BYTES);
   }
 
   private static int compare(BlockReader entry, int tagBytes, byte[] bound) {

@@ -43,6 +43,16 @@ public record Build(
     return members.stream().filter(member -> member.definition().source().equals(parent)).toList();
   }
 
+  /** Returns the layout of the source, or of a member that holds rows. */
+  public Layout layoutOf(TreeId rows) {
+    for (Member member : members) {
+      if (member.id().equals(rows) && member.definition() instanceof TreeDef.Rows made) {
+        return made.mapping().to();
+      }
+    }
+    return layout;
+  }
+
   Build with(Map<TreeId, Spaces> spaces, boolean loaded) {
     return new Build(id, source, layout, input, members, consumed, spaces, loaded, slots);
   }
