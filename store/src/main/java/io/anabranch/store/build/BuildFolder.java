@@ -25,7 +25,9 @@ import java.util.function.ToLongFunction;
  * @param markBytes how finely a merge can be split
  */
 record BuildFolder(Path folder, Caching caching, long markBytes, ToLongFunction<Path> freeBytes) {
-  static final String PLAN = "plan";
+  /** Gets a new name whenever the same plan comes to mean other tasks. */
+  static final String PLAN = "plan-2";
+
   private static final String SCAN = "scan.";
   private static final String RECORD = ".done";
 

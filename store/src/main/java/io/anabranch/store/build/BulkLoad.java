@@ -92,6 +92,8 @@ return whole;
     Space source = build.input().live();
     try (View view = runner.view()) {
       long sourceBytes = rocks.size(source, KeyRange.ALL);
+      // An earlier release may have left the records of its own tasks.
+      Folders.delete(buildFolder.folder());
       Folders.create(buildFolder.folder());
       buildFolder.requireRoom(
           (long) (sourceBytes * build.members().stream().mapToDouble(BulkLoad::diskShare).sum()));

@@ -1,5 +1,7 @@
 package io.anabranch.store.build;
 
+import java.util.stream.Stream;
+import com.google.common.primitives.Ints;
 import com.google.common.collect.Lists;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
@@ -61,15 +63,26 @@ final class Merger {
     List<List<SortedFile>> runs = MergeScan.runs(files, SortedFile::first, SortedFile::last);
     int mostRuns = mostRuns(files);
     for (int pass = 0; runs.size() > mostRuns; pass++) {
-      List<List<SortedFile>> longer = new ArrayList<>();
-      for (List<List<SortedFile>> group : Lists.partition(runs, mostRuns)) {
-        longer.add(
-            mergeRuns(name + "-" + pass + "-" + longer.size(), output, group, Set.of(), Pass.EARLY)
-                .files());
-      }
-      runs = longer;
+      runs = shorten(name + "-" + pass + "-", output, runs, mostRuns);
     }
     return mergeRuns(name, output, runs, cuts, kind);
+  }
+
+  /** Merges only as many runs as it takes for the next pass to open all that are left. */
+  private List<List<SortedFile>> shorten(
+      String name, Output output, List<List<SortedFile>> runs, int mostRuns) {
+    List<List<List<SortedFile>>> groups = new ArrayList<>();
+    List<List<SortedFile>> rest = runs;
+    while (rest.size() > 1 && groups.size() + rest.size() > mostRuns) {
+      int size = Ints.min(mostRuns, rest.size(), groups.size() + rest.size() - mostRuns + 1);
+      groups.add(rest.subList(0, size));
+      rest = rest.subList(size, rest.size());
+    }
+    List<List<SortedFile>> longer =
+        runner.runAll(
+            groups.size(),
+            i -> mergeRuns(name + i, output, groups.get(i), Set.of(), Pass.EARLY).files());
+    return Stream.concat(longer.stream(), rest.stream()).toList();
   }
 
   /** Each open run holds a block, so fewer are opened at once when entries are large. */

@@ -258,7 +258,8 @@ final class Pipeline {
   }
 
   private Outlet misfits(Build.Member member) {
-    return new Outlet(task.sorted(output(member, Output.Kind.MISFITS)));
+Output misfits = output(member, Output.Kind.MISFITS);
+return new Outlet(task.counted(misfits, task.sorter(misfits)));
   }
 
   private Output output(Build.Member member, Output.Kind kind) {

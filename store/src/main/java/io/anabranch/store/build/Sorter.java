@@ -12,17 +12,20 @@ final class Sorter implements Sink {
   private static final int BOOKKEEPING_BYTES = 2 * Integer.BYTES + KeyOrder.BYTES_PER_ENTRY;
 
   private final FileSink file;
-  private final int limitBytes;
   private final Chunk held = new Chunk();
   private final Chunk sorted = new Chunk();
   private final KeyOrder order;
+ private int limitBytes;
 
   /** Makes a sorter that reports its work as so many bytes, often enough to be paced by. */
-  Sorter(FileSink file, int limitBytes, IntConsumer worked) {
+  Sorter(FileSink file, IntConsumer worked) {
     this.file = file;
-    this.limitBytes = Math.min(limitBytes, BOOKKEEPING_BYTES * KeyOrder.MOST_ENTRIES);
     order = new KeyOrder(held, worked);
   }
+
+  void limitTo(int bytes) {
+ limitBytes = Math.min(bytes, BOOKKEEPING_BYTES * KeyOrder.MOST_ENTRIES);
+}
 
   @Override
   public void add(Chunk entries) {

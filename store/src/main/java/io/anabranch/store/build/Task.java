@@ -16,6 +16,9 @@ import java.util.function.Supplier;
 final class Task implements AutoCloseable {
   private static final int BYTES_PER_REPORT = 4 << 20;
 
+  /** Longer runs spare a whole pass over entries that come in no order, and others little. */
+  private static final int WEIGHT_OF_DISORDER = 16;
+
   /**
    * What the files are for, and how they are written.
    *
@@ -26,16 +29,17 @@ final class Task implements AutoCloseable {
 
   private final Spec spec;
   private final TaskContext context;
-  private final int sortBytes;
   private final BuildMemory.Share memory = BuildMemory.OF_PROCESS.share();
   private final Map<Output, FileSink> files = new LinkedHashMap<>();
   private final Map<Output, Sorter> sorters = new LinkedHashMap<>();
   private final Map<Output, Tally.Counter> counters = new HashMap<>();
 
+  /** Each sorting member's claim on the memory. */
+  private final Map<Integer, Integer> weights = new HashMap<>();
+
   private Task(Spec spec, TaskContext context) {
     this.spec = spec;
     this.context = context;
-    sortBytes = context.memoryBytes() / spec.build().members().size();
   }
 
   /** Gives every entry of a scan to a sink, and finishes the files. */
@@ -60,12 +64,19 @@ final class Task implements AutoCloseable {
 
   /** Returns the sink of an output whose entries come in any order. */
   Sink sorted(Output output) {
+    weights.put(output.member(), WEIGHT_OF_DISORDER);
     return counted(output, sorter(output));
   }
 
+  /** Returns a sorter for entries that are few, or nearly in order. */
   Sorter sorter(Output output) {
-    return sorters.computeIfAbsent(
-        output, _ -> new Sorter(file(output), sortBytes, context::worked));
+    weights.putIfAbsent(output.member(), 1);
+    return sorters.computeIfAbsent(output, _ -> new Sorter(file(output), context::worked));
+  }
+
+  private void shareMemory() {
+    int unit = context.memoryBytes() / Math.max(1, weights.values().stream().reduce(0, Integer::sum));
+    sorters.forEach((output, sorter) -> sorter.limitTo(unit * weights.getOrDefault(output.member(), 1)));
   }
 
   /** Returns an output's file, for entries that were counted when they were first made. */
@@ -83,6 +94,7 @@ final class Task implements AutoCloseable {
   }
 
   private Product drain(MergeScan scan, Sink sink) {
+shareMemory();
     Tally.Counter consumed = new Tally.Counter();
     long bytes = 0;
     long reportAt = 0;
