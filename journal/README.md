@@ -30,7 +30,8 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | --- | --- |
 | [compactions](compactions.md) | Compactions pay for their processor time, and neither a drop nor a purge rewrites more than it must |
 | [own-families](own-families.md) | A large tree gets a column family of its own, and moves there if it grows |
-| [fetch-or-build](fetch-or-build.md) | A replica fetches the ranges that two peers have built alike |
+| [fetch-or-build](fetch-or-build.md) | Fetching built ranges from peers gained nothing, and was taken out |
+| [read-back](read-back.md) | Each built file is read back as soon as it is written |
 | [copies](copies.md) | The worker fetches and checks large files, on connections of its own |
 | [worker](worker.md) | Builds run unpaced, in a process of the idle class |
 | [one-budget](one-budget.md) | One budget paces a node's background work. It replaced the next four |

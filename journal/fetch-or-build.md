@@ -56,3 +56,17 @@ So only a source of 1.5 GB or more is shared. There the gain is still arithmetic
 
 Independent model-run testing lowered the sizes for sharing and streaming, and merged 9 to 13 ranges under writes. A file damaged on arrival was refused. Every replica finished after the leader and a fetcher's worker were killed in mid-fetch.
 With five replicas, the leader was drained to a new node in mid-build. After both merges, rows and index were right on each of the two replicas that we read from.
+
+## Taken out
+
+It gained nothing on [twelve shards](twelve-shards-with-workers.md) either. Its last chance was the case that it was made for. One shard had 8 million rows and no writes, each replica one core, and one follower was stopped for 20 ms in every 30.
+The sizes for sharing and streaming were lowered to nothing, and fetching was switched on and off in turn.
+
+| Seconds | Fetch or build | All build |
+| --- | --- | --- |
+| The merge | 6.8, 6.1, 5.8 | 5.8, 7.0, 5.9 |
+| The slow replica, which fetched 6 or 7 of 12 ranges | 44, 16, 16 | 19, 20, 24 |
+
+The first run was cold. We should have seen the first row coming: a merge waits for two replicas, and a range is fetched only once two have built it, so beside a slow third those two build everything.
+The merge took 0.6 to 0.7 s more than their builds, so a slow replica costs it nothing with or without fetching. Fetching brought that replica in a fifth sooner, which nobody waits for, at the price of 1,100 lines
+and of writes that were held while ranges were served. `9280fa9b` has the code.

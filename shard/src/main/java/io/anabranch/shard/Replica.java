@@ -330,7 +330,6 @@ final class Replica implements ShardHost, LocalShard {
     return buildMarks;
   }
 
-
   Optional<NodeId> knownLeader() {
     return Optional.ofNullable(raft).map(opened -> opened.status().leader());
   }

@@ -367,7 +367,6 @@ final class RocksStore implements Store, Ledger.Listener {
     return builder.progress(tree);
   }
 
-
   @Override
   public void onProgress(Runnable listener) {
     builder.onProgress(() ->

@@ -57,7 +57,6 @@ public interface Store extends StoreReader, AutoCloseable {
 
   BuildProgress progress(TreeId tree);
 
-
   /** Sets what runs on the loop whenever a build changes phase. */
   void onProgress(Runnable listener);
 

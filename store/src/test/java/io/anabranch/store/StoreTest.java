@@ -59,7 +59,7 @@ class StoreTest {
   private static final TreeDef.Rows SHADOW_ROWS =
       Tables.rows(ROOT, null, Tables.A, Tables.B, Tables.failsAt(7), Tables.D);
   private static final TreeDef.Rows COPIED_ROWS =
- Tables.rows(ROOT, null, Tables.A, Tables.B, Tables.D, Tables.C);
+      Tables.rows(ROOT, null, Tables.A, Tables.B, Tables.D, Tables.C);
   private static final TreeDef.Entries INDEX_ENTRIES =
       Tables.index(SHADOW, null, null, true, Tables.C, Tables.B);
   private static final Map<TreeId, TreeDef> ALL =

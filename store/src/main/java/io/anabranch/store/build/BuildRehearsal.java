@@ -20,11 +20,9 @@ import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
-import io.anabranch.store.rocks.TableFile;
 import io.anabranch.store.rocks.Tuning;
 import io.anabranch.store.rocks.View;
 import io.anabranch.store.rocks.Writes;
-import io.anabranch.store.sst.MergeScan;
 import io.anabranch.store.tree.Build;
 import io.anabranch.store.tree.Effort;
 import io.anabranch.store.tree.Frozen;
@@ -98,7 +96,7 @@ public final class BuildRehearsal implements AutoCloseable {
     try {
       runner.workers().runChore(this::takeSteps);
       runner.workers().runChore(this::writeSource);
-var readBack = new ReadBack(change(), buildFolder, runner);
+      var readBack = new ReadBack(change(), buildFolder, runner);
       for (int round = 0; round < ROUNDS; round++) {
         KeyRange range = new KeyRange(group(round), group(ROWS / ROWS_PER_GROUP - round));
         build(range).files().forEach(readBack::tally);

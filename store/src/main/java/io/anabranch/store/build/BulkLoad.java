@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 
 /**
  * Makes a build's members, as of its start, as SST files, and puts them in a column family of their
@@ -52,12 +51,12 @@ final class BulkLoad {
     this.buildFolder = buildFolder;
     this.runner = runner;
     this.meter = meter;
-readBack = new ReadBack(build, buildFolder, runner);
+    readBack = new ReadBack(build, buildFolder, runner);
   }
 
   /**
-   * Returns verified files that do not overlap. Rows precede their children, so candidates are judged in
-   * member order.
+   * Returns verified files that do not overlap. Rows precede their children, so candidates are
+   * judged in member order.
    */
   Product write() {
     Plan plan = runner.once(BuildFolder.PLAN, Plan.class, () -> runner.runInNode(_ -> plan()));
@@ -83,9 +82,9 @@ readBack = new ReadBack(build, buildFolder, runner);
         files.addAll(merger.untangle(output, made.files(output)));
       }
     }
-var whole = new Product(files, made.tallies(), scanned.consumed(), scanned.consumedBytes());
-readBack.verify(whole);
-return whole;
+    var whole = new Product(files, made.tallies(), scanned.consumed(), scanned.consumedBytes());
+    readBack.verify(whole);
+    return whole;
   }
 
   private Plan plan() {
@@ -187,10 +186,15 @@ return whole;
       Failpoints.reach("build.ingested");
     }
     long expected =
-        files.stream().map(SortedFile::output).distinct().mapToLong(output -> whole.tally(output).count()).sum();
+        files.stream()
+            .map(SortedFile::output)
+            .distinct()
+            .mapToLong(output -> whole.tally(output).count())
+            .sum();
     long found = runner.workers().chore(() -> rocks.families().entriesInFiles(family));
     if (found != expected) {
-      throw Failures.damaged("the ingested files should have " + expected + " entries, not " + found);
+      throw Failures.damaged(
+          "the ingested files should have " + expected + " entries, not " + found);
     }
   }
 

@@ -117,7 +117,8 @@ final class FileSink implements Sink, AutoCloseable {
             name(),
             memory.keep(writer.lastKey(last).copy(0, lastGroupLength)),
             List.copyOf(marks),
-            writer.readerBytes(), null));
+            writer.readerBytes(),
+            null));
     close();
     marks.clear();
     fileBytes = 0;

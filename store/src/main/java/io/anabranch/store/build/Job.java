@@ -202,14 +202,21 @@ final class Job {
       rocks.families().flush();
       return true;
     });
-long flushed = scheduler.nanos();
+    long flushed = scheduler.nanos();
     BulkLoad load = new BulkLoad(rocks, start, folder, runner, meter);
     Product product = new DiskWait(folder, runner, meter).retrying(load::write);
-long written = scheduler.nanos();
+    long written = scheduler.nanos();
     try (var families = new BuiltFamilies(rocks.families(), runner)) {
-      families.create(start.members().size(), product).forEach((family, files) -> load.ingest(family, files, product));
-runner.once(READ_BACK, Tally.class, product::consumed);
-LOG.info("A build took {} ms to flush, {} to write and read back, and {} to ingest {} files", millis(began, flushed), millis(flushed, written), millis(written, scheduler.nanos()), product.files().size());
+      families
+          .create(start.members().size(), product)
+          .forEach((family, files) -> load.ingest(family, files, product));
+      runner.once(READ_BACK, Tally.class, product::consumed);
+      LOG.info(
+          "A build took {} ms to flush, {} to write and read back, and {} to ingest {} files",
+          millis(began, flushed),
+          millis(flushed, written),
+          millis(written, scheduler.nanos()),
+          product.files().size());
       Map<Space, Tally> tallies = new HashMap<>(Map.of(start.consumed(), product.consumed()));
       Map<TreeId, Spaces> spaces = load.spaces(families, product, tallies);
       return onLoop(() -> ledger.load(start, spaces, tallies));

@@ -1,8 +1,7 @@
 package io.anabranch.store.build;
 
-import java.util.stream.Stream;
-import com.google.common.primitives.Ints;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.model.row.KeyRange;
@@ -15,13 +14,18 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Merges sorted files in parallel, by key range, with a bounded number open at once. */
 final class Merger {
   private static final int MOST_RUNS = 64;
   private static final int OPEN_BLOCKS_BYTES = 2 << 20;
 
-  private enum Pass { EARLY, LAST, JUDGING }
+  private enum Pass {
+    EARLY,
+    LAST,
+    JUDGING
+  }
 
   private final Build build;
   private final BuildFolder buildFolder;
@@ -104,7 +108,8 @@ final class Merger {
             pieces.size(),
             i -> {
               Task.Spec spec = buildFolder.spec(build, name + "." + i);
-              var task = new MergeTask(spec, range(files, pieces.get(i)), output, kind == Pass.JUDGING);
+              var task =
+                  new MergeTask(spec, range(files, pieces.get(i)), output, kind == Pass.JUDGING);
               return runner.makeOnce(spec.name(), () -> readBack(kind, runner.run(task)));
             });
     if (!files.isEmpty()) {

@@ -44,7 +44,7 @@ final class Meter {
     /** Reports the whole range, which may have been done before a restart. */
     void finish(Product product) {
       reached(product.consumed().count(), product.consumedBytes());
-verifiedRows.addAndGet(product.consumed().count());
+      verifiedRows.addAndGet(product.consumed().count());
     }
 
     @Override

@@ -258,8 +258,8 @@ final class Pipeline {
   }
 
   private Outlet misfits(Build.Member member) {
-Output misfits = output(member, Output.Kind.MISFITS);
-return new Outlet(task.counted(misfits, task.sorter(misfits)));
+    Output misfits = output(member, Output.Kind.MISFITS);
+    return new Outlet(task.counted(misfits, task.sorter(misfits)));
   }
 
   private Output output(Build.Member member, Output.Kind kind) {

@@ -1,7 +1,5 @@
 package io.anabranch.store.build;
 
-import com.google.common.hash.Hashing;
-import io.anabranch.base.Wire;
 import io.anabranch.store.tree.Tally;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,8 +29,8 @@ record Product(
   }
 
   Product with(List<SortedFile> others) {
- return new Product(others, tallies, consumed, consumedBytes);
-}
+    return new Product(others, tallies, consumed, consumedBytes);
+  }
 
   Tally tally(Output output) {
     return tallies.getOrDefault(output, Tally.ZERO);

@@ -1,10 +1,10 @@
 package io.anabranch.store.build;
 
-import io.anabranch.store.tree.Tally;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.TableFile;
+import io.anabranch.store.tree.Tally;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +16,18 @@ import org.jspecify.annotations.Nullable;
  * @param readBack what was found in it, once it has been read back
  */
 record SortedFile(
-    Output output, String name, Bytes last, List<Mark> marks, @Nullable Integer readerBytes, @Nullable Tally readBack) {
+    Output output,
+    String name,
+    Bytes last,
+    List<Mark> marks,
+    @Nullable Integer readerBytes,
+    @Nullable Tally readBack) {
   /** A key, and the bytes from it to the next mark. */
   record Mark(Bytes key, long bytes) {}
 
   SortedFile withReadBack(Tally found) {
- return new SortedFile(output, name, last, marks, readerBytes, found);
-}
+    return new SortedFile(output, name, last, marks, readerBytes, found);
+  }
 
   Bytes first() {
     return marks.getFirst().key();

@@ -15,7 +15,7 @@ final class Sorter implements Sink {
   private final Chunk held = new Chunk();
   private final Chunk sorted = new Chunk();
   private final KeyOrder order;
- private int limitBytes;
+  private int limitBytes;
 
   /** Makes a sorter that reports its work as so many bytes, often enough to be paced by. */
   Sorter(FileSink file, IntConsumer worked) {
@@ -24,8 +24,8 @@ final class Sorter implements Sink {
   }
 
   void limitTo(int bytes) {
- limitBytes = Math.min(bytes, BOOKKEEPING_BYTES * KeyOrder.MOST_ENTRIES);
-}
+    limitBytes = Math.min(bytes, BOOKKEEPING_BYTES * KeyOrder.MOST_ENTRIES);
+  }
 
   @Override
   public void add(Chunk entries) {

@@ -75,8 +75,10 @@ final class Task implements AutoCloseable {
   }
 
   private void shareMemory() {
-    int unit = context.memoryBytes() / Math.max(1, weights.values().stream().reduce(0, Integer::sum));
-    sorters.forEach((output, sorter) -> sorter.limitTo(unit * weights.getOrDefault(output.member(), 1)));
+    int unit =
+        context.memoryBytes() / Math.max(1, weights.values().stream().reduce(0, Integer::sum));
+    sorters.forEach(
+        (output, sorter) -> sorter.limitTo(unit * weights.getOrDefault(output.member(), 1)));
   }
 
   /** Returns an output's file, for entries that were counted when they were first made. */
@@ -94,7 +96,7 @@ final class Task implements AutoCloseable {
   }
 
   private Product drain(MergeScan scan, Sink sink) {
-shareMemory();
+    shareMemory();
     Tally.Counter consumed = new Tally.Counter();
     long bytes = 0;
     long reportAt = 0;

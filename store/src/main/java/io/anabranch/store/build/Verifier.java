@@ -1,7 +1,5 @@
 package io.anabranch.store.build;
 
-import io.anabranch.base.Failpoints;
-import io.anabranch.base.Folders;
 import io.anabranch.base.worker.TaskContext;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.rocks.Failures;
@@ -10,12 +8,9 @@ import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.SpaceScan;
 import io.anabranch.store.rocks.Span;
-import io.anabranch.store.rocks.TableFile;
 import io.anabranch.store.rocks.View;
 import io.anabranch.store.tree.Build;
 import io.anabranch.store.tree.Tally;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,11 +57,13 @@ final class Verifier {
 
   /** Checks only that catching up has left out no row. */
   void verifyCaughtUp() {
-    runner.workers().chore(() -> {
-      try (View view = runner.view()) {
-        return expected(view);
-      }
-    });
+    runner
+        .workers()
+        .chore(() -> {
+          try (View view = runner.view()) {
+            return expected(view);
+          }
+        });
   }
 
   /** Returns the members' tallies, once it is plain that they reflect the whole source. */

@@ -1,6 +1,5 @@
 package io.anabranch.store.rocks;
 
-import org.rocksdb.TableProperties;
 import com.google.common.base.Preconditions;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
@@ -18,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.*;
 import org.rocksdb.Options;
+import org.rocksdb.TableProperties;
 
 /**
  * The column families of one database, by number. Changing them blocks, so it is never for the

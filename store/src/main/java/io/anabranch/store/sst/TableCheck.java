@@ -1,8 +1,8 @@
 package io.anabranch.store.sst;
 
-import java.util.function.BiConsumer;
 import io.anabranch.base.Caching;
 import java.nio.file.Path;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 
 /**
@@ -14,14 +14,18 @@ public final class TableCheck {
 
   /** Tells the listener the size of each block. Blocks. */
   public static void verify(Path table, Caching caching, IntConsumer checked) {
-    forEachBlock(table, caching, (data, block) -> {
-      data.check(block);
-      checked.accept(block.size());
-    });
+    forEachBlock(
+        table,
+        caching,
+        (data, block) -> {
+          data.check(block);
+          checked.accept(block.size());
+        });
   }
 
   /** Leaves the blocks of entries to the caller, and checks all others. */
-  static void forEachBlock(Path table, Caching caching, BiConsumer<BlockFile, Format.Handle> action) {
+  static void forEachBlock(
+      Path table, Caching caching, BiConsumer<BlockFile, Format.Handle> action) {
     // Each keeps what it has read ahead, and the indexes lie far from their blocks.
     try (var indexes = new BlockFile(table, Caching.CACHED);
         var data = new BlockFile(table, caching)) {
@@ -31,14 +35,14 @@ public final class TableCheck {
       for (var partitions = new BlockReader().load(indexes, contents.index());
           partitions.hasNext(); ) {
         for (blocks.load(indexes, partitions.nextHandle()); blocks.hasNext(); ) {
-action.accept(data, blocks.nextHandle());
+          action.accept(data, blocks.nextHandle());
         }
       }
     }
     verifyUnscanned(table);
   }
 
-private static void verifyUnscanned(Path table) {
+  private static void verifyUnscanned(Path table) {
     try (var file = new BlockFile(table, Caching.CACHED)) {
       BlockFile.Contents contents = file.contents();
       if (contents.filter() != null) {

@@ -82,7 +82,8 @@ public record Tally(long count, long digest) {
       digest += hash(key, value);
     }
 
-    public void add(byte[] key, int keyFrom, int keyLength, byte[] value, int valueFrom, int valueLength) {
+    public void add(
+        byte[] key, int keyFrom, int keyLength, byte[] value, int valueFrom, int valueLength) {
       count++;
       digest += mix(hash(key, keyFrom, keyLength), hash(value, valueFrom, valueLength));
     }

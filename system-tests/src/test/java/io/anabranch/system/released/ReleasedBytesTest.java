@@ -49,7 +49,7 @@ class ReleasedBytesTest {
           .readAll(samples);
     }
     return samples.stream()
-.filter(sample -> !sample.get("type").asText().equals(NEVER_READ))
+        .filter(sample -> !sample.get("type").asText().equals(NEVER_READ))
         .map(sample -> {
           String type = sample.get("type").asText();
           return DynamicTest.dynamicTest(type, () -> check(find(classes, type), sample));
