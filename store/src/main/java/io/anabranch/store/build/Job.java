@@ -134,7 +134,7 @@ final class Job {
       verifying.run();
       return true;
     });
-    Verifier verifier = new Verifier(rocks, build, runner);
+    Verifier verifier = new Verifier(build, runner);
     if (!small && runner.guard(() -> folder.recorded(READ_BACK, Tally.class)).isPresent()) {
       verifier.verifyCaughtUp();
     } else {

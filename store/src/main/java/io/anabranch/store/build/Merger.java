@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /** Merges sorted files in parallel, by key range, with a bounded number open at once. */
 final class Merger {
-  private static final int MOST_RUNS = 64;
+  private static final int MOST_RUNS = 128;
   private static final int OPEN_BLOCKS_BYTES = 2 << 20;
 
   private enum Pass {

@@ -18,13 +18,11 @@ import java.util.Objects;
 
 /** Compares a loaded build with its source, and with the tallies of what was computed. */
 final class Verifier {
-  private final Rocks rocks;
   private final Build build;
   private final TaskRunner runner;
   private final List<Space> spaces;
 
-  Verifier(Rocks rocks, Build build, TaskRunner runner) {
-    this.rocks = rocks;
+  Verifier(Build build, TaskRunner runner) {
     this.build = build;
     this.runner = runner;
     spaces =

@@ -25,12 +25,16 @@ final class BlockFile implements AutoCloseable {
   /** The system reads nothing ahead of a direct read. */
   private static final int DIRECT_READ_AHEAD_BYTES = 256 << 10;
 
+  /** For all the files that one merge has open. */
+  private static final int SHARED_READ_AHEAD_BYTES = 8 << 20;
+
   private final Path path;
   private final int mostBlockBytes;
   private final @Nullable DirectFile direct;
   private final FileChannel channel;
   private final Encoder stored = new Encoder();
   private final Decoder in = new Decoder();
+  private int directAheadBytes = DIRECT_READ_AHEAD_BYTES;
   private byte checksumKind = Format.CRC32C_CHECKSUM;
 
   /** Where in the file the bytes of {@link #stored} start. */
@@ -56,6 +60,12 @@ final class BlockFile implements AutoCloseable {
         caching == Caching.DIRECT
             ? Failures.call(() -> DirectFile.open(path, StandardOpenOption.READ))
             : null;
+  }
+
+  BlockFile oneOf(int openFiles) {
+    directAheadBytes =
+        Math.clamp(SHARED_READ_AHEAD_BYTES / openFiles, READ_AHEAD_BYTES, DIRECT_READ_AHEAD_BYTES);
+    return this;
   }
 
   /** Reads the footer, which also says how the blocks are checked. */
@@ -156,7 +166,7 @@ final class BlockFile implements AutoCloseable {
     long storedTo = storedFrom + stored.length();
     if (offset < storedFrom || offset + length > storedTo) {
       boolean follows = offset >= storedFrom && offset <= storedTo;
-      int ahead = direct == null ? READ_AHEAD_BYTES : DIRECT_READ_AHEAD_BYTES;
+      int ahead = direct == null ? READ_AHEAD_BYTES : directAheadBytes;
       int wanted = follows ? Math.max(length, ahead) : length;
       stored.length(0).reserve(wanted);
       ByteBuffer buffer = ByteBuffer.wrap(stored.array(), 0, wanted);
