@@ -3,7 +3,6 @@ package io.anabranch.store.build;
 import io.anabranch.base.worker.TaskContext;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.rocks.Failures;
-import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.SpaceScan;

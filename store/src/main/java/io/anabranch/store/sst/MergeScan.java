@@ -54,10 +54,13 @@ public final class MergeScan implements AutoCloseable {
     byte[] from = space.lowerBound(range);
     byte[] to = space.upperBound(range);
     List<TableFile> needed = files.stream().filter(file -> file.overlaps(space, range)).toList();
-List<List<TableFile>> runs = runs(needed, TableFile::first, TableFile::last);
+    List<List<TableFile>> runs = runs(needed, TableFile::first, TableFile::last);
     for (List<TableFile> run : runs) {
       sources.add(
-          new Chain(run, file -> new TableCursor(open.apply(file).oneOf(runs.size()), file, from, to, sequence)));
+          new Chain(
+              run,
+              file ->
+                  new TableCursor(open.apply(file).oneOf(runs.size()), file, from, to, sequence)));
     }
   }
 
