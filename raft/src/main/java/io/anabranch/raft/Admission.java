@@ -138,7 +138,7 @@ final class Admission {
     gate.override();
     admitted = true;
     replica.identity.adoptFromPeers();
-    replica.admitted(
+    replica.voter.admitted(
         TermJumps.afterOverride(Math.max(replica.term(), gate.highestTerm()), replica.scheduler),
         true);
   }
@@ -150,7 +150,7 @@ final class Admission {
         replica.disown();
       }
       replica.identity.adoptFromPeers();
-      replica.admitted(gate.highestTerm(), mayHaveVoted);
+      replica.voter.admitted(gate.highestTerm(), mayHaveVoted);
     }
   }
 

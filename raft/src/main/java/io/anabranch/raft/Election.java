@@ -27,7 +27,7 @@ final class Election {
   Election(Replica replica, boolean invited) {
     this.replica = replica;
     this.invited = invited;
-    term = replica.nextTerm();
+    term = replica.voter.nextTerm();
     asked = replica.roster.peers();
   }
 

@@ -180,7 +180,7 @@ final class Following {
             held,
             reported,
             replica.applier.appliedIndex(),
-            replica.condition(),
+            replica.health.condition(),
             replica.roster.durable(),
             replica.admission.isOpen()));
   }

@@ -136,7 +136,7 @@ final class Handover {
           replica.config.group(),
           successor.peer,
           reason,
-          replica.condition(),
+          replica.health.condition(),
           successor.describe().condition());
       if (reason == Reason.SLOWNESS) {
         replica.delays.ledSlowly();
@@ -157,7 +157,7 @@ final class Handover {
     Applier<?> applier = replica.applier;
     return new View(
         new PlacementPolicy.Leader(
-            replica.condition(),
+            replica.health.condition(),
             applier.serving(),
             applier.appliedIndex(),
             applier.furthestIndex(),

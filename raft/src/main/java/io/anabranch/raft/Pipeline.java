@@ -101,7 +101,7 @@ final class Pipeline {
         && fitness() == Fitness.READY
         && match >= index
         && applied >= replica.applier.appliedIndex() - Applier.SMALL_BACKLOG
-        && condition.unfinishedWork() <= replica.condition().unfinishedWork();
+        && condition.unfinishedWork() <= replica.health.condition().unfinishedWork();
   }
 
   PlacementPolicy.Follower describe() {

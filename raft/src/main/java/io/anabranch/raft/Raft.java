@@ -274,7 +274,7 @@ public final class Raft<R> implements RaftGroup<R> {
 
   @Override
   public void coldUntil(CompletableFuture<?> warm) {
-    strand.execute(() -> replica.coldUntil(warm));
+    strand.execute(() -> replica.health.coldUntil(warm));
   }
 
   @Override
@@ -294,7 +294,7 @@ public final class Raft<R> implements RaftGroup<R> {
 
   @Override
   public RaftStatus status() {
-    return replica.status();
+    return replica.health.status();
   }
 
   @Override
@@ -302,7 +302,7 @@ public final class Raft<R> implements RaftGroup<R> {
     if (closed.getAndSet(true)) {
       return;
     }
-    strand.execute(replica::retire);
+    strand.execute(replica.voter::retire);
     long deadline = scheduler.nanos() + WARM_SUCCESSOR_PATIENCE.toNanos();
     while (scheduler.await(CompletableFuture.supplyAsync(replica::awaitsWarmSuccessor, strand))
         && scheduler.nanos() - deadline < 0) {

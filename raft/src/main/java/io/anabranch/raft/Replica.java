@@ -39,14 +39,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One member of a group: its term, its vote and its role. All of it runs on the strand. */
+/** One member of a group: its term and its role. All of it runs on the strand. */
 final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-  private static final String LEADERLESS = "has no leader";
-  private static final String ELECTED = "was elected, and is committing and applying its log";
-
-  /** A leader whose disk falls so far behind its followers hands over, which bounds its memory. */
-  private static final long MAX_UNSYNCED_BYTES = RaftGroup.MAX_COMMAND_BYTES + (64L << 20);
 
   final RaftConfig config;
   final Scheduler scheduler;
@@ -62,28 +57,21 @@ final class Replica {
   final Lineage lineage;
   final LeadersHistory history;
   final Admission admission;
+  final Voter voter;
+  final Health health;
+  final SnapshotFetcher fetcher;
   final Delays delays;
   final DelayProbe delayProbe;
   private final StateMachine<?> machine;
-  private final SnapshotFetcher fetcher;
   private final Compaction compaction;
   private final List<CompletableFuture<Void>> awaitingSuccessor = new ArrayList<>();
   private @Nullable Leadership leadership;
   private @Nullable Following following;
-  private @Nullable Election election;
   private long commitIndex;
   private long ticks;
-  private int electionTicks;
-  private int patience;
   private int inviterDelayMicros;
-  private CompletableFuture<?> warmth = CompletableFuture.completedFuture(null);
-  private boolean coldStart = true;
   private boolean peerAway = true;
-  private boolean diskHung;
-  private boolean retiring;
   private boolean withdrawn;
-  private long changingUntilTick;
-  private volatile RaftStatus status;
 
   Replica(
       RaftConfig config,
@@ -104,19 +92,8 @@ final class Replica {
     this.applier = applier;
     this.machine = machine;
     commitIndex = log.terms().baseIndex();
-    status =
-        new RaftStatus(
-            RaftStatus.Role.RECOVERING,
-            log.ballot().term(),
-            null,
-            log.last().index(),
-            commitIndex,
-            applier.appliedIndex(),
-            /* unappliedBytes= */ 0,
-            /* caughtUp= */ false,
-            /* changingLeader= */ false,
-            "starting",
-            null);
+    health = new Health(this, machine);
+    voter = new Voter(this, machine);
     roster = new Roster(config, log);
     identity = new GroupIdentity(log, roster);
     lineage = new Lineage(this);
@@ -141,19 +118,13 @@ final class Replica {
       applier.discard();
     }
     if (roster.peers().isEmpty()) {
-      stand(false);
+      voter.stand(false);
     }
     tick();
   }
 
   long term() {
     return log.ballot().term();
-  }
-
-  /** Returns the term in which this replica would stand. */
-  long nextTerm() {
-    long latest = Math.max(term(), roster.members().stamp().term());
-    return coldStart ? TermJumps.afterColdStart(latest, scheduler) : latest + 1;
   }
 
   long commitIndex() {
@@ -169,14 +140,13 @@ final class Replica {
     return leadership != null;
   }
 
+  @Nullable Following following() {
+    return following;
+  }
+
   /** Returns the leader that this replica follows, if it has been heard from lately. */
   @Nullable NodeId liveLeader() {
     return following != null && following.leaderIsAlive() ? following.leader : null;
-  }
-
-  /** Any thread. */
-  RaftStatus status() {
-    return status;
   }
 
   void send(NodeId peer, RaftMessage message) {
@@ -205,13 +175,9 @@ final class Replica {
       case VoteRequest request when !identity.hear(peer, request.groupId()) -> {}
       case VoteRequest request when !lineage.hear(peer, request.landmarks()) -> {}
       case Append append when !identity.mayFollow(peer, append.groupId()) -> {}
-      case VoteRequest request -> considerVote(peer, request);
+      case VoteRequest request -> voter.considerVote(peer, request);
       case RaftMessage.NewerMembership newer -> hearOf(newer.membership());
-      case Vote vote -> {
-        if (election != null) {
-          election.count(peer, vote);
-        }
-      }
+      case Vote vote -> voter.count(peer, vote);
       case InTerm inTerm -> receiveInTerm(peer, inTerm);
     }
   }
@@ -244,15 +210,15 @@ final class Replica {
       case TakeOver invitation -> {
         inviterDelayMicros = invitation.delayMicros();
         applyNow();
-        stand(true);
+        voter.stand(true);
       }
       default -> {}
     }
   }
 
   private void follow(NodeId leader, Append append) {
-    resetTimer();
-    abandonElection();
+    voter.resetTimer();
+    voter.abandonElection();
     identity.adopt(append.groupId());
     peerAway = append.peerAway();
     if (following != null) {
@@ -260,11 +226,11 @@ final class Replica {
       return;
     }
     LOG.info("{} follows {} in group {}, term {}", config.self(), leader, config.group(), term());
-    coldStart = false;
+    voter.tookPart();
     lineage.joined();
     following = new Following(this, leader);
     following.append(append);
-    publishStatus();
+    health.publishStatus();
     successorSettled();
   }
 
@@ -278,94 +244,29 @@ final class Replica {
   }
 
   void takeMembership(Membership next) {
-    abandonElection();
+    voter.abandonElection();
     roster.save(next);
     admission.membershipChanged();
   }
 
-  private void considerVote(NodeId candidate, VoteRequest request) {
-    hearOf(request.membership());
-    if (roster.members().isAfter(request.membership())) {
-      send(candidate, new RaftMessage.NewerMembership(roster.members()));
-      return;
-    }
-    boolean defendsLeader = !request.invited() && (leadership != null || liveLeader() != null);
-    if (!admission.participates() || defendsLeader) {
-      return;
-    }
-    boolean preVote = request.round() == Round.PRE_VOTE;
-    if (request.term() < term() || (preVote && request.term() == term())) {
-      send(candidate, new NewerTerm(term()));
-      return;
-    }
-    if (!preVote && request.term() > term()) {
-      enterTerm(request.term(), null);
-    }
-    if (following != null && !request.last().reaches(log.last())) {
-      following.rivalIsBehind();
-      // A spare cannot win, so the election should not also wait for this one's longer timeout.
-      patience = Math.min(patience, Ticks.ELECTION_MIN);
-    }
-    NodeId votedFor = log.ballot().votedFor();
-    boolean worthy = request.last().reaches(log.last()) && admission.mayVoteFor(request.last());
-    boolean granted =
-        switch (request.round()) {
-          case PRE_VOTE -> worthy && !winsTie(candidate, request.last());
-          case VOTE -> worthy && (votedFor == null || votedFor.equals(candidate));
-          case CONFIRM -> candidate.equals(votedFor);
-        };
-    if (granted) {
-      if (preVote) {
-        giveWay();
-      } else if (request.round() == Round.VOTE) {
-        resetTimer();
-        abandonElection();
-        log.save(log.ballot().withVote(term(), candidate));
-      }
-      log.whenDurable(() -> send(candidate, new Vote(request.term(), request.round())));
-    }
-  }
-
-  /** Of two equals that stand at the same moment, one must give way, or they split the vote. */
-  private boolean winsTie(NodeId rival, Position rivalLast) {
-    return election != null
-        && electionTicks < Ticks.HEARTBEAT
-        && rivalLast.equals(log.last())
-        && roster.voters().indexOf(config.self()) < roster.voters().indexOf(rival);
-  }
-
-  private void giveWay() {
-    abandonElection();
-    patience = Math.max(patience, electionTicks + Ticks.HEARTBEAT);
-  }
-
   /** Leaves any role, and records the term and this replica's vote in it. */
   void enterTerm(long newTerm, @Nullable NodeId vote) {
-    abandonElection();
+    voter.abandonElection();
     following = null;
     log.save(log.ballot().withVote(newTerm, vote));
     resign();
   }
 
-  private void stand(boolean invited) {
-    resetTimer();
-    if (leadership == null && !retiring && admission.mayStand() && log.failure() == null) {
-      abandonElection();
-      election = new Election(this, invited);
-      election.start();
-    }
-  }
-
   void voteForSelf(long newTerm) {
-    coldStart = false;
-    resetTimer();
+    voter.tookPart();
+    voter.resetTimer();
     following = null;
     log.save(log.ballot().withVote(newTerm, config.self()));
   }
 
   void lead(boolean invited) {
     LOG.info("{} leads group {} in term {}", config.self(), config.group(), term());
-    abandonElection();
+    voter.abandonElection();
     lineage.joined();
     if (knownCommitted() > log.last().index()) {
       // Only an override lets it stand without these entries. The state is the best that is left.
@@ -379,14 +280,7 @@ final class Replica {
                 machine.needsWorkToServe(),
                 invited ? inviterDelayMicros : 0));
     leadership.start();
-    publishStatus();
-  }
-
-  private void abandonElection() {
-    if (election != null) {
-      election.abandon();
-      election = null;
-    }
+    health.publishStatus();
   }
 
   void resign() {
@@ -394,27 +288,9 @@ final class Replica {
     if (ending != null) {
       LOG.info("{} no longer leads group {}", config.self(), config.group());
       leadership = null;
-      resetTimer();
-      publishStatus();
+      voter.resetTimer();
+      health.publishStatus();
       ending.end();
-    }
-  }
-
-  private void resetTimer() {
-    electionTicks = 0;
-    patience = Ticks.ELECTION_MIN + scheduler.random().nextInt(Ticks.ELECTION_SPREAD);
-  }
-
-  /**
-   * The gate has learned enough. A fit preferred leader gets a head start in the first election.
-   */
-  void admitted(long highestTerm, boolean mayHaveVoted) {
-    long newTerm = Math.max(term(), highestTerm);
-    enterTerm(
-        newTerm, mayHaveVoted ? config.self() : newTerm == term() ? log.ballot().votedFor() : null);
-    resetTimer();
-    if (config.self().equals(config.preferredLeader()) && fitness() == Fitness.READY) {
-      patience = Ticks.HEARTBEAT + 1;
     }
   }
 
@@ -424,15 +300,13 @@ final class Replica {
     }
     strand.schedule(Ticks.untilNext(config.self(), scheduler.nanos()), this::tick);
     applier.tick();
-    diskHung = log.tickWriting() >= Ticks.DISK_HUNG;
+    health.lookAtDisk();
     delayProbe.tick();
     if (following != null) {
       following.tick();
     }
     if (leadership == null) {
-      if (++electionTicks >= patience + reluctance()) {
-        stand(false);
-      }
+      voter.tick();
     } else if (!leadership.tick()) {
       resign();
     }
@@ -440,7 +314,7 @@ final class Replica {
     lineage.tick();
     snapshots.tick();
     if (!rewind.running()) {
-      inspection.tick(!fetcher.running() && fitness() == Fitness.READY);
+      inspection.tick(!fetcher.running() && health.fitness() == Fitness.READY);
     }
     if (!fetcher.running()) {
       rewind.tick();
@@ -454,7 +328,7 @@ final class Replica {
               snapshots.pinned(),
               leadership == null ? Long.MAX_VALUE : leadership.followersNeedAfter()));
     }
-    publishStatus();
+    health.tick();
   }
 
   private void synced() {
@@ -574,46 +448,14 @@ final class Replica {
   /** Returns whether this replica leads well, and a better successor is worth waiting for. */
   boolean awaitsWarmSuccessor() {
     return leadership != null
-        && fitness() == Fitness.READY
+        && health.fitness() == Fitness.READY
         && leadership.handover().onlyColdSuccessors();
-  }
-
-  void coldUntil(CompletableFuture<?> warm) {
-    warmth = warm;
-  }
-
-  Condition condition() {
-    return new Condition(
-        fitness(),
-        !warmth.isDone(),
-        machine.unfinishedWork(),
-        leads() ? delays.leaderMicros() : delays.followerMicros());
-  }
-
-  /** Returns the ticks for which this replica lets better candidates go first. */
-  private int reluctance() {
-    if (following != null && machine.awaitsFirstCopy()) {
-      return Ticks.EMPTY_DELAY;
-    }
-    if (fitness() != Fitness.READY) {
-      return Ticks.UNFIT_DELAY;
-    }
-    if (following != null && following.outranked()) {
-      return Ticks.OUTRANKED_DELAY;
-    }
-    return warmth.isDone() ? 0 : Ticks.COLD_DELAY;
   }
 
   private void successorSettled() {
     var waiting = List.copyOf(awaitingSuccessor);
     awaitingSuccessor.clear();
     waiting.forEach(done -> done.complete(null));
-  }
-
-  /** Stands in no more elections. */
-  void retire() {
-    retiring = true;
-    abandonElection();
   }
 
   /**
@@ -636,90 +478,5 @@ final class Replica {
   /** Completes when no flush or checkpoint is touching the state machine. */
   CompletableFuture<?> quiet() {
     return CompletableFuture.allOf(compaction.quiet(), snapshots.quiet(), inspection.quiet());
-  }
-
-  Fitness fitness() {
-    if (log.failure() != null || log.unsyncedBytes() > MAX_UNSYNCED_BYTES) {
-      return Fitness.CANNOT_WRITE;
-    }
-    if (wantsSnapshot()) {
-      return Fitness.NEEDS_SNAPSHOT;
-    }
-    if (applier.blocked()) {
-      return Fitness.BLOCKED;
-    }
-    if (applier.stalled()) {
-      return Fitness.STALLED;
-    }
-    if (inspection.damage() != null) {
-      return Fitness.DAMAGED;
-    }
-    if (diskHung) {
-      return Fitness.HUNG_DISK;
-    }
-    return machine.shortOfDisk() ? Fitness.SHORT_OF_DISK : Fitness.READY;
-  }
-
-  private void publishStatus() {
-    RaftStatus.Role role =
-        leadership != null
-            ? RaftStatus.Role.LEADER
-            : !admission.isOpen()
-                ? RaftStatus.Role.RECOVERING
-                : election != null ? RaftStatus.Role.CANDIDATE : RaftStatus.Role.FOLLOWER;
-    String waiting = waiting();
-    if (waiting == null) {
-      changingUntilTick = ticks + Ticks.CHANGE_OF_LEADER;
-    }
-    status =
-        new RaftStatus(
-            role,
-            term(),
-            leadership != null ? config.self() : liveLeader(),
-            log.last().index(),
-            commitIndex,
-            applier.appliedIndex(),
-            log.bytesAfter(applier.appliedIndex()),
-            waiting == null,
-            ticks < changingUntilTick && (LEADERLESS.equals(waiting) || ELECTED.equals(waiting)),
-            waiting,
-            inspection.damage());
-  }
-
-  private @Nullable String waiting() {
-    Optional<String> stranger = identity.problem().or(lineage::problem);
-    if (leadership == null && liveLeader() == null && stranger.isPresent()) {
-      return stranger.get();
-    }
-    return switch (fitness()) {
-      case CANNOT_WRITE ->
-          "cannot write its log: "
-              + Objects.requireNonNullElse(log.failure(), "the disk is too slow");
-      case NEEDS_SNAPSHOT ->
-          "needs a snapshot from a peer"
-              + (fetcher.lackOfRoom() == null ? "" : ", but " + fetcher.lackOfRoom());
-      case HUNG_DISK -> "has waited for seconds for its disk to sync the log";
-      case BLOCKED -> "is stuck in one task, perhaps on its disk";
-      case STALLED ->
-          inspection.damage() != null
-              ? "cannot go on until a peer replaces its damaged files: " + inspection.damage()
-              : Objects.requireNonNullElse(
-                  machine.waiting(),
-                  "cannot apply the command after index " + applier.appliedIndex() + " yet");
-      case DAMAGED ->
-          "has damaged files, and works on until a peer can replace them: " + inspection.damage();
-      case READY, SHORT_OF_DISK -> {
-        if (!admission.isOpen()) {
-          yield admission.reason();
-        } else if (leadership != null) {
-          yield applier.serving() ? null : ELECTED;
-        } else if (following == null || liveLeader() == null) {
-          yield LEADERLESS;
-        }
-        yield applier.reached(following.leaderCommit() - Applier.SMALL_BACKLOG)
-            ? null
-            : "is catching up with the leader";
-      }
-    };
   }
 }

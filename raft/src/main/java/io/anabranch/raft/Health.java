@@ -1,0 +1,196 @@
+package io.anabranch.raft;
+
+import io.anabranch.base.Scheduler;
+import io.anabranch.base.budget.Priority;
+import io.anabranch.net.Membership;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Transport;
+import io.anabranch.net.files.FileTransfer;
+import io.anabranch.raft.RaftMessage.Accepted;
+import io.anabranch.raft.RaftMessage.Append;
+import io.anabranch.raft.RaftMessage.Condition;
+import io.anabranch.raft.RaftMessage.Fitness;
+import io.anabranch.raft.RaftMessage.Goodbye;
+import io.anabranch.raft.RaftMessage.HoldToken;
+import io.anabranch.raft.RaftMessage.InTerm;
+import io.anabranch.raft.RaftMessage.NewerTerm;
+import io.anabranch.raft.RaftMessage.PortCheck;
+import io.anabranch.raft.RaftMessage.Probe;
+import io.anabranch.raft.RaftMessage.Rejected;
+import io.anabranch.raft.RaftMessage.Report;
+import io.anabranch.raft.RaftMessage.Round;
+import io.anabranch.raft.RaftMessage.SnapshotDamaged;
+import io.anabranch.raft.RaftMessage.SnapshotDone;
+import io.anabranch.raft.RaftMessage.SnapshotInUse;
+import io.anabranch.raft.RaftMessage.TakeOver;
+import io.anabranch.raft.RaftMessage.Timing;
+import io.anabranch.raft.RaftMessage.TokenHeld;
+import io.anabranch.raft.RaftMessage.Vote;
+import io.anabranch.raft.RaftMessage.VoteRequest;
+import io.anabranch.raft.log.Landmarks;
+import io.anabranch.raft.log.Position;
+import io.anabranch.raft.log.RaftLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Says how a replica is doing, to its leader and to operators. For the strand. */
+final class Health {
+  private static final String LEADERLESS = "has no leader";
+  private static final String ELECTED = "was elected, and is committing and applying its log";
+
+  /** A leader whose disk falls so far behind its followers hands over, which bounds its memory. */
+  private static final long MAX_UNSYNCED_BYTES = RaftGroup.MAX_COMMAND_BYTES + (64L << 20);
+
+  private final Replica replica;
+  private final RaftLog log;
+  private final Applier<?> applier;
+  private final StateMachine<?> machine;
+  private long ticks;
+  private boolean diskHung;
+  private CompletableFuture<?> warmth = CompletableFuture.completedFuture(null);
+  private long changingUntilTick;
+  private volatile RaftStatus status;
+
+  Health(Replica replica, StateMachine<?> machine) {
+    this.replica = replica;
+    this.machine = machine;
+    log = replica.log;
+    applier = replica.applier;
+    status =
+        new RaftStatus(
+            RaftStatus.Role.RECOVERING,
+            log.ballot().term(),
+            null,
+            log.last().index(),
+            replica.commitIndex(),
+            applier.appliedIndex(),
+            /* unappliedBytes= */ 0,
+            /* caughtUp= */ false,
+            /* changingLeader= */ false,
+            "starting",
+            null);
+  }
+
+  void tick() {
+    ticks++;
+    publishStatus();
+  }
+
+  /** Comes first in a tick, since what follows depends on the replica's fitness. */
+  void lookAtDisk() {
+    diskHung = log.tickWriting() >= Ticks.DISK_HUNG;
+  }
+
+  boolean isCold() {
+    return !warmth.isDone();
+  }
+
+  /** Any thread. */
+  RaftStatus status() {
+    return status;
+  }
+
+  void coldUntil(CompletableFuture<?> warm) {
+    warmth = warm;
+  }
+
+  Condition condition() {
+    return new Condition(
+        fitness(),
+        isCold(),
+        machine.unfinishedWork(),
+        replica.leads() ? replica.delays.leaderMicros() : replica.delays.followerMicros());
+  }
+
+  Fitness fitness() {
+    if (log.failure() != null || log.unsyncedBytes() > MAX_UNSYNCED_BYTES) {
+      return Fitness.CANNOT_WRITE;
+    }
+    if (replica.wantsSnapshot()) {
+      return Fitness.NEEDS_SNAPSHOT;
+    }
+    if (applier.blocked()) {
+      return Fitness.BLOCKED;
+    }
+    if (applier.stalled()) {
+      return Fitness.STALLED;
+    }
+    if (replica.inspection.damage() != null) {
+      return Fitness.DAMAGED;
+    }
+    if (diskHung) {
+      return Fitness.HUNG_DISK;
+    }
+    return machine.shortOfDisk() ? Fitness.SHORT_OF_DISK : Fitness.READY;
+  }
+
+  void publishStatus() {
+    RaftStatus.Role role =
+        replica.leads()
+            ? RaftStatus.Role.LEADER
+            : !replica.admission.isOpen()
+                ? RaftStatus.Role.RECOVERING
+                : replica.voter.stands() ? RaftStatus.Role.CANDIDATE : RaftStatus.Role.FOLLOWER;
+    String waiting = waiting();
+    if (waiting == null) {
+      changingUntilTick = ticks + Ticks.CHANGE_OF_LEADER;
+    }
+    status =
+        new RaftStatus(
+            role,
+            replica.term(),
+            replica.leads() ? replica.config.self() : replica.liveLeader(),
+            log.last().index(),
+            replica.commitIndex(),
+            applier.appliedIndex(),
+            log.bytesAfter(applier.appliedIndex()),
+            waiting == null,
+            ticks < changingUntilTick && (LEADERLESS.equals(waiting) || ELECTED.equals(waiting)),
+            waiting,
+            replica.inspection.damage());
+  }
+
+  private @Nullable String waiting() {
+    Following following = replica.following();
+    Optional<String> stranger = replica.identity.problem().or(replica.lineage::problem);
+    if (!replica.leads() && replica.liveLeader() == null && stranger.isPresent()) {
+      return stranger.get();
+    }
+    return switch (fitness()) {
+      case CANNOT_WRITE ->
+          "cannot write its log: "
+              + Objects.requireNonNullElse(log.failure(), "the disk is too slow");
+      case NEEDS_SNAPSHOT ->
+          "needs a snapshot from a peer"
+              + (replica.fetcher.lackOfRoom() == null ? "" : ", but " + replica.fetcher.lackOfRoom());
+      case HUNG_DISK -> "has waited for seconds for its disk to sync the log";
+      case BLOCKED -> "is stuck in one task, perhaps on its disk";
+      case STALLED ->
+          replica.inspection.damage() != null
+              ? "cannot go on until a peer replaces its damaged files: " + replica.inspection.damage()
+              : Objects.requireNonNullElse(
+                  machine.waiting(),
+                  "cannot apply the command after index " + applier.appliedIndex() + " yet");
+      case DAMAGED ->
+          "has damaged files, and works on until a peer can replace them: " + replica.inspection.damage();
+      case READY, SHORT_OF_DISK -> {
+        if (!replica.admission.isOpen()) {
+          yield replica.admission.reason();
+        } else if (replica.leads()) {
+          yield applier.serving() ? null : ELECTED;
+        } else if (following == null || replica.liveLeader() == null) {
+          yield LEADERLESS;
+        }
+        yield applier.reached(following.leaderCommit() - Applier.SMALL_BACKLOG)
+            ? null
+            : "is catching up with the leader";
+      }
+    };
+  }
+}
