@@ -53,6 +53,7 @@ record ShardService(
     List<Integer> shards = Placement.shardsOn(node.config(), node.topology());
     scheduler.budget().turns().shareAmong(Math.max(1, shards.size()));
     Metrics.gauge("anabranch.background.processors", scheduler.budget(), Budget::processorsGranted);
+    Metrics.gauge("anabranch.background.pace", scheduler.budget(), Budget::pace);
     var starting =
         Opening.of(shards, scheduler.budget().processors(), shard -> start(node, shard, storage));
     var warmUp = new WarmUp(node.folder().scratch().resolve("rehearsal"), scheduler);

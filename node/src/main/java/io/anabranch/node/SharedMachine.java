@@ -4,6 +4,7 @@ import io.anabranch.api.ClusterStatus.Cluster;
 import io.anabranch.api.ClusterStatus.NodeRole;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.budget.Budget;
+import io.anabranch.base.budget.Commits;
 import io.anabranch.net.Message;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -18,8 +19,8 @@ import java.util.Set;
 final class SharedMachine {
   private static final int GROUP = 0;
 
-  /** What a {@link Budget.WriteListener} has heard of one step. */
-  record Writes(int all, int slow, boolean besideAwaited) implements Message {}
+  /** What a budget has heard in one step. */
+  record Writes(Commits commits) implements Message {}
 
   private SharedMachine() {}
 
@@ -32,14 +33,12 @@ final class SharedMachine {
               GROUP,
               Writes.class,
               Set.of(NodeKind.PRODUCTION_SHARD),
-              (_, writes) ->
-                  budget.neighborWrote(writes.all(), writes.slow(), writes.besideAwaited()));
+              (_, writes) -> budget.wrote(writes.commits()));
       return;
     }
     List<NodeId> neighbors = onMachineOf(node, Cluster.BRANCH);
-    budget.onWrites((all, slow, besideAwaited) ->
-        neighbors.forEach(
-            id -> node.transport().send(id, GROUP, new Writes(all, slow, besideAwaited))));
+    budget.onWrites(
+        commits -> neighbors.forEach(id -> node.transport().send(id, GROUP, new Writes(commits))));
   }
 
   private static List<NodeId> onMachineOf(NodeRuntime node, Cluster cluster) {

@@ -253,7 +253,7 @@ public final class ShardServer implements AutoCloseable {
             group,
             PeerRequests.WriteTimes.class,
             peers,
-            (_, times) -> replica.scheduler().budget().wrote(times.nanos(), times.undisturbed())));
+            (_, times) -> replica.scheduler().budget().wrote(times.commits())));
     registrations.add(
         transport.receive(
             group,

@@ -165,7 +165,7 @@ public final class SimulatedProcess implements Scheduler {
   @Override
   public Budget budget() {
     if (budget == null) {
-      budget = Budget.start(this, PROCESSORS, () -> new Unused(world.random().nextDouble(), 0, 0));
+      budget = Budget.start(this, PROCESSORS, () -> new Unused(world.random().nextDouble(), 0));
     }
     return budget;
   }

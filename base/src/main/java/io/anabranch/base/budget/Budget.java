@@ -2,47 +2,24 @@ package io.anabranch.base.budget;
 
 import io.anabranch.base.Scheduler;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
  * The processor and disk that a node grants to all of its background work, counted in processors.
  * Work pays as it goes, in pieces of at most about a megabyte, and waits as long as it is told.
- * Beside production's writes the grant follows the harm that they feel. Without them it is the
- * whole machine. Any thread.
+ * Beside production's writes the grant is what the machine can spare, and less while they are slow.
+ * Without them it is the whole machine. Any thread.
  */
 public final class Budget {
   /** How often the grants change. */
   public static final Duration STEP = Duration.ofMillis(100);
 
-  /**
-   * While there are writes, the budget wakes about this often to see how late it wakes. Naps of one
-   * length would fall into step with a quota's period, and miss its stalls.
-   */
-  private static final long NAP_NANOS = Duration.ofMillis(10).toNanos();
+  /** A busy shard's leader needs about so many processors more than its follower. */
+  private static final double PROCESSORS_TO_LEAD = 0.7;
 
-  /** A timer alone can be nearly this late. */
-  private static final long LEAST_STALL_NANOS = Duration.ofMillis(3).toNanos();
-
-  /**
-   * A client's p99 may grow by a quarter, and a commit, which is all that a shard can time, is at
-   * most about half of it.
-   */
-  private static final double SLACK_OF_A_COMMIT = 0.5;
-
-  /** For a node that hears only of its neighbors' writes. */
-  private static final long LEAST_SLACK_NANOS = Duration.ofMillis(1).toNanos();
-
-  /** The kernel counts idle time in hundredths of a second, so one step's share is rough. */
-  private static final double WEIGHT_OF_AN_IDLE_SHARE = 0.4;
-
-  /** Only a host that takes much for seconds should count. */
-  private static final double WEIGHT_OF_A_STOLEN_SHARE = 0.05;
-
-  private static final int MOST_WRITES_OF_A_STALL = 1000;
   private static final long WRITES_REMEMBERED_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** How long the effects of background work outlast it, with the reports of them. */
@@ -51,18 +28,11 @@ public final class Budget {
   /** How long {@link #giveWay} and {@link #workerRuns} hold. */
   private static final long NOTICE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long STARVED_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int STEPS_A_SECOND = 10;
 
   /** A timer costs more than so short a wait would save. The time is still owed. */
   private static final long SHORTEST_WAIT_NANOS = Duration.ofMillis(1).toNanos();
-
-  /**
-   * Hears of the writes of each step that had any, how many this machine made slow, and whether
-   * awaited work ran beside them.
-   */
-  public interface WriteListener {
-    void wrote(int all, int slow, boolean besideAwaited);
-  }
 
   private final class Readings implements Turns.Machine {
     @Override
@@ -85,30 +55,22 @@ public final class Budget {
   private final int processors;
   private final Supplier<Unused> unused;
   private final Shares shares;
-  private final Allowance allowance;
+  private final Room room;
+  private final Ceiling ceiling;
+  private final Brake brake = new Brake();
   private final Turns turns;
-  private final Tail writes = new Tail();
-  private final Tail syncs = new Tail();
-  private final Tail wakeUps = new Tail();
-  private final AtomicReference<Tail.Count> neighborWrites = new AtomicReference<>(Tail.Count.NONE);
-  private final AtomicBoolean neighborAwaited = new AtomicBoolean();
-  private volatile WriteListener listener = (_, _, _) -> {};
+  private final AtomicReference<Commits> commits = new AtomicReference<>(Commits.NONE);
+  private volatile Consumer<Commits> listener = _ -> {};
   private volatile long writtenAt;
-  private volatile Tail.Beside beside = Tail.Beside.NOTHING;
+  private volatile long workedAt;
+  private volatile long starvedAt;
   private volatile double granted;
-  private volatile double idleShare = 1;
-  private volatile double yieldingShare;
   private volatile long askedToGiveWayAt;
   private volatile long workerRanAt;
   private volatile long workerAwaitedAt;
 
   // The rest belongs to the chain of timers.
   private long steppedAt;
-  private long workedAt;
-  private long aboveFloorAt;
-  private double writesPerSecond;
-  private double stolenShare;
-  private int writesImputed;
   private long stepsWithoutWork;
 
   private Budget(Scheduler scheduler, int processors, Supplier<Unused> unused) {
@@ -119,12 +81,13 @@ public final class Budget {
     steppedAt = scheduler.nanos();
     writtenAt = steppedAt - WRITES_REMEMBERED_NANOS;
     workedAt = steppedAt - CALM_NANOS;
-    aboveFloorAt = steppedAt;
+    starvedAt = steppedAt - STARVED_NANOS;
     askedToGiveWayAt = steppedAt - NOTICE_NANOS;
     workerRanAt = askedToGiveWayAt;
     workerAwaitedAt = askedToGiveWayAt;
     shares = new Shares(processors, steppedAt);
-    allowance = new Allowance(processors);
+    ceiling = new Ceiling(processors);
+    room = new Room(processors);
     turns = new Turns(scheduler, processors, new Readings());
   }
 
@@ -135,7 +98,7 @@ public final class Budget {
    */
   public static Budget start(Scheduler scheduler, int processors, Supplier<Unused> unused) {
     var budget = new Budget(scheduler, processors, unused);
-    budget.nap();
+    budget.stepLater();
     return budget;
   }
 
@@ -144,7 +107,7 @@ public final class Budget {
    * moment. They divide what work starts with, and what it gets in any case.
    */
   public void shareMachineAmong(int nodes) {
-    allowance.shareMachineAmong(nodes);
+    room.shareAmong(nodes);
   }
 
   /** Pays for some bytes, and returns how long to wait before the next. */
@@ -173,7 +136,7 @@ public final class Budget {
     return cost.bytesPerSecond(shares.granted(priority));
   }
 
-  /** Holds all background work at its floor for the next second, since writes need the machine. */
+  /** Brings all background work to rest for the next second, since writes need the machine. */
   public void giveWay() {
     askedToGiveWayAt = scheduler.nanos();
   }
@@ -197,7 +160,22 @@ public final class Budget {
 
   /** It is known only beside writes or a worker's task. */
   public boolean machineIsFull() {
-    return idleShare < Allowance.reserve(true);
+    return room.idleShare() < Room.reserve(true);
+  }
+
+  /** Returns the share of its speed that background work may keep just now, the worker's too. */
+  public double pace() {
+    return brake.pace();
+  }
+
+  /** Returns whether background work runs, which would rest if commits turned slow. */
+  public boolean hasWorkToShed() {
+    return isWorking(scheduler.nanos()) && !brake.isResting();
+  }
+
+  /** Returns whether this machine, beside production's writes, has no room for one more leader. */
+  public boolean isStarved() {
+    return scheduler.nanos() - starvedAt < STARVED_NANOS;
   }
 
   private boolean isRecent(long nanos) {
@@ -206,7 +184,7 @@ public final class Budget {
 
   /** A worker takes all that is idle, which must not slow the steps that its build has here. */
   private double spareShare() {
-    return isRecent(workerAwaitedAt) ? idleShare + yieldingShare : idleShare;
+    return isRecent(workerAwaitedAt) ? room.availableShare() : room.idleShare();
   }
 
   /** Returns where steps wait that cost much the same for each shard, however small it is. */
@@ -219,33 +197,15 @@ public final class Budget {
     return shares.isDeferred(priority);
   }
 
-  /**
-   * Hears how long some of production's writes took, on a shard that has a replica here.
-   *
-   * @param undisturbed whether no other replica of that shard may have been building
-   */
-  public void wrote(List<Long> nanos, boolean undisturbed) {
+  /** Hears of commits on a shard that has a replica on this machine. */
+  public void wrote(Commits latest) {
     writtenAt = scheduler.nanos();
-    Tail.Beside state = beside == Tail.Beside.NOTHING && !undisturbed ? Tail.Beside.WORK : beside;
-    nanos.forEach(took -> writes.record(took, state));
+    commits.accumulateAndGet(latest, Commits::plus);
   }
 
-  public void onWrites(WriteListener listener) {
+  /** Sets who hears of the commits of each step that had any. */
+  public void onWrites(Consumer<Commits> listener) {
     this.listener = listener;
-  }
-
-  /** Hears what another node on this machine has told its {@link WriteListener}. */
-  public void neighborWrote(int all, int slow, boolean besideAwaited) {
-    if (besideAwaited) {
-      neighborAwaited.set(true);
-    }
-    writtenAt = scheduler.nanos();
-    neighborWrites.accumulateAndGet(new Tail.Count(all, slow), Tail.Count::plus);
-  }
-
-  /** Hears how long a small append to a log took, from asking for it until it was known synced. */
-  public void synced(long nanos) {
-    syncs.record(nanos, beside);
   }
 
   /** Returns the processors of the machine. */
@@ -262,104 +222,52 @@ public final class Budget {
     return now - writtenAt < WRITES_REMEMBERED_NANOS;
   }
 
-  private void nap() {
-    long start = scheduler.nanos();
-    Duration length =
-        hasWrites(start)
-            ? Duration.ofNanos(NAP_NANOS / 2 + scheduler.random().nextLong(NAP_NANOS))
-            : STEP;
-    scheduler.after(length).thenRun(() -> woke(start + length.toNanos()));
+  private boolean isWorking(long now) {
+    return now - workedAt < CALM_NANOS;
   }
 
-  private void woke(long due) {
+  private void stepLater() {
+    scheduler.after(STEP).thenRun(this::step);
+  }
+
+  private void step() {
     long now = scheduler.nanos();
-    if (hasWrites(now)) {
-      wakeUps.record(now - due, beside);
-      imputeWrites(now - due);
-    }
-    if (now - steppedAt >= STEP.toNanos()) {
-      step(now);
-    }
-    nap();
-  }
-
-  /**
-   * While a process stands still, as when its quota is used up, writes wait in its sockets, where
-   * nothing times them. A nap stands for the writes that came during it, and those that came later
-   * waited less.
-   */
-  private void imputeWrites(long lateNanos) {
-    if (lateNanos < LEAST_STALL_NANOS) {
-      return;
-    }
-    long span = NAP_NANOS + lateNanos - LEAST_STALL_NANOS;
-    int count = (int) Math.min(span * writesPerSecond / 1e9, MOST_WRITES_OF_A_STALL);
-    for (int i = 0; i < count; i++) {
-      writes.record(Math.min(lateNanos, LEAST_STALL_NANOS + span * i / count), beside);
-    }
-    writesImputed += count;
-  }
-
-  private void step(long now) {
-    long length = now - steppedAt;
+    double used = shares.measure(now - steppedAt);
     steppedAt = now;
-    double used = shares.measure(length);
     boolean guarding = hasWrites(now);
-    if (isRecent(workerRanAt)
-        || (guarding && (used > 0 || ++stepsWithoutWork % STEPS_A_SECOND == 0))) {
-      Unused lately = unused.get();
-      double before = idleShare;
-      idleShare = before + WEIGHT_OF_AN_IDLE_SHARE * (lately.idle() - before);
-      double yielded = yieldingShare;
-      yieldingShare = yielded + WEIGHT_OF_AN_IDLE_SHARE * (lately.yielding() - yielded);
-      stolenShare += WEIGHT_OF_A_STOLEN_SHARE * (lately.stolen() - stolenShare);
+    boolean workerRuns = isRecent(workerRanAt);
+    if (workerRuns || used > brake.pace() * Shares.floor(Priority.HOUSEKEEPING) / 2) {
+      workedAt = now;
     }
-    // A wait on this machine is slow if it alone would use up what a write may lose.
-    long slack = Math.max(LEAST_SLACK_NANOS, (long) (writes.usualNanos() * SLACK_OF_A_COMMIT));
-    Tail.Count written = endWrites(now, length, slack);
-    allowance.step(
-        new Allowance.Step(
-            written,
-            neighborWrites.getAndSet(Tail.Count.NONE),
-            wakeUps.endStep(now, slack),
-            syncs.endStep(now, slack),
-            spareShare(),
-            stolenShare,
-            guarding ? used : 0,
-            shares.isUsed(Priority.AWAITED),
-            neighborAwaited.getAndSet(false)));
-    if (written.all() > 0) {
-      listener.wrote(
-          written.all(), allowance.blamedHere(written).slow(), shares.isUsed(Priority.AWAITED));
+    if (workerRuns || (guarding && (isWorking(now) || ++stepsWithoutWork % STEPS_A_SECOND == 0))) {
+      room.look(unused.get(), used);
     }
-    double total = givesWay() ? 0 : guarding ? allowance.processors() : processors;
+    if (guarding && room.availableShare() * Math.max(2, processors) < PROCESSORS_TO_LEAD) {
+      starvedAt = now;
+    }
+    Commits seen = commits.getAndSet(Commits.NONE);
+    brake.step(seen, isWorking(now), givesWay());
+    if (seen.count() > 0) {
+      listener.accept(seen);
+    }
     if (givesWay() || isRecent(workerAwaitedAt)) {
       shares.reserveForAwaited();
     }
-    shares.divide(total, !guarding && !givesWay());
-    granted = total;
-    noteWork(used, now);
+    granted = givesWay() ? 0 : guarding ? grantBesideWrites(seen, workerRuns) : processors;
+    shares.divide(granted, brake.pace(), !guarding && !givesWay());
+    stepLater();
   }
 
-  private Tail.Count endWrites(long now, long stepNanos, long slackNanos) {
-    Tail.Count own = writes.endStep(now, slackNanos);
-    writesPerSecond +=
-        ((own.all() - writesImputed) * 1e9 / stepNanos - writesPerSecond) / STEPS_A_SECOND;
-    writesImputed = 0;
-    return own;
-  }
-
-  private void noteWork(double used, long now) {
-    if (used > Shares.floor(Priority.HOUSEKEEPING) / 2 || isRecent(workerRanAt)) {
-      workedAt = now;
-    }
-    if (!allowance.heldBesideIdleProcessors(idleShare)) {
-      aboveFloorAt = now;
-    }
-    if (now - workedAt >= CALM_NANOS) {
-      beside = Tail.Beside.NOTHING;
-    } else {
-      beside = now - aboveFloorAt >= CALM_NANOS ? Tail.Beside.FLOOR : Tail.Beside.WORK;
-    }
+  private double grantBesideWrites(Commits seen, boolean workerRuns) {
+    boolean awaited = shares.isUsed(Priority.AWAITED);
+    double spare = awaited && workerRuns ? room.availableShare() : room.idleShare();
+    double floor = room.floor(awaited);
+    // Work that the worker does, or that stays under its floor, is not for the ceiling to answer
+    // for.
+    double used = room.used() > floor / 2 ? room.used() : 0;
+    double free = Math.min(room.grant(spare, awaited), ceiling.step(seen, used, floor));
+    // A large machine grants more than work takes, so the brake takes the room away first.
+    double pace = brake.pace();
+    return pace * Math.max(floor, pace * free);
   }
 }

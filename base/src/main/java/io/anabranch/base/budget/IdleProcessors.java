@@ -31,7 +31,6 @@ public final class IdleProcessors implements Supplier<Unused> {
   private long readings;
   private long idleTicks;
   private long allTicks;
-  private long stolenTicks;
   private long niceTicks;
   private Unused shares = Unused.ALL_IDLE;
 
@@ -69,7 +68,6 @@ public final class IdleProcessors implements Supplier<Unused> {
 
   private void readTicks(boolean comparable) throws IOException {
     long idle = 0;
-    long stolen = 0;
     long nice = 0;
     long all = 0;
     try (var lines = Files.newBufferedReader(proc.resolve("stat"))) {
@@ -85,7 +83,6 @@ public final class IdleProcessors implements Supplier<Unused> {
             all += ticks;
             idle += column == IDLE_COLUMN || column == DISK_WAIT_COLUMN ? ticks : 0;
             nice += column == NICE_COLUMN ? ticks : 0;
-            stolen += column == STOLEN_COLUMN ? ticks : 0;
           }
         }
       }
@@ -95,10 +92,8 @@ public final class IdleProcessors implements Supplier<Unused> {
       shares =
           new Unused(
               Math.clamp((idle - idleTicks) / ticks, 0, 1),
-              Math.clamp((stolen - stolenTicks) / ticks, 0, 1),
               Math.clamp((nice - niceTicks) / ticks, 0, 1));
     }
-    stolenTicks = stolen;
     niceTicks = nice;
     idleTicks = idle;
     allTicks = all;

@@ -35,7 +35,7 @@ final class Shares {
    */
   private static final int STEPS_OF_DEFERRAL = 1200;
 
-  /** Meanwhile they get this, so that a copy is not taken for dead. */
+  /** Meanwhile, and at any pace, they get this, so that a copy is not taken for dead. */
   private static final double WHILE_DEFERRED = 0.02;
 
   private static final double UNBOUNDED = 1024;
@@ -74,7 +74,7 @@ final class Shares {
       share.paidAt.set(now - CREDIT_NANOS);
       shares.put(priority, share);
     }
-    divide(allowance, true);
+    divide(allowance, 1, true);
   }
 
   /** Returns the nanoseconds until the work, and all before it at its priority, is paid for. */
@@ -128,18 +128,22 @@ final class Shares {
     reserved = true;
   }
 
-  /** With {@code flatOut}, work that somebody will wait for is bounded only by work above it. */
-  void divide(double allowance, boolean flatOut) {
+  /**
+   * The pace lowers the floors. With {@code flatOut}, work that somebody will wait for is bounded
+   * only by work above it.
+   */
+  void divide(double allowance, double pace, boolean flatOut) {
     double claimed = 0;
     boolean workAbove = false;
     for (Priority priority : Priority.values()) {
       Share share = of(priority);
       share.noteWorkAbove(workAbove);
       workAbove |= reserved || share.stepsOfClaimLeft > 0;
+      double least = Math.max(WHILE_DEFERRED, share.deferred ? 0 : pace * floor(priority));
       share.granted =
           flatOut && claimed == 0 && priority != Priority.HOUSEKEEPING
               ? UNBOUNDED
-              : Math.max(share.deferred ? WHILE_DEFERRED : floor(priority), allowance - claimed);
+              : Math.max(least, allowance - claimed);
       claimed += reserved ? UNBOUNDED : HEADROOM * share.used;
       if (flatOut && of(Priority.AWAITED).stepsOfClaimLeft > 0) {
         claimed = Math.max(claimed, LEAST_AWAITED_CLAIM);

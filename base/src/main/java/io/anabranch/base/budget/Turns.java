@@ -151,7 +151,7 @@ public final class Turns {
   }
 
   private synchronized Duration restAfter(Priority priority, long tookNanos) {
-    double room = machine.idleShare() - Allowance.reserve(priority == Priority.AWAITED);
+    double room = machine.idleShare() - Room.reserve(priority == Priority.AWAITED);
     double fullness = Math.clamp(1 - room / IDLE_MARGIN, 0, 1);
     double crowding = Math.min((double) shards / processors, MOST_SHARDS_WEIGHED);
     long rest = (long) (tookNanos * fullness * crowding);

@@ -1,5 +1,6 @@
 package io.anabranch.base.worker;
 
+import com.google.common.collect.Comparators;
 import io.anabranch.base.Futures;
 import io.anabranch.base.budget.Budget;
 import java.lang.foreign.FunctionDescriptor;
@@ -7,6 +8,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,6 +31,7 @@ final class NodeThreads implements AutoCloseable {
   private static final int NICENESS = 10;
 
   private final ThreadMXBean clocks = ManagementFactory.getThreadMXBean();
+  private final Quota quota = new Quota(Path.of("/"), System::nanoTime);
   private final Budget budget;
   private final int memoryBytes;
   private final ExecutorService threads;
@@ -57,7 +60,9 @@ final class NodeThreads implements AutoCloseable {
             order::requireWanted,
             () -> {
               long used = clocks.getCurrentThreadCpuTime();
-              return budget.spendTime(order.priority(), used - paid.getAndSet(used));
+              return Comparators.max(
+                  budget.spendTime(order.priority(), used - paid.getAndSet(used)),
+                  quota.restOwed());
             });
     return order.guard(
         () -> work.apply(new TaskContext(order.folder(), memoryBytes, progress, breaks::take)));

@@ -21,6 +21,10 @@ final class Pipe {
   @WireTag(0x7d20e5)
   record Stop(long id) implements Call {}
 
+  /** The share of the time in which tasks may work, from now on. */
+  @WireTag(0x6e41b7)
+  record Pace(int percent) implements Call {}
+
   /** From the worker. */
   sealed interface Reply {}
 

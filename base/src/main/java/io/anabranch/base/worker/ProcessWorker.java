@@ -63,17 +63,19 @@ public final class ProcessWorker implements Worker {
       place.await(order);
       return supervisor
           .usable(false)
-          .flatMap(process ->
-              process.run(
-                  task,
-                  order,
-                  progress,
-                  () -> {
-                    budget.workerRuns(order.priority());
-                    // A warm-up would be of no use in the node.
-                    return order.priority() == Priority.HOUSEKEEPING || supervisor.keepsUp(process);
-                  }));
+          .flatMap(process -> {
+            process.setPace(budget.pace());
+            return process.run(task, order, progress, () -> watch(process, order));
+          });
     }
+  }
+
+  /** Returns whether the task is still worth waiting for. */
+  private boolean watch(WorkerProcess process, Order order) {
+    budget.workerRuns(order.priority());
+    process.setPace(budget.pace());
+    // A warm-up would be of no use in the node.
+    return order.priority() == Priority.HOUSEKEEPING || supervisor.keepsUp(process);
   }
 
   @Override

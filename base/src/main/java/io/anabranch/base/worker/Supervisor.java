@@ -15,7 +15,7 @@ final class Supervisor implements AutoCloseable {
   private static final long NANOS_JUDGED = Duration.ofSeconds(2).toNanos();
   private static final long NANOS_WITHOUT = Duration.ofSeconds(10).toNanos();
 
-  /** With fewer processors than this, on a machine that has none idle, it starves. */
+  /** With fewer processors than this at full pace, on a machine that has none idle, it starves. */
   private static final double LEAST_PROCESSORS = 0.1;
 
   private final Supplier<WorkerProcess> starter;
@@ -28,6 +28,7 @@ final class Supervisor implements AutoCloseable {
   private long lookedAt;
   private long judgedFrom;
   private long usedBefore;
+  private double leastPace = 1;
 
   Supervisor(Supplier<WorkerProcess> starter, LongSupplier clock, BooleanSupplier machineIsFull) {
     this.starter = starter;
@@ -61,14 +62,16 @@ final class Supervisor implements AutoCloseable {
     long length = now - judgedFrom;
     boolean unbroken = now - lookedAt < NANOS_JUDGED / 4;
     lookedAt = now;
+    leastPace = Math.min(leastPace, watched.pace());
     if (!unbroken || length >= NANOS_JUDGED) {
       boolean silent = now - watched.heardAt() >= NANOS_JUDGED;
-      boolean slow = watched.processorNanos() - usedBefore < LEAST_PROCESSORS * length;
+      boolean slow = watched.processorNanos() - usedBefore < LEAST_PROCESSORS * leastPace * length;
       if (unbroken && (silent || (slow && machineIsFull.getAsBoolean()))) {
         LOG.info("The worker gets no processor, so the node does its tasks for a while");
         usableAt = now + NANOS_WITHOUT;
       }
       judgedFrom = now;
+      leastPace = 1;
       usedBefore = watched.processorNanos();
     }
     return now - usableAt >= 0;

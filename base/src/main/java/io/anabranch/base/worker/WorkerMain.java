@@ -24,11 +24,16 @@ final class WorkerMain {
 
   private static final Duration BETWEEN_PULSES = Duration.ofMillis(100);
 
+  /** All tasks work in the same part of each period, so that the machine is free in the rest. */
+  private static final long PERIOD_NANOS = Duration.ofMillis(20).toNanos();
+
   private final Pipe pipe = new Pipe(System.in, new FileOutputStream(FileDescriptor.out));
   private final Set<Long> wanted = ConcurrentHashMap.newKeySet();
   private final Quota quota = new Quota(Path.of("/"), System::nanoTime);
   private final Executor threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("task-", 0).factory());
+
+  private volatile int pacePercent = 100;
 
   private WorkerMain() {}
 
@@ -68,6 +73,7 @@ final class WorkerMain {
           threads.execute(() -> send(outcome(run)));
         }
         case Pipe.Stop stop -> wanted.remove(stop.id());
+        case Pipe.Pace pace -> pacePercent = pace.percent();
       }
     }
   }
@@ -89,7 +95,7 @@ final class WorkerMain {
             Path.of(run.folder()),
             run.memoryBytes(),
             (rows, bytes) -> send(new Pipe.Reached(run.id(), rows, bytes)),
-            new Breaks(() -> requireWanted(run.id()), quota::restOwed)::take);
+            new Breaks(() -> requireWanted(run.id()), this::restOwed)::take);
     try {
       var task = (WorkerTask<?>) Wire.decode(Class.forName(run.type()), run.task());
       return new Pipe.Finished(run.id(), resultOf(task, context));
@@ -102,6 +108,13 @@ final class WorkerMain {
 
   private static <R> Bytes resultOf(WorkerTask<R> task, TaskContext context) {
     return Wire.encode(task.resultType(), task.run(context));
+  }
+
+  private Duration restOwed() {
+    long phase = Math.floorMod(System.nanoTime(), PERIOD_NANOS);
+    return phase * 100 < PERIOD_NANOS * pacePercent
+        ? quota.restOwed()
+        : Duration.ofNanos(PERIOD_NANOS - phase);
   }
 
   private void requireWanted(long id) {

@@ -53,6 +53,7 @@ final class WorkerProcess implements AutoCloseable {
   private final BlockingQueue<Pipe.Call> calls = new LinkedBlockingQueue<>();
   private final AtomicLong ids = new AtomicLong();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private int pacePercent = 100;
   private volatile long processorNanos;
   private volatile boolean answered;
   private volatile long heardAt = System.nanoTime();
@@ -77,6 +78,21 @@ final class WorkerProcess implements AutoCloseable {
 
   long processorNanos() {
     return processorNanos;
+  }
+
+  /** Has its tasks work for only this share of the time. */
+  synchronized void setPace(double pace) {
+    int percent = (int) Math.ceil(100 * pace);
+    if (percent != pacePercent) {
+      // A process that does not read must not make the queue grow.
+      calls.remove(new Pipe.Pace(pacePercent));
+      calls.add(new Pipe.Pace(percent));
+      pacePercent = percent;
+    }
+  }
+
+  synchronized double pace() {
+    return pacePercent / 100.0;
   }
 
   long heardAt() {

@@ -35,10 +35,15 @@ class BudgetTest {
 
   private double slowdownElsewhere = 1;
   private double slowdownHere = 1;
+
+  /** With more processors of work than this, writes come faster than they are done. */
+  private double bearable = Double.MAX_VALUE;
+
+  private double queueMillis;
   private boolean writing;
+  private int stallMillis;
   private int busy;
   private int othersBusy;
-  private double stolenShare;
   private double recentlyBusy;
 
   /** Threads that each work for a millisecond at a time, and rest as they are told. */
@@ -97,12 +102,12 @@ class BudgetTest {
   }
 
   @Test
-  void askedToGiveWayAllWorkDropsToItsFloorForASecond() {
+  void askedToGiveWayAllWorkRestsForASecond() {
     var awaited = new Work(budget, AWAITED, 8);
     budget.giveWay();
     time.run(Duration.ofMillis(500));
     budget.giveWay();
-    assertThat(awaited.processorsOver(1)).isCloseTo(0.25, within(0.05));
+    assertThat(awaited.processorsOver(1)).isBetween(0.005, 0.05);
     run(1);
     assertThat(awaited.processorsOver(1)).isCloseTo(8, within(0.01));
   }
@@ -132,13 +137,14 @@ class BudgetTest {
     var work = new Work(budget, AWAITED, 8);
     run(1);
     chanceOfWaiting = _ -> 0;
+    run(1);
     assertThat(work.processorsOver(1)).isGreaterThan(5);
   }
 
   @Test
   void otherWorkDoesNotKeepWhatAwaitedWorkEarnedFromANeighbor() {
     Budget neighbor = startBudget();
-    budget.onWrites(neighbor::neighborWrote);
+    budget.onWrites(neighbor::wrote);
     chanceOfWaiting = _ -> 0;
     usualP99();
     var alter = new Work(neighbor, AWAITED, 8);
@@ -186,26 +192,9 @@ class BudgetTest {
   }
 
   @Test
-  void theFloorOfAwaitedWorkRisesWithWhatTheHostTakes() {
-    usualP99();
-    othersBusy = PROCESSORS;
-    stolenShare = 0.3;
-    var work = new Work(budget, AWAITED, 8);
-    run(10);
-    assertThat(work.processorsOver(10)).isCloseTo(2, within(0.05));
-    stolenShare = 0.8;
-    run(10);
-    assertThat(work.processorsOver(10)).isCloseTo(2.4, within(0.05));
-    work.stopped = true;
-    var behind = new Work(budget, BEHIND, 8);
-    run(10);
-    assertThat(behind.processorsOver(10)).isCloseTo(0.1, within(0.02));
-  }
-
-  @Test
   void aNodeWithoutWritesGivesWayToThoseOfItsNeighbor() {
     Budget neighbor = startBudget();
-    budget.onWrites(neighbor::neighborWrote);
+    budget.onWrites(neighbor::wrote);
     chanceOfWaiting = busy -> busy > 7.5 ? 1 : 0;
     double usual = usualP99();
     assertThat(new Work(neighbor, AWAITED, 9).processorsOver(30)).isBetween(5.0, 7.0);
@@ -243,12 +232,12 @@ class BudgetTest {
   }
 
   @Test
-  void writesThatAreSlowOnAnotherMachineHoldNothingBack() {
+  void writesThatAreSlowOnAnotherMachineHoldWorkBackOnlyForAWhile() {
     chanceOfWaiting = _ -> 0;
     usualP99();
     slowdownElsewhere = 5;
     var work = new Work(budget, AWAITED, 8);
-    run(8);
+    run(20);
     assertThat(work.processorsOver(5)).isGreaterThan(6);
   }
 
@@ -259,11 +248,11 @@ class BudgetTest {
     slowdownHere = 3;
     var work = new Work(budget, AWAITED, 8);
     run(1);
-    assertThat(work.processorsOver(1)).isCloseTo(0.8, within(0.05));
+    assertThat(work.processorsOver(1)).isBetween(0.02, 0.8);
     assertThat(work.processorsOver(120)).isGreaterThan(4);
   }
 
-  /** The writes that a stopped process holds are never timed, so only the stall itself can tell. */
+  /** Of the writes that a stopped process holds, only the one under way is timed. */
   @Test
   void itFindsAQuotaThatItWasNotToldOf() {
     chanceOfWaiting = _ -> 0;
@@ -279,6 +268,7 @@ class BudgetTest {
       }
       time.standStill(Duration.ofMillis(left));
       stoppedMillis += left;
+      stallMillis = left;
     }
     assertThat(stoppedMillis / 60_000.0).isLessThan(0.03);
     assertThat(work.workedMillis / 60_000.0).isBetween(1.5, 2.0);
@@ -292,7 +282,47 @@ class BudgetTest {
     run(15);
     work.stopped = true;
     run(30);
-    assertThat(budget.meter(AWAITED, Cost.COPY, 0)).isBetween(128 * MIB, 140 * MIB);
+    assertThat(budget.meter(AWAITED, Cost.COPY, 0)).isBetween(128 * MIB, 320 * MIB);
+  }
+
+  @Test
+  void workThatOverloadsAShardEvenAtItsFloorStopsBeforeAWriteIsHeldAndStillGoesOn() {
+    usualP99();
+    bearable = 0.2;
+    double used = new Work(budget, AWAITED, 8).processorsOver(60);
+    assertThat(Duration.ofNanos(Collections.max(latencies))).isLessThan(Duration.ofMillis(300));
+    assertThat(used).isGreaterThan(0.1);
+  }
+
+  @Test
+  void aLeaderBrakesBeforeItsFollowersAndOneStallBrakesNobody() {
+    Budget follower = startBudget();
+    replicas.add(follower);
+    usualP99();
+    stallMillis = 5000;
+    time.run(Duration.ofMillis(300));
+    assertThat(budget.pace()).isOne();
+    slowdownHere = 5;
+    run(1);
+    assertThat(budget.pace()).isLessThan(0.1);
+    assertThat(follower.pace()).isOne();
+    slowdownHere = 100;
+    time.run(Duration.ofMillis(400));
+    assertThat(follower.pace()).isLessThan(0.1);
+  }
+
+  @Test
+  void workEndsHoweverSlowCommitsStay() {
+    usualP99();
+    slowdownElsewhere = 400;
+    assertThat(new Work(budget, AWAITED, 8).processorsOver(60)).isBetween(0.1, 0.5);
+  }
+
+  @Test
+  void commitsThatHaveAlwaysBeenSlowHoldNothingBack() {
+    slowdownElsewhere = 100;
+    usualP99();
+    assertThat(new Work(budget, AWAITED, 8).processorsOver(30)).isGreaterThan(6);
   }
 
   @Test
@@ -309,11 +339,7 @@ class BudgetTest {
     return Budget.start(
         time,
         PROCESSORS,
-        () ->
-            new Unused(
-                Math.max(0, 1 - stolenShare - (recentlyBusy + othersBusy) / PROCESSORS),
-                stolenShare,
-                0));
+        () -> new Unused(Math.max(0, 1 - (recentlyBusy + othersBusy) / PROCESSORS), 0));
   }
 
   /** Starts a thousand writes a second, and returns their p99 with nothing beside them. */
@@ -331,11 +357,13 @@ class BudgetTest {
     recentlyBusy += (busy - recentlyBusy) / 20;
     boolean waits = time.random().nextDouble() < chanceOfWaiting.applyAsDouble(recentlyBusy);
     double here = (usualMillis() + (waits ? 10 : 0)) * slowdownHere;
-    long nanos = (long) ((here + usualMillis() * slowdownElsewhere) * 1e6);
+    queueMillis = Math.max(0, queueMillis + Math.min(1, recentlyBusy / bearable - 1) / 2);
+    long nanos =
+        (long) ((here + stallMillis + queueMillis + usualMillis() * slowdownElsewhere) * 1e6);
+    stallMillis = 0;
     latencies.add(nanos + CLIENT_NANOS);
     for (Budget replica : replicas) {
-      replica.synced((long) (here * 1e6));
-      replica.wrote(List.of(nanos), true);
+      replica.wrote(new Commits(1, nanos, nanos, true, replica == budget));
     }
     time.after(Duration.ofNanos(time.random().nextLong(2_000_000))).thenRun(this::write);
   }

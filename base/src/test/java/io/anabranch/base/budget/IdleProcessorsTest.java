@@ -19,7 +19,7 @@ class IdleProcessorsTest {
     writeTicks(0);
     assertThat(idle.get()).isEqualTo(Unused.ALL_IDLE);
     writeTicks(10);
-    assertThat(idle.get()).isEqualTo(new Unused(0.5, 1.0 / 6, 1.0 / 6));
+    assertThat(idle.get()).isEqualTo(new Unused(0.5, 1.0 / 6));
   }
 
   @Test

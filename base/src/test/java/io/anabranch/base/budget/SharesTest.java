@@ -62,6 +62,6 @@ class SharesTest {
   private void step(double awaitedProcessors) {
     shares.count(Priority.AWAITED, (long) (awaitedProcessors * STEP_NANOS));
     shares.measure(STEP_NANOS);
-    shares.divide(PROCESSORS, true);
+    shares.divide(PROCESSORS, 1, true);
   }
 }

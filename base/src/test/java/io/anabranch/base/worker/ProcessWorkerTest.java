@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -15,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -63,6 +65,25 @@ class ProcessWorkerTest {
         throw new UncheckedIOException(e);
       }
       return self;
+    }
+  }
+
+  /** Works for 400 ms, and returns in how many of those milliseconds it ran. */
+  record Spin() implements WorkerTask<Long> {
+    @Override
+    public Class<Long> resultType() {
+      return Long.class;
+    }
+
+    @Override
+    public Long run(TaskContext context) {
+      var ran = new BitSet();
+      var watch = Stopwatch.createStarted();
+      for (long at = 0; at < 400; at = watch.elapsed().toMillis()) {
+        ran.set((int) at);
+        context.worked(1 << 20);
+      }
+      return (long) ran.cardinality();
     }
   }
 
@@ -152,6 +173,15 @@ class ProcessWorkerTest {
       assertThat(worker.run(held(), order, (pid, _) -> signalUnlessNode(signal, pid)))
           .isEqualTo(NODE);
       assertThat(folder.resolve("made")).hasContent("" + NODE);
+    }
+  }
+
+  @Test
+  void theProcessKeepsToItsPace() {
+    try (var process = WorkerProcess.start(setup(), List.of())) {
+      process.setPace(0.05);
+      assertThat(process.run(new Spin(), order, this::heard, () -> true).orElseThrow())
+          .isBetween(1L, 100L);
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.base.budget.Budget;
+import io.anabranch.base.budget.Commits;
 import io.anabranch.base.budget.Cost;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.base.budget.Unused;
@@ -103,9 +104,10 @@ class FileTransferTest {
 
   @Test
   void aBusyLenderHoldsItsPiecesBack() {
-    // Beside writes, a machine of one processor starts by granting half of it, or 128 MiB a second.
+    // Beside writes, a machine of one processor starts by granting at most half of it, or 128 MiB a
+    // second.
     Budget spent = Budget.start(scheduler, 1, () -> Unused.ALL_IDLE);
-    spent.wrote(List.of(1L), true);
+    spent.wrote(new Commits(1, 1, 1, true, true));
     while (spent.processorsGranted() == 1) {
       scheduler.sleep(Budget.STEP);
     }

@@ -33,9 +33,6 @@ public final class RaftLog {
   private static final Duration RETRY = Duration.ofMillis(500);
   private static final Duration HUNG = Duration.ofSeconds(1);
 
-  /** The time of a larger batch tells more of its size than of the disk's other work. */
-  private static final int SMALL_BATCH_BYTES = 64 << 10;
-
   private sealed interface Change {}
 
   private record Save(Ballot ballot) implements Change {}
@@ -301,9 +298,6 @@ public final class RaftLog {
 
   private void persisted(Batch batch, List<Segments.Extent> written) {
     long tookNanos = scheduler.nanos() - batch.startNanos;
-    if (batch.bytes <= SMALL_BATCH_BYTES) {
-      scheduler.budget().synced(tookNanos);
-    }
     failure = null;
     syncNanos = OptionalLong.of(tookNanos);
     extents = written;

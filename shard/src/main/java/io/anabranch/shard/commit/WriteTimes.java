@@ -1,22 +1,26 @@
 package io.anabranch.shard.commit;
 
+import io.anabranch.base.budget.Commits;
 import io.anabranch.shard.state.DatabaseSwitches;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.shard.term.Term;
-import java.util.ArrayList;
-import java.util.List;
+import java.time.Duration;
 
 /** Tells the budget of every replica's node how long production's small commits take. */
 public final class WriteTimes {
   /** Fewer are worth a message only now and then. */
   private static final int ENOUGH_TIMES = 25;
 
-  private static final int MOST_TIMES = 500;
+  /** Unless they took so long in all. */
+  private static final long ENOUGH_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final int MOST_TICKS_BETWEEN_REPORTS = 5;
 
   private final Term term;
-  private final List<Long> nanos = new ArrayList<>();
+  private int count;
+  private long nanos;
+  private long slowestNanos;
   private int ticks;
 
   public WriteTimes(Term term) {
@@ -24,20 +28,29 @@ public final class WriteTimes {
   }
 
   void record(long latencyNanos) {
-    if (nanos.size() < MOST_TIMES) {
-      nanos.add(latencyNanos);
-    }
+    count++;
+    slowestNanos = Math.max(slowestNanos, latencyNanos);
+    nanos += latencyNanos;
   }
 
   public void tick() {
-    if (nanos.isEmpty() || (nanos.size() < ENOUGH_TIMES && ++ticks < MOST_TICKS_BETWEEN_REPORTS)) {
+    boolean enough = count >= ENOUGH_TIMES || nanos >= ENOUGH_NANOS;
+    if (count == 0 || (!enough && ++ticks < MOST_TICKS_BETWEEN_REPORTS)) {
       return;
     }
-    var report = new PeerRequests.WriteTimes(List.copyOf(nanos), !building());
-    nanos.clear();
-    ticks = 0;
     LocalShard shard = term.shard();
-    shard.scheduler().budget().wrote(report.nanos(), report.undisturbed());
+    boolean undisturbed = !building();
+    shard
+        .scheduler()
+        .budget()
+        .wrote(new Commits(count, nanos, slowestNanos, undisturbed, /* ledHere= */ true));
+    var report =
+        new PeerRequests.WriteTimes(
+            new Commits(count, nanos, slowestNanos, undisturbed, /* ledHere= */ false));
+    count = 0;
+    nanos = 0;
+    slowestNanos = 0;
+    ticks = 0;
     shard.peers().forEach(peer -> shard.transport().send(peer, shard.shard(), report));
   }
 

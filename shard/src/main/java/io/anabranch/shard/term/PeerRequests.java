@@ -1,6 +1,7 @@
 package io.anabranch.shard.term;
 
 import io.anabranch.base.WireTag;
+import io.anabranch.base.budget.Commits;
 import io.anabranch.net.Done;
 import io.anabranch.net.Mark;
 import io.anabranch.net.Message;
@@ -125,10 +126,6 @@ public final class PeerRequests {
   /** Has a follower's background work give way, before its leader refuses any client. */
   public record NearSaturation() implements Message {}
 
-  /**
-   * Tells a follower how long the latest commits took, for its node's budget.
-   *
-   * @param undisturbed whether no replica was building for a switch
-   */
-  public record WriteTimes(List<Long> nanos, boolean undisturbed) implements Message {}
+  /** Tells a follower how long the latest commits took, for its node's budget. */
+  public record WriteTimes(Commits commits) implements Message {}
 }

@@ -6,6 +6,7 @@ import static io.anabranch.net.NodeKind.PRODUCTION_SHARD;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Messages;
+import io.anabranch.base.budget.Commits;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.base.budget.Turns;
 import io.anabranch.branching.production.LogRetention;
@@ -169,7 +170,9 @@ class TurnsSimulationTest {
             .forEach(machine ->
                 machine
                     .process()
-                    .launch("hear", () -> machine.process().budget().neighborWrote(1, 0, false)));
+                    .launch(
+                        "hear",
+                        () -> machine.process().budget().wrote(new Commits(1, 0, 0, true, true))));
         director.sleep(Duration.ofMillis(100));
       }
     }
