@@ -1,43 +1,12 @@
 package io.anabranch.raft;
 
-import io.anabranch.base.Scheduler;
-import io.anabranch.base.budget.Priority;
-import io.anabranch.net.Membership;
-import io.anabranch.net.NodeId;
-import io.anabranch.net.Transport;
-import io.anabranch.net.files.FileTransfer;
-import io.anabranch.raft.RaftMessage.Accepted;
-import io.anabranch.raft.RaftMessage.Append;
 import io.anabranch.raft.RaftMessage.Condition;
 import io.anabranch.raft.RaftMessage.Fitness;
-import io.anabranch.raft.RaftMessage.Goodbye;
-import io.anabranch.raft.RaftMessage.HoldToken;
-import io.anabranch.raft.RaftMessage.InTerm;
-import io.anabranch.raft.RaftMessage.NewerTerm;
-import io.anabranch.raft.RaftMessage.PortCheck;
-import io.anabranch.raft.RaftMessage.Probe;
-import io.anabranch.raft.RaftMessage.Rejected;
-import io.anabranch.raft.RaftMessage.Report;
-import io.anabranch.raft.RaftMessage.Round;
-import io.anabranch.raft.RaftMessage.SnapshotDamaged;
-import io.anabranch.raft.RaftMessage.SnapshotDone;
-import io.anabranch.raft.RaftMessage.SnapshotInUse;
-import io.anabranch.raft.RaftMessage.TakeOver;
-import io.anabranch.raft.RaftMessage.Timing;
-import io.anabranch.raft.RaftMessage.TokenHeld;
-import io.anabranch.raft.RaftMessage.Vote;
-import io.anabranch.raft.RaftMessage.VoteRequest;
-import io.anabranch.raft.log.Landmarks;
-import io.anabranch.raft.log.Position;
 import io.anabranch.raft.log.RaftLog;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Says how a replica is doing, to its leader and to operators. For the strand. */
 final class Health {
@@ -105,7 +74,8 @@ final class Health {
         fitness(),
         isCold(),
         machine.unfinishedWork(),
-        replica.leads() ? replica.delays.leaderMicros() : replica.delays.followerMicros());
+        replica.leads() ? replica.delays.leaderMicros() : replica.delays.followerMicros(),
+        replica.scheduler.budget().isStarved());
   }
 
   Fitness fitness() {
@@ -168,17 +138,21 @@ final class Health {
               + Objects.requireNonNullElse(log.failure(), "the disk is too slow");
       case NEEDS_SNAPSHOT ->
           "needs a snapshot from a peer"
-              + (replica.fetcher.lackOfRoom() == null ? "" : ", but " + replica.fetcher.lackOfRoom());
+              + (replica.fetcher.lackOfRoom() == null
+                  ? ""
+                  : ", but " + replica.fetcher.lackOfRoom());
       case HUNG_DISK -> "has waited for seconds for its disk to sync the log";
       case BLOCKED -> "is stuck in one task, perhaps on its disk";
       case STALLED ->
           replica.inspection.damage() != null
-              ? "cannot go on until a peer replaces its damaged files: " + replica.inspection.damage()
+              ? "cannot go on until a peer replaces its damaged files: "
+                  + replica.inspection.damage()
               : Objects.requireNonNullElse(
                   machine.waiting(),
                   "cannot apply the command after index " + applier.appliedIndex() + " yet");
       case DAMAGED ->
-          "has damaged files, and works on until a peer can replace them: " + replica.inspection.damage();
+          "has damaged files, and works on until a peer can replace them: "
+              + replica.inspection.damage();
       case READY, SHORT_OF_DISK -> {
         if (!replica.admission.isOpen()) {
           yield replica.admission.reason();

@@ -63,6 +63,7 @@ final class PlacementPolicy {
    *
    * @param applying the applied index, counting a batch that is on its way
    * @param lending a peer is copying its snapshot, which a handover would make start over
+   * @param canShedWork its node has background work, which rests once writes queue up
    * @param harm for how many ticks of slowness this one counts; see {@link Harm}
    */
   record Leader(
@@ -73,6 +74,7 @@ final class PlacementPolicy {
       long commit,
       long last,
       boolean lending,
+      boolean canShedWork,
       int harm) {}
 
   /** A follower that is alive and taking entries, as it last described itself. */
@@ -85,6 +87,9 @@ final class PlacementPolicy {
 
   /** A leader with such a delay holds writes for longer than a cold successor would. */
   private static final int WORSE_THAN_COLD_MICROS = 400_000;
+
+  /** Background work alone gives a leader delays of up to so much. */
+  private static final int DELAY_OF_A_FULL_MACHINE_MICROS = 50_000;
 
   private @Nullable NodeId preferred;
   private final boolean needsWorkToServe;
@@ -148,11 +153,13 @@ final class PlacementPolicy {
     Leader leader = view.leader();
     return view.followers().stream()
         .filter(peer -> favours(reason, leader, peer) && !waitsForWarmth(reason, leader, peer))
+        .filter(peer -> !waitsForRoom(reason, leader, peer))
         .min(
             Comparator.<Follower, Fitness>comparing(peer -> peer.condition().fitness())
                 .thenComparing(peer -> !keepsUp(leader, peer))
                 .thenComparing(peer -> peer.condition().cold())
                 .thenComparingInt(peer -> peer.condition().unfinishedWork())
+                .thenComparing(peer -> peer.condition().starved())
                 .thenComparing(peer -> hasQuickerPeer(peer.condition(), view))
                 .thenComparing(peer -> !peer.id().equals(preferred))
                 .thenComparingLong(peer -> -peer.match()))
@@ -219,6 +226,7 @@ final class PlacementPolicy {
       case SLOWNESS ->
           isSound(leader, peer)
               && isQuicker(other, own)
+              && (isSick(leader) || !leader.canShedWork())
               && Delays.clearlyWorse(own.delayMicros(), inheritedDelayMicros);
       case UNFINISHED_WORK ->
           isSound(leader, peer) && peer.applied() >= workKnownAt && hasLessWork(other, own);
@@ -267,6 +275,18 @@ final class PlacementPolicy {
   /** A follower that is slower already would be slower still under a leader's load. */
   private static boolean isAsQuick(Condition one, Condition as) {
     return as.delayMicros() == 0 || !Delays.somewhatWorse(one.delayMicros(), as.delayMicros());
+  }
+
+  private static boolean isSick(Leader leader) {
+    return leader.condition().delayMicros() >= DELAY_OF_A_FULL_MACHINE_MICROS;
+  }
+
+  /** A starved replica is quick only for as long as it does not lead. */
+  private boolean waitsForRoom(Reason reason, Leader leader, Follower peer) {
+    if (needsWorkToServe || !reason.cause.canWait() || !peer.condition().starved()) {
+      return false;
+    }
+    return reason == Reason.SLOWNESS ? !isSick(leader) : !leader.condition().starved();
   }
 
   /** A cold replica would hold writes for longer than is promised, and it is soon warm. */

@@ -55,8 +55,10 @@ sealed interface RaftMessage extends Message {
    * @param cold it is still {@linkplain RaftGroup#coldUntil getting ready} to lead at full speed
    * @param unfinishedWork see {@link StateMachine#unfinishedWork}
    * @param delayMicros see {@link Delays}
+   * @param starved its machine has no room for one more leader
    */
-  record Condition(Fitness fitness, boolean cold, int unfinishedWork, int delayMicros) {}
+  record Condition(
+      Fitness fitness, boolean cold, int unfinishedWork, int delayMicros, boolean starved) {}
 
   /** The rounds of an election. */
   enum Round {

@@ -1,43 +1,14 @@
 package io.anabranch.raft;
 
-import io.anabranch.base.Scheduler;
-import io.anabranch.base.budget.Priority;
-import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
-import io.anabranch.net.Transport;
-import io.anabranch.net.files.FileTransfer;
-import io.anabranch.raft.RaftMessage.Accepted;
-import io.anabranch.raft.RaftMessage.Append;
-import io.anabranch.raft.RaftMessage.Condition;
 import io.anabranch.raft.RaftMessage.Fitness;
-import io.anabranch.raft.RaftMessage.Goodbye;
-import io.anabranch.raft.RaftMessage.HoldToken;
-import io.anabranch.raft.RaftMessage.InTerm;
 import io.anabranch.raft.RaftMessage.NewerTerm;
-import io.anabranch.raft.RaftMessage.PortCheck;
-import io.anabranch.raft.RaftMessage.Probe;
-import io.anabranch.raft.RaftMessage.Rejected;
-import io.anabranch.raft.RaftMessage.Report;
 import io.anabranch.raft.RaftMessage.Round;
-import io.anabranch.raft.RaftMessage.SnapshotDamaged;
-import io.anabranch.raft.RaftMessage.SnapshotDone;
-import io.anabranch.raft.RaftMessage.SnapshotInUse;
-import io.anabranch.raft.RaftMessage.TakeOver;
-import io.anabranch.raft.RaftMessage.Timing;
-import io.anabranch.raft.RaftMessage.TokenHeld;
 import io.anabranch.raft.RaftMessage.Vote;
 import io.anabranch.raft.RaftMessage.VoteRequest;
-import io.anabranch.raft.log.Landmarks;
 import io.anabranch.raft.log.Position;
 import io.anabranch.raft.log.RaftLog;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Decides when a replica stands for election, and whom it votes for. For the strand. */
 final class Voter {
@@ -109,7 +80,8 @@ final class Voter {
       patience = Math.min(patience, Ticks.ELECTION_MIN);
     }
     NodeId votedFor = log.ballot().votedFor();
-    boolean worthy = request.last().reaches(log.last()) && replica.admission.mayVoteFor(request.last());
+    boolean worthy =
+        request.last().reaches(log.last()) && replica.admission.mayVoteFor(request.last());
     boolean granted =
         switch (request.round()) {
           case PRE_VOTE -> worthy && !winsTie(candidate, request.last());
@@ -133,7 +105,8 @@ final class Voter {
     return election != null
         && electionTicks < Ticks.HEARTBEAT
         && rivalLast.equals(log.last())
-        && replica.roster.voters().indexOf(replica.config.self()) < replica.roster.voters().indexOf(rival);
+        && replica.roster.voters().indexOf(replica.config.self())
+            < replica.roster.voters().indexOf(rival);
   }
 
   private void giveWay() {
@@ -168,9 +141,13 @@ final class Voter {
   void admitted(long highestTerm, boolean mayHaveVoted) {
     long newTerm = Math.max(replica.term(), highestTerm);
     replica.enterTerm(
-        newTerm, mayHaveVoted ? replica.config.self() : newTerm == replica.term() ? log.ballot().votedFor() : null);
+        newTerm,
+        mayHaveVoted
+            ? replica.config.self()
+            : newTerm == replica.term() ? log.ballot().votedFor() : null);
     resetTimer();
-    if (replica.config.self().equals(replica.config.preferredLeader()) && replica.health.fitness() == Fitness.READY) {
+    if (replica.config.self().equals(replica.config.preferredLeader())
+        && replica.health.fitness() == Fitness.READY) {
       patience = Ticks.HEARTBEAT + 1;
     }
   }

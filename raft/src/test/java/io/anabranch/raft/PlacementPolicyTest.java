@@ -25,12 +25,14 @@ class PlacementPolicyTest {
   private static final class State {
     Fitness fitness = Fitness.READY;
     boolean cold;
+    boolean starved;
+    boolean canShedWork;
     int work;
     int delayMillis = 2;
     long applied = INDEX;
 
     Condition condition() {
-      return new Condition(fitness, cold, work, 1000 * delayMillis);
+      return new Condition(fitness, cold, work, 1000 * delayMillis, starved);
     }
 
     Follower as(NodeId id) {
@@ -157,6 +159,34 @@ class PlacementPolicyTest {
   }
 
   @Test
+  void aLeaderShedsItsWorkBeforeItLeavesUnlessItIsSick() {
+    policy = new PlacementPolicy(null, false, 0);
+    leader.canShedWork = true;
+    leader.delayMillis = 40;
+    assertThat(nextMove()).isEmpty();
+    leader.delayMillis = 60;
+    assertThat(nextMove()).hasValue(new Move(Reason.SLOWNESS, PREFERRED, Ticks.SLOW_STEADY));
+    leader.canShedWork = false;
+    leader.delayMillis = 40;
+    assertThat(nextMove().map(Move::reason)).hasValue(Reason.SLOWNESS);
+  }
+
+  @Test
+  void onlyASickLeaderLeavesForAStarvedReplica() {
+    preferred.starved = true;
+    other.starved = true;
+    leader.work = 1;
+    leader.delayMillis = 40;
+    assertThat(nextMove()).isEmpty();
+    leader.work = 0;
+    assertThat(nextMove()).isEmpty();
+    leader.delayMillis = 60;
+    assertThat(nextMove().map(Move::to)).hasValue(PREFERRED);
+    other.starved = false;
+    assertThat(nextMove().map(Move::to)).hasValue(OTHER);
+  }
+
+  @Test
   void briefTroubleMovesNothing() {
     preferred.cold = true;
     for (int tick = 0; tick < FOR_EVER; tick++) {
@@ -265,7 +295,15 @@ class PlacementPolicyTest {
   private View view() {
     return new View(
         new Leader(
-            leader.condition(), true, leader.applied, leader.applied, INDEX, INDEX, false, 1),
+            leader.condition(),
+            true,
+            leader.applied,
+            leader.applied,
+            INDEX,
+            INDEX,
+            false,
+            leader.canShedWork,
+            1),
         List.of(preferred.as(PREFERRED), other.as(OTHER)));
   }
 }
