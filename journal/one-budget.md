@@ -1,5 +1,7 @@
 # One budget for a node
 
+Its allowance has been replaced by [three rules](brake.md).
+
 ## The problem
 
 Eleven rules paced background work, each with its own signal and floor, and checksum scans had none. Every shard's rules claimed the same
