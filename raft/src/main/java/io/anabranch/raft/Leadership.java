@@ -1,5 +1,6 @@
 package io.anabranch.raft;
 
+import io.anabranch.raft.Pacing.Pace;
 import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
 import io.anabranch.net.Membership;
@@ -28,6 +29,9 @@ final class Leadership {
   /** How often work that waits is looked at, if nothing else happens. */
   private static final Duration WATCH = Duration.ofMillis(10);
 
+  /** With more idle processors than this, batches would only add latency. */
+  private static final int FEW_PROCESSORS = 2;
+
   private final Replica replica;
   private final RaftLog log;
   private final Applier<?> applier;
@@ -46,6 +50,7 @@ final class Leadership {
   private long nextIndex;
   private long serial;
   private long commitAtLastTick;
+  private boolean hasProcessorsToSpare;
   private boolean watching;
   private boolean ended;
   private boolean peerAway = true;
@@ -171,8 +176,11 @@ final class Leadership {
     watchLater();
   }
 
-  boolean isSpare(Pipeline pipeline, long nowNanos) {
-    return spares.includes(pipeline, nowNanos) && !handover.underWay();
+  Pace paceOf(Pipeline pipeline, long nowNanos) {
+    if (hasProcessorsToSpare) {
+      return Pace.PROMPT;
+    }
+    return spares.includes(pipeline, nowNanos) && !handover.underWay() ? Pace.SPARE : Pace.BATCHED;
   }
 
   private void watchLater() {
@@ -264,6 +272,7 @@ final class Leadership {
 
   /** Returns whether a majority that can write has been heard from lately. */
   boolean tick() {
+    hasProcessorsToSpare = replica.scheduler.budget().idleProcessors() > FEW_PROCESSORS;
     boolean beat = Ticks.isBeat(replica.config.self(), replica.scheduler.nanos());
     ship();
     log.write();

@@ -11,10 +11,24 @@ import java.util.Deque;
  * a rate. Beyond it they wait for the answer to the last, and grow with the load.
  */
 final class Pacing {
-  /** Also the most that an entry waits for a distant follower, if others keep coming. */
-  private static final long GAP_NANOS = Duration.ofMillis(5).toNanos();
+  /** The rate up to which a follower gets messages at once. */
+  enum Pace {
+    /** Saving a processor's time is worth no wait while others stand idle. */
+    PROMPT(Duration.ofNanos(500_000)),
 
-  private static final long SPARE_GAP_NANOS = Duration.ofMillis(25).toNanos();
+    /** Its gap is also the most that an entry waits for a distant follower, if others keep coming. */
+    BATCHED(Duration.ofMillis(5)),
+
+    /** That of one of the {@link Spares}. */
+    SPARE(Duration.ofMillis(25));
+
+    private final long gapNanos;
+
+    Pace(Duration gap) {
+      gapNanos = gap.toNanos();
+    }
+  }
+
   private static final int SAVED_GAPS = 3;
 
   /** A longer trip is an outage, and says no more of the next. */
@@ -33,23 +47,23 @@ final class Pacing {
   private long deviationNanos;
 
   Pacing(long nowNanos) {
-    nextNanos = nowNanos - SAVED_GAPS * SPARE_GAP_NANOS;
+    nextNanos = nowNanos - SAVED_GAPS * Pace.SPARE.gapNanos;
   }
 
   /** A {@linkplain Spares spare} goes by the rate alone. */
-  boolean allows(boolean spare, long nowNanos) {
-    return nowNanos - nextNanos >= 0 || (!spare && entries.isEmpty() && questions.isEmpty());
+  boolean allows(Pace pace, long nowNanos) {
+    return nowNanos - nextNanos >= 0 || (pace != Pace.SPARE && entries.isEmpty() && questions.isEmpty());
   }
 
-  void sentEntries(long lastIndex, boolean spare, long nowNanos) {
+  void sentEntries(long lastIndex, Pace pace, long nowNanos) {
     entries.add(new Flight(lastIndex, nowNanos));
-    charge(spare, nowNanos);
+    charge(pace, nowNanos);
   }
 
   /** Notes a message without entries, for which reads wait. */
-  void sentQuestion(long serial, boolean spare, long nowNanos) {
+  void sentQuestion(long serial, Pace pace, long nowNanos) {
     questions.add(new Flight(serial, nowNanos));
-    charge(spare, nowNanos);
+    charge(pace, nowNanos);
   }
 
   void answered(long serial, long syncedIndex, long nowNanos) {
@@ -85,8 +99,8 @@ final class Pacing {
     return flights.isEmpty() ? 0 : nowNanos - flights.element().sentNanos();
   }
 
-  private void charge(boolean spare, long nowNanos) {
-    long gap = spare ? SPARE_GAP_NANOS : GAP_NANOS;
+  private void charge(Pace pace, long nowNanos) {
+    long gap = pace.gapNanos;
     nextNanos = nowNanos + Math.clamp(nextNanos - nowNanos, -SAVED_GAPS * gap, 0) + gap;
   }
 

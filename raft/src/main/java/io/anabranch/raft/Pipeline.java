@@ -1,5 +1,6 @@
 package io.anabranch.raft;
 
+import io.anabranch.raft.Pacing.Pace;
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import io.anabranch.raft.RaftMessage.Accepted;
@@ -188,13 +189,13 @@ final class Pipeline {
         && !leadership.deaf()) {
       Append question = nextHeartbeat();
       send(question);
-      pacing.sentQuestion(question.serial(), leadership.isSpare(this, nowNanos), nowNanos);
+      pacing.sentQuestion(question.serial(), leadership.paceOf(this, nowNanos), nowNanos);
     }
   }
 
   private boolean isDue(long waiting, long nowNanos) {
-    boolean spare = leadership.isSpare(this, nowNanos);
-    return (!spare && waiting >= ENOUGH_WAITING) || pacing.allows(spare, nowNanos);
+    Pace pace = leadership.paceOf(this, nowNanos);
+    return (pace != Pace.SPARE && waiting >= ENOUGH_WAITING) || pacing.allows(pace, nowNanos);
   }
 
   void pump(long nowNanos) {
@@ -234,7 +235,7 @@ final class Pipeline {
     send(next(entries));
     if (!entries.isEmpty()) {
       sent += entries.size();
-      pacing.sentEntries(sent, leadership.isSpare(this, nowNanos), nowNanos);
+      pacing.sentEntries(sent, leadership.paceOf(this, nowNanos), nowNanos);
       backlogBytes = sentAll() ? 0 : FULL_BYTES;
     }
   }

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** One life of a node: a scheduler in virtual time, which can be paused and crashed. */
 public final class SimulatedProcess implements Scheduler {
   private static final long EPOCH_MILLIS = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
-  private static final int PROCESSORS = 2;
   private static final Duration QUICK = Duration.ofNanos(2_000);
   private static final Duration SLOW = Duration.ofMillis(2);
   private static final Duration STALL = Duration.ofMillis(600);
@@ -39,6 +38,7 @@ public final class SimulatedProcess implements Scheduler {
   private final List<Runnable> onCrash = new ArrayList<>();
   private Consumer<String> failpoints = _ -> {};
   private @Nullable Fiber fiber;
+  private int processors = 2;
   private @Nullable Budget budget;
   private double stallChance;
   private long diskDelayNanos;
@@ -162,10 +162,15 @@ public final class SimulatedProcess implements Scheduler {
     return world.random();
   }
 
+  /** Sizes its machine, before anything asks for its budget. */
+  public void processors(int count) {
+ processors = count;
+}
+
   @Override
   public Budget budget() {
     if (budget == null) {
-      budget = Budget.start(this, PROCESSORS, () -> new Unused(world.random().nextDouble(), 0));
+      budget = Budget.start(this, processors, () -> new Unused(world.random().nextDouble(), 0));
     }
     return budget;
   }

@@ -208,6 +208,11 @@ public final class Budget {
     this.listener = listener;
   }
 
+  /** Returns how many processors have been idle lately. It is known only beside writes. */
+  public double idleProcessors() {
+    return processors * room.idleShare();
+  }
+
   /** Returns the processors of the machine. */
   public int processors() {
     return processors;

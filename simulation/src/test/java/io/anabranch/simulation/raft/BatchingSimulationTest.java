@@ -61,6 +61,15 @@ class BatchingSimulationTest {
     });
   }
 
+  @Test
+  void besideIdleProcessorsBothFollowersHearOfEachAtOnce() {
+    underLoad(64, scene -> {
+      scene.received.clear();
+      scene.load(500, scene.leader.machine::read);
+      scene.group.world.check(scene.received.size() > 600, "none is held back", scene.received);
+    });
+  }
+
   /** A lone write, since any later one would make the leader look again. */
   @Test
   void aSpareStandsInForAFollowerThatStops() {
@@ -93,8 +102,12 @@ class BatchingSimulationTest {
   }
 
   private static void underLoad(Consumer<Scene> scenario) {
+    underLoad(2, scenario);
+  }
+
+  private static void underLoad(int processors, Consumer<Scene> scenario) {
     Group.runWithRoom(
-        3,
+        3, processors,
         group -> {
           var scene = new Scene(group, group.calmLeader(), HashMultiset.create());
           group.members.forEach(member -> member.writing = false);

@@ -41,11 +41,11 @@ final class Group {
   }
 
   /** Its messages and its cache hold as much as a real group's. */
-  static void runWithRoom(int size, Consumer<Group> scenario) {
+  static void runWithRoom(int size, int processors, Consumer<Group> scenario) {
     RaftTuning real = RaftTuning.DEFAULT;
     var tuning =
         new RaftTuning(real.fragmentBytes(), 64 << 10, real.cacheBytes(), real.retainBytes());
-    run(size, 0, member -> member.tuning = tuning, scenario);
+    run(size, 0, member -> { member.tuning = tuning; member.processors = processors; }, scenario);
   }
 
   private static void run(

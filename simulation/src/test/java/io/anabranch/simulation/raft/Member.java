@@ -48,6 +48,7 @@ final class Member {
   private long wholeAtLength;
   private int lives;
   SimulatedDisk disk;
+  int processors = 2;
   SimulatedProcess process;
   HashMachine machine;
   State durable = State.EMPTY;
@@ -131,6 +132,7 @@ final class Member {
     whileDown = () -> {};
 
     process = new SimulatedProcess(world, id + "." + lives++);
+    process.processors(processors);
     process.stallWithChance(writing ? world.pick(List.of(0.0, 0.001, 0.01)) : 0);
     process.onCrash(
         () -> world.after(world.between(Duration.ofMillis(1), longestDowntime), this::restart));
