@@ -16,7 +16,7 @@ import java.lang.reflect.RecordComponent;
 
 /**
  * Writes a class for each record that reads its fields and calls its constructor. Method handles
- * would do, but a shard's compiler does not speculate, and so leaves each of their allocations and
+ * would do, but a worker's compiler does not speculate, and so leaves each of their allocations and
  * casts as a call into the JVM.
  */
 final class RecordAccessors {

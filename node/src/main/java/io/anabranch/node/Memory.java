@@ -14,15 +14,11 @@ import java.util.List;
  */
 public final class Memory {
   /**
-   * Keeps the just-in-time compiler out of the way of a shard's writes. A gateway runs no seed or
-   * build, and would lose a third of its throughput to these.
+   * Keeps the just-in-time compiler out of the way of a shard's writes. A gateway would lose a
+   * quarter of its throughput to these.
    */
   private static final List<String> QUIET_COMPILER =
       List.of(
-          // Code that assumes an unseen branch is never taken is thrown away when a seed or a merge
-          // first takes it, and writes then run in the interpreter.
-          "-XX:PerMethodTrapLimit=0",
-          "-XX:PerBytecodeTrapLimit=0",
           // At equal priority it takes half of a small node for as long as the code is cold.
           "-XX:ThreadPriorityPolicy=1",
           "-XX:CompilerThreadPriority=10",
@@ -103,6 +99,8 @@ public final class Memory {
                 "-Xmx" + heap + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:-UsePerfData",
+ // Otherwise the first error throws away the compiled code of every method that it passes.
+ "-XX:-ProfileExceptionHandlers",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Dio.netty.leakDetection.level=disabled"));
