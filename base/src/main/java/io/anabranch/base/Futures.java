@@ -4,6 +4,7 @@ import com.google.common.base.Throwables;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 
 /** Helpers for {@link CompletableFuture}. */
 public final class Futures {
@@ -11,6 +12,10 @@ public final class Futures {
 
   /** Waits for a future, and throws its failure as it was raised. */
   public static <T> T join(CompletableFuture<T> future) {
+    if (future.state() == Future.State.FAILED) {
+      // Joining would record a stack trace, for each statement that an overload refuses.
+      Throwables.throwIfUnchecked(cause(future.exceptionNow()));
+    }
     try {
       return future.join();
     } catch (CompletionException e) {

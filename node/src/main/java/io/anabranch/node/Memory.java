@@ -99,8 +99,9 @@ public final class Memory {
                 "-Xmx" + heap + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:-UsePerfData",
- // Otherwise the first error throws away the compiled code of every method that it passes.
- "-XX:-ProfileExceptionHandlers",
+                // Otherwise the first error throws away the compiled code of every method that it
+                // passes.
+                "-XX:-ProfileExceptionHandlers",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-Dio.netty.leakDetection.level=disabled"));

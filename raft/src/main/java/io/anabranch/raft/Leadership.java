@@ -1,10 +1,10 @@
 package io.anabranch.raft;
 
-import io.anabranch.raft.Pacing.Pace;
 import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
+import io.anabranch.raft.Pacing.Pace;
 import io.anabranch.raft.RaftMessage.Fitness;
 import io.anabranch.raft.log.Entry;
 import io.anabranch.raft.log.RaftLog;

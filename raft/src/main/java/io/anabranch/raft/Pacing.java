@@ -16,7 +16,9 @@ final class Pacing {
     /** Saving a processor's time is worth no wait while others stand idle. */
     PROMPT(Duration.ofNanos(500_000)),
 
-    /** Its gap is also the most that an entry waits for a distant follower, if others keep coming. */
+    /**
+     * Its gap is also the most that an entry waits for a distant follower, if others keep coming.
+     */
     BATCHED(Duration.ofMillis(5)),
 
     /** That of one of the {@link Spares}. */
@@ -52,7 +54,8 @@ final class Pacing {
 
   /** A {@linkplain Spares spare} goes by the rate alone. */
   boolean allows(Pace pace, long nowNanos) {
-    return nowNanos - nextNanos >= 0 || (pace != Pace.SPARE && entries.isEmpty() && questions.isEmpty());
+    return nowNanos - nextNanos >= 0
+        || (pace != Pace.SPARE && entries.isEmpty() && questions.isEmpty());
   }
 
   void sentEntries(long lastIndex, Pace pace, long nowNanos) {

@@ -1,8 +1,8 @@
 package io.anabranch.raft;
 
-import io.anabranch.raft.Pacing.Pace;
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
+import io.anabranch.raft.Pacing.Pace;
 import io.anabranch.raft.RaftMessage.Accepted;
 import io.anabranch.raft.RaftMessage.Append;
 import io.anabranch.raft.RaftMessage.Condition;

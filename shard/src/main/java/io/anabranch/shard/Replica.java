@@ -34,6 +34,7 @@ import io.anabranch.shard.state.SwitchRecord;
 import io.anabranch.shard.state.TreeDigests;
 import io.anabranch.shard.state.Versions;
 import io.anabranch.shard.term.DiskWatch;
+import io.anabranch.shard.term.LeadersLimit;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.shard.term.StagingLimits;
@@ -73,6 +74,7 @@ final class Replica implements ShardHost, LocalShard {
   private final CatchUp catchUp;
   private final BacklogWatch backlogWatch;
   private final Versions versions = new Versions();
+  private final LeadersLimit leadersLimit = new LeadersLimit();
   private final ShardMachine machine;
   private final DiskWatch disks;
   private final LeaderQueries leaderQueries;
@@ -397,6 +399,11 @@ final class Replica implements ShardHost, LocalShard {
   @Override
   public Versions versions() {
     return versions;
+  }
+
+  @Override
+  public LeadersLimit leadersLimit() {
+    return leadersLimit;
   }
 
   @Override

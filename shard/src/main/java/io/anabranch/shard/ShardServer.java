@@ -259,7 +259,10 @@ public final class ShardServer implements AutoCloseable {
             group,
             PeerRequests.NearSaturation.class,
             peers,
-            (_, _) -> replica.scheduler().budget().giveWay()));
+            (_, notice) -> {
+              replica.scheduler().budget().giveWay();
+              replica.leadersLimit().heard(notice.limit(), replica.scheduler().nanos());
+            }));
   }
 
   /**

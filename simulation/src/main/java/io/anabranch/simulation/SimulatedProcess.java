@@ -164,8 +164,8 @@ public final class SimulatedProcess implements Scheduler {
 
   /** Sizes its machine, before anything asks for its budget. */
   public void processors(int count) {
- processors = count;
-}
+    processors = count;
+  }
 
   @Override
   public Budget budget() {

@@ -21,6 +21,7 @@ import io.anabranch.protocol.control.SqlUsers;
 import io.anabranch.protocol.sql.CommitRequests;
 import io.anabranch.protocol.sql.CommitRequests.Vote;
 import io.anabranch.protocol.sql.Reply;
+import io.anabranch.protocol.sql.Sheddable;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.Seen;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
@@ -57,6 +58,7 @@ final class EmptyShards {
   private final List<Transport> nodes;
   private final AtomicLong ids = new AtomicLong();
   private volatile Schema schema = Schema.EMPTY;
+  private volatile boolean saturated;
   private long term;
   private boolean leaving;
   private CompletableFuture<Void> elected = CompletableFuture.completedFuture(null);
@@ -95,6 +97,11 @@ final class EmptyShards {
     leaving = true;
   }
 
+  /** Refuses every statement from now on. */
+  void saturate() {
+    saturated = true;
+  }
+
   /** Every row is hot, so that a commit takes all its steps. */
   private static Vote vote(CommitRequests.Commit request) {
     Vote.State state =
@@ -117,6 +124,9 @@ final class EmptyShards {
   }
 
   private Reply reply(Statement statement, List<Tuple> rows, int count) {
+    if (saturated) {
+      throw Sheddable.saturated(0);
+    }
     return statement.schemaVersion() < schema.version()
         ? new Reply.Stale(schema)
         : new Reply.Page(rows, count, List.of(), null, false);

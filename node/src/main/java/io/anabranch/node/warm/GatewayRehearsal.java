@@ -1,5 +1,6 @@
 package io.anabranch.node.warm;
 
+import io.anabranch.base.SqlState;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.gateway.Gateway;
 import io.anabranch.net.NodeId;
@@ -89,8 +90,13 @@ public final class GatewayRehearsal {
                   new Topology(shards, shards, shards.getFirst()),
                   network.join(new NodeId("rehearsal-gateway"), NodeKind.PRODUCTION_GATEWAY),
                   scheduler);
-          Connection client = connect(gateway.port(), tls != null, password)) {
-        return send(client) + transfer(client, empty) + crossSwaps(client, empty);
+          Connection client = connect(gateway.port(), tls != null, password, "extended");
+          Connection simple = connect(gateway.port(), tls != null, password, "simple")) {
+        long rows = send(client) + transfer(client, empty) + crossSwaps(client, empty);
+        empty.saturate();
+        beRefused(client);
+        beRefused(simple);
+        return rows;
       }
     } finally {
       scheduler.shutDown();
@@ -101,10 +107,11 @@ public final class GatewayRehearsal {
     }
   }
 
-  private static Connection connect(int port, boolean tls, String password) throws SQLException {
+  private static Connection connect(int port, boolean tls, String password, String protocol)
+      throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://127.0.0.1:%d/production?socketTimeout=30&sslmode=%s"
-            .formatted(port, tls ? "require" : "disable"),
+        "jdbc:postgresql://127.0.0.1:%d/production?socketTimeout=30&sslmode=%s&preferQueryMode=%s"
+            .formatted(port, tls ? "require" : "disable", protocol),
         USER,
         password);
   }
@@ -147,7 +154,7 @@ public final class GatewayRehearsal {
   /**
    * The compiler leaves out the steps that it has never seen taken. Without these, the first swaps
    * would throw away the code that all statements run, and it would be compiled again under load.
-   * This comes last, since only steps of methods that have run often are noted.
+   * This comes late, since only steps of methods that have run often are noted.
    */
   private static long crossSwaps(Connection client, EmptyShards shards) throws SQLException {
     long rows = 0;
@@ -167,5 +174,24 @@ public final class GatewayRehearsal {
       }
     }
     return rows;
+  }
+
+  /** An overload is the worst time to compile that code again. */
+  private static void beRefused(Connection client) throws SQLException {
+    for (int round = 0; round < ROUNDS; round++) {
+      client.setAutoCommit(round % 2 == 0);
+      try (PreparedStatement prepared =
+          client.prepareStatement(STATEMENTS.get(round % STATEMENTS.size()))) {
+        prepared.setLong(1, round);
+        prepared.execute();
+      } catch (SQLException e) {
+        if (!SqlState.INSUFFICIENT_RESOURCES.code().equals(e.getSQLState())) {
+          throw e;
+        }
+      }
+      if (!client.getAutoCommit()) {
+        client.rollback();
+      }
+    }
   }
 }

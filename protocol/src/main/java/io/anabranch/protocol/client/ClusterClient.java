@@ -203,7 +203,7 @@ public final class ClusterClient {
 
   /** Waits until the calls have ended, in whatever way, or the time is up. */
   <R> void awaitAtMost(Duration limit, List<CompletableFuture<R>> calls) {
-    if (!calls.isEmpty()) {
+    if (!calls.stream().allMatch(CompletableFuture::isDone)) {
       CompletableFuture<Void> timer = scheduler.after(limit);
       scheduler.await(CompletableFuture.anyOf(Futures.successes(calls), timer));
       timer.cancel(false);

@@ -34,6 +34,7 @@ public final class Intake {
   private final AtomicInteger queued = new AtomicInteger();
   private final Queue<Runnable> newcomers = new ConcurrentLinkedQueue<>();
   private final AtomicInteger inLine = new AtomicInteger();
+  private final AtomicInteger begun = new AtomicInteger();
   private final AtomicInteger done = new AtomicInteger();
   private final AtomicBoolean refused = new AtomicBoolean();
   private final AtomicBoolean watched = new AtomicBoolean();
@@ -52,6 +53,9 @@ public final class Intake {
       refused.set(true);
       REFUSED.increment();
       return false;
+    }
+    if (stake != Stake.HERE) {
+      begun.incrementAndGet();
     }
     waits();
     Runnable counted =
@@ -97,7 +101,9 @@ public final class Intake {
     if (backlog.incrementAndGet() > Saturation.LEAST_BACKLOG
         && watched.compareAndSet(false, true)) {
       done.set(0);
-      lookSoon(new Saturation());
+      begun.set(0);
+      limit = term.shard().leadersLimit().at(term.nanos());
+      lookSoon(limit == Saturation.NO_LIMIT ? new Saturation() : Saturation.inherited());
     }
   }
 
@@ -126,6 +132,7 @@ public final class Intake {
             refused.getAndSet(false),
             shard.raft().delay(),
             now - excusedUntil < 0);
+    saturation.began(begun.getAndSet(0));
     int before = limit;
     limit = saturation.limitAfter(look);
     if (before == Saturation.NO_LIMIT && limit != before) {
@@ -133,12 +140,12 @@ public final class Intake {
     } else if (limit == Saturation.NO_LIMIT && limit != before) {
       LOG.info("Shard {} takes all work again", shard.shard());
     }
-    if (saturation.isNear()) {
+    if (saturation.isNear() || limit != before) {
       shard.scheduler().budget().giveWay();
       shard
           .peers()
           .forEach(peer ->
-              shard.transport().send(peer, shard.shard(), new PeerRequests.NearSaturation()));
+              shard.transport().send(peer, shard.shard(), new PeerRequests.NearSaturation(limit)));
     }
     if (saturation.isCalm()) {
       watched.set(false);

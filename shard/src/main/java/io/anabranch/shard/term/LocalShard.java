@@ -40,6 +40,8 @@ public interface LocalShard {
 
   DiskWatch disks();
 
+  LeadersLimit leadersLimit();
+
   StagingLimits stagingLimits();
 
   RaftGroup<Long> raft();

@@ -123,8 +123,12 @@ public final class PeerRequests {
   /** Tells the other replicas, for as long as it is so, that the sender is short of disk. */
   public record ShortOfDisk() implements Message {}
 
-  /** Has a follower's background work give way, before its leader refuses any client. */
-  public record NearSaturation() implements Message {}
+  /**
+   * Has a follower's background work give way, before its leader refuses any client.
+   *
+   * @param limit the backlog beyond which the leader refuses
+   */
+  public record NearSaturation(int limit) implements Message {}
 
   /** Tells a follower how long the latest commits took, for its node's budget. */
   public record WriteTimes(Commits commits) implements Message {}

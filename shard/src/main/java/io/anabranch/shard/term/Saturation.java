@@ -20,6 +20,7 @@ final class Saturation {
   /** What a lone write would wait too, as for a slow disk, is no queue. */
   private static final int DELAYS_OF_A_WRITE = 2;
 
+  private static final int MOST_STEPS_COUNTED = 4;
   private static final int STANDING_LOOKS = 20;
   private static final int LOOKS_TO_RECOVER = 8;
   private static final double WEIGHT_OF_A_LOOK = 0.1;
@@ -36,6 +37,7 @@ final class Saturation {
   record Look(
       Duration since, int backlog, int done, boolean refused, Duration delay, boolean excused) {}
 
+  private double recentlyBegun;
   private double recentlyDone;
   private double recentNanos;
   private boolean saturated;
@@ -43,6 +45,19 @@ final class Saturation {
   private int backlogHalfway;
   private long doneSinceHalfway;
   private int calmLooks;
+
+  /** Returns that of a shard whose last leader was saturated. */
+  static Saturation inherited() {
+    var saturation = new Saturation();
+    saturation.saturated = true;
+    saturation.standing = STANDING_LOOKS;
+    return saturation;
+  }
+
+  /** Hears how many transactions and lone statements were let in since the last look. */
+  void began(int count) {
+    recentlyBegun += WEIGHT_OF_A_LOOK * (count - recentlyBegun);
+  }
 
   /** Returns the backlog beyond which new work is refused until the next look. */
   int limitAfter(Look look) {
@@ -58,7 +73,12 @@ final class Saturation {
     } else if (!saturated && pressed && look.done() > 0) {
       saturated = stands(look);
     }
-    return saturated ? accepted : NO_LIMIT;
+    return saturated ? Math.max(LEAST_BACKLOG, (int) (accepted / stepsOfEach())) : NO_LIMIT;
+  }
+
+  /** A transaction is in the backlog once at a time, but those behind it wait for all its steps. */
+  private double stepsOfEach() {
+    return recentlyBegun == 0 ? 1 : Math.clamp(recentlyDone / recentlyBegun, 1, MOST_STEPS_COUNTED);
   }
 
   /** Returns whether refusals have begun, or would within about a second. */

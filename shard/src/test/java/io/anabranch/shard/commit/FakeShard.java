@@ -15,6 +15,7 @@ import io.anabranch.shard.state.ShardState;
 import io.anabranch.shard.state.TreeDigests;
 import io.anabranch.shard.state.Versions;
 import io.anabranch.shard.term.DiskWatch;
+import io.anabranch.shard.term.LeadersLimit;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.shard.term.StagingLimits;
 import io.anabranch.store.Batch;
@@ -52,6 +53,11 @@ record FakeShard(
         });
     return new FakeShard(
         loop, scheduler, store, role, state, digests, versions, disks, log, router);
+  }
+
+  @Override
+  public LeadersLimit leadersLimit() {
+    return new LeadersLimit();
   }
 
   @Override

@@ -22,6 +22,19 @@ class SaturationTest {
   }
 
   @Test
+  void fewerTransactionsAreAcceptedTheMoreStepsEachHas() {
+    int limit =
+        lowestLimit(
+            20,
+            _ -> {
+              saturation.began(300);
+              return look(3000, 900);
+            });
+
+    assertThat(limit).isBetween(299, 300);
+  }
+
+  @Test
   void aBurstMayTakeLongToDrain() {
     assertUnlimited(i -> look(4000 - 30 * i, 30));
   }

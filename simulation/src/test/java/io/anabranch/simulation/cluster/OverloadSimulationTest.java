@@ -34,6 +34,18 @@ class OverloadSimulationTest {
     Seeds.runInForks(1, Readers.class);
   }
 
+  @Test
+  void aSaturatedLeadersSuccessorGoesOnRefusing() {
+    Seeds.runInForks(1, Successor.class);
+  }
+
+  private static final class Successor implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      play(world, Play::successor);
+    }
+  }
+
   private static final class Scenario implements Consumer<World> {
     @Override
     public void accept(World world) {
@@ -107,6 +119,33 @@ class OverloadSimulationTest {
       launch(CROWD * cluster.shardCount(), Duration.ofSeconds(6), this::read);
       awaitWriters();
       world.check(!refused.isEmpty(), "overload is refused");
+    }
+
+    /** All read one row of the first shard. */
+    void successor() {
+      prepare();
+      String id =
+          client
+              .insist(
+                  Ledger.PRODUCTION,
+                  on ->
+                      on.run(
+                          "SELECT min(g) FROM generate_series(1, 99) g WHERE anabranch_shard_of(g) = 0"))
+              .getFirst()
+              .getFirst();
+      Consumer<SqlConnection> read =
+          on -> attempt(on, "SELECT id FROM bills WHERE id = " + id, List.of(0L));
+      launch(20, Duration.ZERO, read);
+      awaitWriters();
+      production.forEach(machine -> machine.process().costShardTasks(Duration.ofMillis(3)));
+      launch(CROWD, Duration.ofSeconds(12), read);
+      director.sleep(Duration.ofSeconds(6));
+      production.getFirst().process().pause(Duration.ofSeconds(7));
+      director.sleep(Duration.ofSeconds(3));
+      refused.clear();
+      director.sleep(Duration.ofSeconds(3));
+      world.check(!refused.isEmpty(), "the overload is still refused");
+      awaitWriters();
     }
 
     void run() {

@@ -63,11 +63,13 @@ class BatchingSimulationTest {
 
   @Test
   void besideIdleProcessorsBothFollowersHearOfEachAtOnce() {
-    underLoad(64, scene -> {
-      scene.received.clear();
-      scene.load(500, scene.leader.machine::read);
-      scene.group.world.check(scene.received.size() > 600, "none is held back", scene.received);
-    });
+    underLoad(
+        64,
+        scene -> {
+          scene.received.clear();
+          scene.load(500, scene.leader.machine::read);
+          scene.group.world.check(scene.received.size() > 600, "none is held back", scene.received);
+        });
   }
 
   /** A lone write, since any later one would make the leader look again. */
@@ -107,7 +109,8 @@ class BatchingSimulationTest {
 
   private static void underLoad(int processors, Consumer<Scene> scenario) {
     Group.runWithRoom(
-        3, processors,
+        3,
+        processors,
         group -> {
           var scene = new Scene(group, group.calmLeader(), HashMultiset.create());
           group.members.forEach(member -> member.writing = false);

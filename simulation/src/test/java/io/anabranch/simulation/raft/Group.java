@@ -45,7 +45,14 @@ final class Group {
     RaftTuning real = RaftTuning.DEFAULT;
     var tuning =
         new RaftTuning(real.fragmentBytes(), 64 << 10, real.cacheBytes(), real.retainBytes());
-    run(size, 0, member -> { member.tuning = tuning; member.processors = processors; }, scenario);
+    run(
+        size,
+        0,
+        member -> {
+          member.tuning = tuning;
+          member.processors = processors;
+        },
+        scenario);
   }
 
   private static void run(
