@@ -41,3 +41,16 @@ SELECT k FROM keyed5 WHERE k = 't';
 SELECT k FROM keyed5 WHERE k = 1 > 2;
 SELECT k FROM keyed5 WHERE k IN ('t', 1 > 2) ORDER BY k DESC;
 SELECT k FROM keyed5 WHERE k > 't' ORDER BY k;
+
+-- NULLS NOT DISTINCT
+CREATE TABLE tariffs (k int, id int, zone text, day date, n int, PRIMARY KEY (k, id), UNIQUE (k, zone), UNIQUE NULLS NOT DISTINCT (k, zone));
+CREATE UNIQUE INDEX tariffs_by_day ON tariffs (k, (day + 1) DESC) NULLS NOT DISTINCT WITH (fillfactor = 90) WHERE n > 5;
+INSERT INTO tariffs VALUES (1, 1, NULL, NULL, 0), (2, 1, NULL, NULL, 9), (2, 2, 'a', NULL, 0);
+INSERT INTO tariffs VALUES (1, 2, NULL, NULL, 0);
+INSERT INTO tariffs VALUES (3, 1, NULL, NULL, 0), (3, 2, NULL, NULL, 0);
+UPDATE tariffs SET n = 9 WHERE k = 2;
+UPDATE tariffs SET zone = NULL WHERE k = 2;
+INSERT INTO tariffs VALUES (1, 2, NULL, NULL, 3) ON CONFLICT (k, zone) DO UPDATE SET n = excluded.n RETURNING *;
+INSERT INTO tariffs VALUES (1, 3, NULL, NULL, 4) ON CONFLICT DO NOTHING;
+SELECT * FROM tariffs WHERE zone IS NULL ORDER BY k;
+SELECT indexdef FROM pg_indexes WHERE indexname LIKE 'tariffs_k_zone%' ORDER BY 1;

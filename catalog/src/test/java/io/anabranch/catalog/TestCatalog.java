@@ -224,7 +224,8 @@ final class TestCatalog implements AutoCloseable {
         id(database),
         user,
         Stream.of(statements)
-            .map(text -> new DdlRequests.Statement(text, "UTC", TablePlacement.SHARDED, false))
+            .map(text ->
+                new DdlRequests.Statement(text, "UTC", TablePlacement.SHARDED, false, false))
             .toList(),
         false,
         200);

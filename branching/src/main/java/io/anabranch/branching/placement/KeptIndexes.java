@@ -76,6 +76,7 @@ final class KeptIndexes {
     Optional<ColumnId> column = InPlace.sameBytes(value);
     return present.descending() == wanted.descending()
         && present.nullsFirst() == wanted.nullsFirst()
+        && Objects.equals(present.nullsEqual(), wanted.nullsEqual())
         && Objects.equals(present.mostEntryBytes(), wanted.mostEntryBytes())
         && (value.equals(present.value())
             || (column.isPresent() && column.equals(Exprs.storedColumn(present.value()))));

@@ -12,6 +12,7 @@ import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.TableWork;
 import io.anabranch.model.schema.TableId;
@@ -68,20 +69,8 @@ public final class MergePlanner {
     if (!diff.isClean()) {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
     }
-    Map<TableId, TableCost> costs = new LinkedHashMap<>();
-    Map<TableId, RowMapping> copies = new LinkedHashMap<>();
-    for (TableChange change : Keeping.foreseen(state, branch, diff.forProduction()).tables()) {
-      if (change instanceof TableChange.Altered altered && TableWork.of(change) != TableWork.NONE) {
-        costs.put(change.id(), TableCost.of(altered));
-        if (TableWork.of(change) == TableWork.COPY) {
-          copies.put(change.id(), altered.rows());
-        }
-      }
-    }
-    List<Sizes> sizes =
-        costs.isEmpty()
-            ? List.of()
-            : leader.production().askAll(new SwitchRequests.Measure(DatabaseId.PRODUCTION, copies));
+    Map<TableId, TableCost> costs = costsOf(Keeping.foreseen(state, branch, diff.forProduction()));
+    List<Sizes> sizes = measure(leader, costs);
     requireRoom(leader, sizes, costs, room);
     double forecast =
         Math.max(
@@ -96,6 +85,34 @@ public final class MergePlanner {
             diff,
             estimate(sizes, costs, fixed + forecast * correction(state)),
             new Merge.Timing(forecast, null)));
+  }
+
+  /** Throws {@link Stopped} unless production's disks have room to build a change. */
+  static void requireDisk(Leader leader, SchemaChange change) {
+    Map<TableId, TableCost> costs = costsOf(Keeping.stored(leader.term().state(), change));
+    requireRoom(leader, measure(leader, costs), costs, 1);
+  }
+
+  private static Map<TableId, TableCost> costsOf(SchemaChange stored) {
+    Map<TableId, TableCost> costs = new LinkedHashMap<>();
+    for (TableChange change : stored.tables()) {
+      if (change instanceof TableChange.Altered altered && TableWork.of(change) != TableWork.NONE) {
+        costs.put(change.id(), TableCost.of(altered));
+      }
+    }
+    return costs;
+  }
+
+  private static List<Sizes> measure(Leader leader, Map<TableId, TableCost> costs) {
+    Map<TableId, RowMapping> copies = new LinkedHashMap<>();
+    costs.forEach((table, cost) -> {
+      if (cost.work() == TableWork.COPY) {
+        copies.put(table, cost.change().rows());
+      }
+    });
+    return costs.isEmpty()
+        ? List.of()
+        : leader.production().askAll(new SwitchRequests.Measure(DatabaseId.PRODUCTION, copies));
   }
 
   static Merge.Proposal proposal(

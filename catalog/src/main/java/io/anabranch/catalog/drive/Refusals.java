@@ -101,7 +101,7 @@ public final class Refusals {
                 + table
                 + "\" directly on production is not supported, because it holds rows",
             null,
-            "Make the change on a branch (anabranch branch create NAME), and merge it."));
+            "Make the change on a branch (anabranch branch create NAME), and merge it. To load a dump, SET anabranch.loading = on."));
   }
 
   static List<Failure.ShardMisfit> name(SwitchDriver.Built built) {

@@ -46,6 +46,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,9 @@ final class SchemaDriver implements SwitchDriver.Owner {
       } else if (database.equals(DatabaseId.PRODUCTION)) {
         SchemaLimit.requireRoomInHistory(term.state());
         leader.branchRoom().requireForProduction(term.state(), result.change());
+        if (ddl.loads()) {
+          MergePlanner.requireDisk(leader, result.change());
+        }
         planOnProduction(result);
       } else {
         Branch.Definition now = term.state().branch(database).definition();
@@ -222,7 +226,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
   /** Plans nothing if the statements must run again, on the schema that another task leaves. */
   private void planOnProduction(Edited edited) {
     SchemaChange change = edited.change();
-    Set<TableId> mustBeEmpty = emptyTables(change);
+    Set<TableId> mustBeEmpty = emptyTables(change, edited.mustBeEmpty());
     boolean planned =
         term.decide(draft -> {
           HeadStarts.makeWay(draft, task, change);
@@ -271,8 +275,16 @@ final class SchemaDriver implements SwitchDriver.Owner {
         .findFirst();
   }
 
-  /** What some statements make of one version of the schema. */
-  private record Edited(long fromVersion, SchemaChange change, List<SqlNotice> notices) {}
+  /**
+   * What some statements make of one version of the schema.
+   *
+   * @param mustBeEmpty on production, the tables in which any row stops the change
+   */
+  private record Edited(
+      long fromVersion,
+      SchemaChange change,
+      List<SqlNotice> notices,
+      Predicate<TableId> mustBeEmpty) {}
 
   private Edited edit(Task.RunDdl ddl) {
     Failpoints.reach("catalog.ddl.binding");
@@ -288,6 +300,10 @@ final class SchemaDriver implements SwitchDriver.Owner {
     if (Boolean.TRUE.equals(ddl.migration()) && !database.equals(DatabaseId.PRODUCTION)) {
       editor.migrateAfter(term.state().branch(database).definition().edits());
     }
+    if (ddl.loads()) {
+      editor.load(table ->
+          database.equals(DatabaseId.PRODUCTION) && filledTables().noneMatch(table::equals));
+    }
     var notices = new ArrayList<SqlNotice>();
     for (int i = 0; i < parsed.size(); i++) {
       for (Parsed statement : parsed.get(i)) {
@@ -296,7 +312,13 @@ final class SchemaDriver implements SwitchDriver.Owner {
     }
     SchemaChange change = editor.change();
     leader.schemaLimit().require(schema, change);
-    return new Edited(schema.version(), change, notices);
+    return ddl.loads() && database.equals(DatabaseId.PRODUCTION)
+        ? new Edited(
+            schema.version(),
+            RandomFills.withDistinctKeys(change),
+            notices,
+            editor.takenForEmpty()::contains)
+        : new Edited(schema.version(), change, notices, _ -> true);
   }
 
   private static Ddl asDdl(Parsed parsed) {
@@ -326,7 +348,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
    * Returns the tables that the change needs empty. The shards see to that until they swap, and
    * this look only saves building a shadow in vain.
    */
-  private Set<TableId> emptyTables(SchemaChange change) {
+  private Set<TableId> emptyTables(SchemaChange change, Predicate<TableId> wanted) {
     Map<TableId, String> existing = new HashMap<>();
     for (TableChange table : change.tables()) {
       switch (table) {
@@ -335,18 +357,24 @@ final class SchemaDriver implements SwitchDriver.Owner {
         case TableChange.Created _ -> {}
       }
     }
-    if (existing.isEmpty()) {
-      return Set.copyOf(existing.keySet());
-    }
-    for (SwitchRequests.Sizes sizes :
-        leader.production().askAll(new SwitchRequests.Measure(database))) {
-      for (SwitchRequests.TableSize size : sizes.tables()) {
-        if (size.rows() > 0 && existing.containsKey(size.table())) {
-          throw new Stopped(Refusals.notEmpty(Objects.requireNonNull(existing.get(size.table()))));
-        }
-      }
+    existing.keySet().removeIf(wanted.negate());
+    if (!existing.isEmpty()) {
+      filledTables()
+          .map(existing::get)
+          .filter(Objects::nonNull)
+          .findFirst()
+          .ifPresent(name -> {
+            throw new Stopped(Refusals.notEmpty(name));
+          });
     }
     return Set.copyOf(existing.keySet());
+  }
+
+  private Stream<TableId> filledTables() {
+    return leader.production().askAll(new SwitchRequests.Measure(database)).stream()
+        .flatMap(sizes -> sizes.tables().stream())
+        .filter(size -> size.rows() > 0)
+        .map(SwitchRequests.TableSize::table);
   }
 
   private void plan(SchemaChange change, SwitchPlan.Anchor anchor) {
@@ -363,6 +391,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     if (built.misfitCount() > 0) {
       Failure failure =
           database.equals(DatabaseId.PRODUCTION)
+                  && !(task.command() instanceof Task.RunDdl ddl && ddl.loads())
               ? Refusals.notEmpty(firstMisfit(built).table())
               : Refusals.rowsDoNotFit(task.databaseName(), built);
       if (mayBeOvertaken(failure)) {
@@ -454,7 +483,11 @@ final class SchemaDriver implements SwitchDriver.Owner {
         .filter(merge -> merge.adoptionId().equals(task.id()))
         .ifPresent(merge -> draft.put(merge.adoptedAt(draft.now())));
     if (task.command() instanceof Task.RunDdl ddl) {
-      draft.audit(task.user(), "ddl", task.databaseName(), String.join(";\n", ddl.statements()));
+      draft.audit(
+          task.user(),
+          ddl.loads() && anchor == null ? "merge.load" : "ddl",
+          task.databaseName(),
+          String.join(";\n", ddl.statements()));
     }
     draft.end(task.done(fromVersion + 1, change.notices()));
     if (isRebase) {

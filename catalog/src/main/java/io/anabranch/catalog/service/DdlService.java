@@ -1,6 +1,7 @@
 package io.anabranch.catalog.service;
 
 import io.anabranch.api.ApiException;
+import io.anabranch.api.Role;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.catalog.drive.Leader;
@@ -12,6 +13,7 @@ import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.Task;
 import io.anabranch.catalog.state.Term;
+import io.anabranch.catalog.state.User;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
@@ -19,6 +21,7 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.net.Peer;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.protocol.control.DdlRequests.Boarding;
 import io.anabranch.protocol.control.DdlRequests.CancelDdl;
 import io.anabranch.protocol.control.DdlRequests.DdlProgress;
@@ -135,6 +138,11 @@ public final class DdlService {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "one schema change may hold at most " + MAX_CHARACTERS + " characters of DDL");
     }
+    boolean loading = request.statements().stream().allMatch(Statement::loading);
+    User user = draft.state().users().get(request.user());
+    if (loading && (user == null || !user.may(Role.ADMINISTRATOR))) {
+      throw DdlRequests.mayNotLoad();
+    }
     enqueue(
         draft,
         () ->
@@ -149,7 +157,8 @@ public final class DdlService {
                     zones,
                     request.rides(),
                     request.statements().stream().map(Statement::placement).toList(),
-                    request.statements().stream().anyMatch(Statement::migration)),
+                    request.statements().stream().anyMatch(Statement::migration),
+                    loading),
                 false));
   }
 

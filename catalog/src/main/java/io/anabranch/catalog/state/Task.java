@@ -65,6 +65,7 @@ public record Task(
    * @param timeZones that of each statement
    * @param rides true if rows of its transaction must commit with it
    * @param migration true if a migration session sent it
+   * @param loading true if a session that loads a dump sent it
    */
   @WireTag(0x4a2363)
   public record RunDdl(
@@ -73,8 +74,13 @@ public record Task(
       @Nullable List<String> timeZones,
       @Nullable Boolean rides,
       @Nullable List<TablePlacement> placements,
-      @Nullable Boolean migration)
+      @Nullable Boolean migration,
+      @Nullable Boolean loading)
       implements SwitchCommand {
+    public boolean loads() {
+      return Boolean.TRUE.equals(loading);
+    }
+
     public TablePlacement placementOf(int statement) {
       return placements == null ? TablePlacement.SHARDED : placements.get(statement);
     }

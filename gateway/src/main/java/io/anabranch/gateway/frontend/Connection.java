@@ -292,6 +292,7 @@ final class Connection {
             knowledge.services(),
             id,
             startup.user(),
+            () -> knowledge.users().isAdministrator(startup.user()),
             startup.database(),
             startup.settings(),
             output);

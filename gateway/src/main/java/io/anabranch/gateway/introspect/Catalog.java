@@ -336,7 +336,9 @@ final class Catalog {
               key.columnNumbers(),
               IntStream.range(0, key.index().parts().size())
                       .mapToObj(key::part)
-                      .collect(Collectors.joining(", ", kind + " (", ")"))
+                      .collect(
+                          Collectors.joining(
+                              ", ", kind + SqlPrinter.nulls(key.index()) + " (", ")"))
                   + SqlPrinter.included(key.table(), key.index()),
               true,
               null);

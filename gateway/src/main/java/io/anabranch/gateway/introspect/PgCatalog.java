@@ -230,7 +230,8 @@ final class PgCatalog {
                     ? null
                     : SqlPrinter.expression(key.index().predicate(), key.table()))
         .fixed("indisvalid indisready indislive indimmediate", true)
-        .fixed("indisclustered indisreplident indisexclusion indnullsnotdistinct", false);
+        .flag("indnullsnotdistinct", key -> !key.index().nullsDistinct())
+        .fixed("indisclustered indisreplident indisexclusion", false);
   }
 
   private static @Nullable String indexExpressions(Catalog.Key key) {

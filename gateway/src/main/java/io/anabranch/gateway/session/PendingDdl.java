@@ -47,6 +47,9 @@ final class PendingDdl {
 
   private record Collected(Ddl parsed, DdlRequests.Statement sent) {
     List<SqlNotice> runIn(SchemaEditor editor) {
+      if (sent.loading()) {
+        editor.load(_ -> false);
+      }
       return editor.run(parsed, sent.timeZone(), sent.placement());
     }
   }

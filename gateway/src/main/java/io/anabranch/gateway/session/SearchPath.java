@@ -20,6 +20,8 @@ final class SearchPath {
           case Ddl.CreateTable create -> create.name().schema() == null;
           case Ddl.CreateView create -> create.name().schema() == null;
           case Ddl.CreateType create -> create.name().schema() == null;
+          case Ddl.CreateSequence create -> create.name().schema() == null;
+          case Ddl.CreateDomain create -> create.name().schema() == null;
           default -> false;
         };
     if (unqualified

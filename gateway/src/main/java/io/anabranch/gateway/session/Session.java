@@ -3,14 +3,17 @@ package io.anabranch.gateway.session;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
+import io.anabranch.base.SqlState;
 import io.anabranch.gateway.wire.MessageWriter;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.DatabaseClient;
 import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.control.Activity;
+import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.protocol.sql.TransactionId;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * One client's identity, settings and transaction. Another thread may use only its identity, {@link
@@ -20,6 +23,7 @@ public final class Session {
   private final Services services;
   private final int id;
   private final String user;
+  private final BooleanSupplier isAdministrator;
   private final String databaseName;
   private final DatabaseClient database;
   private final ShardSession shards;
@@ -35,12 +39,15 @@ public final class Session {
       Services services,
       int id,
       String user,
+      BooleanSupplier isAdministrator,
       String databaseName,
       Settings settings,
       MessageWriter client) {
     this.services = services;
     this.id = id;
     this.user = user;
+    this.isAdministrator = isAdministrator;
+    requireRightTo(settings);
     this.databaseName = databaseName;
     this.database = services.databases().open(databaseName);
     this.client = client;
@@ -61,6 +68,12 @@ public final class Session {
 
   public String user() {
     return user;
+  }
+
+  void requireRightTo(Settings settings) {
+    if (settings.loading() && !isAdministrator.getAsBoolean()) {
+      throw DdlRequests.mayNotLoad();
+    }
   }
 
   public String databaseName() {
@@ -156,7 +169,9 @@ public final class Session {
 
   /** Sends a notice at once, since it may report on work that goes on. */
   public void notice(SqlNotice notice) {
-    if (settings().wantsNotices()) {
+    if (notice.state() == SqlState.WARNING) {
+      warn(new SqlException(notice.state(), notice.message()));
+    } else if (settings().wantsNotices()) {
       client.notice(notice);
       client.flush();
     }

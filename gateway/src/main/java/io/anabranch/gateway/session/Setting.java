@@ -36,9 +36,12 @@ public enum Setting {
       true,
       value -> matching(value, "iso(, ?(mdy|us))?|mdy(, ?iso)?", "ISO, MDY")),
   DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "heap", false, only("heap")),
+  DEFAULT_TABLESPACE("default_tablespace", "", false, only("")),
   DEFAULT_TRANSACTION_ISOLATION(
       "default_transaction_isolation", Isolation.READ_COMMITTED, false, isolationLevels()),
   DEFAULT_TRANSACTION_READ_ONLY("default_transaction_read_only", "off", true, Setting::onOrOff),
+  DEFAULT_WITH_OIDS(
+      "default_with_oids", "off", false, value -> matching(value, "off|false", "off")),
   EXTRA_FLOAT_DIGITS("extra_float_digits", "1", false, only("1", "2", "3")),
   HISTORY_TABLES("anabranch.history_tables", "", false, value -> value),
   IDLE_IN_TRANSACTION_SESSION_TIMEOUT(
@@ -47,6 +50,7 @@ public enum Setting {
   INTEGER_DATETIMES("integer_datetimes", "on", true, null),
   INTERVAL_STYLE("IntervalStyle", "postgres", true, only("postgres")),
   IS_SUPERUSER("is_superuser", "off", true, null),
+  LOADING("anabranch.loading", "off", false, Setting::onOrOff),
   LOCK_TIMEOUT("lock_timeout", "0", false, Setting::time),
   MAX_CONNECTIONS("max_connections", String.valueOf(Limits.CONNECTIONS), false, null),
   MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", false, null),
@@ -73,7 +77,9 @@ public enum Setting {
   TIME_ZONE("TimeZone", "UTC", true, TimeZones::sessionName),
   TRANSACTION_ISOLATION(
       "transaction_isolation", Isolation.READ_COMMITTED, false, isolationLevels()),
-  TRANSACTION_READ_ONLY("transaction_read_only", "off", false, Setting::onOrOff);
+  TRANSACTION_READ_ONLY("transaction_read_only", "off", false, Setting::onOrOff),
+  TRANSACTION_TIMEOUT("transaction_timeout", "0", false, only("0")),
+  XML_OPTION("xmloption", "content", false, only("content"));
 
   private static final int MOST_CHARACTERS = 16_000;
 

@@ -58,7 +58,15 @@ public final class Settings {
   /** Returns a DDL statement with the settings that decide its meaning. */
   DdlRequests.Statement ddl(String text) {
     return new DdlRequests.Statement(
-        text, get(Setting.TIME_ZONE), TablePlacement.named(get(Setting.PLACEMENT)), migration());
+        text,
+        get(Setting.TIME_ZONE),
+        TablePlacement.named(get(Setting.PLACEMENT)),
+        migration(),
+        loading());
+  }
+
+  boolean loading() {
+    return get(Setting.LOADING).equals("on");
   }
 
   boolean migration() {

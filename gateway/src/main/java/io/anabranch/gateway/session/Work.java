@@ -118,6 +118,9 @@ public final class Work {
       session.isolation().requireChangeableTo(setting.accept(chosen), !savepoints.isEmpty());
     }
     Settings next = keepingModes(current).with(setting, chosen);
+    if (setting == Setting.LOADING) {
+      session.requireRightTo(next);
+    }
     if (setting == Setting.TRANSACTION_READ_ONLY && current.readOnly() && !next.readOnly()) {
       session.isolation().requireMayBecomeWritable(!savepoints.isEmpty());
     }

@@ -130,6 +130,7 @@ public record InPlace(Table before, Table after, RowMapping rows) {
   private static boolean hasSameBytes(Index.Part old, Index.Part wanted) {
     return old.descending() == wanted.descending()
         && old.nullsFirst() == wanted.nullsFirst()
+        && Objects.equals(old.nullsEqual(), wanted.nullsEqual())
         && Objects.equals(old.mostEntryBytes(), wanted.mostEntryBytes())
         && isSame(untyped(old.value()), untyped(wanted.value()));
   }

@@ -25,7 +25,7 @@ public final class EntryEncoder {
    * An index entry.
    *
    * @param prefixLength the length of the parts, which a unique index allows only once
-   * @param hasNull whether a part is NULL, which exempts the entry from uniqueness
+   * @param hasNull whether a NULL exempts the entry from uniqueness
    */
   public record Entry(Bytes bytes, int prefixLength, boolean hasNull) {
     public Bytes prefix() {
@@ -45,6 +45,7 @@ public final class EntryEncoder {
   private final int fieldsRead;
 
   private final int mostBytes;
+  private final boolean nullsDistinct;
 
   private final Buffer scratch = new Buffer();
   private int prefixLength;
@@ -52,6 +53,7 @@ public final class EntryEncoder {
 
   public EntryEncoder(Layout layout, List<Index.Part> parts, @Nullable Expr predicate) {
     codec = KeyCodec.forIndex(parts);
+    nullsDistinct = parts.stream().allMatch(part -> part.nullsEqual() == null);
     mostBytes =
         parts.stream()
             .map(Index.Part::mostEntryBytes)
@@ -126,6 +128,7 @@ public final class EntryEncoder {
       }
       requireRoom(out.length());
     }
+    hasNull &= nullsDistinct;
     prefixLength = out.length();
     requireRoom(prefixLength + keyLength);
     out.put(key, keyFrom, keyLength);
@@ -166,13 +169,13 @@ public final class EntryEncoder {
     return codec.length(entry, from);
   }
 
-  /** Returns whether the entry that was encoded last has a NULL part. */
+  /** Returns whether a NULL exempts the entry that was encoded last from uniqueness. */
   public boolean hasNull() {
     return hasNull;
   }
 
   public boolean hasNull(byte[] entry, int from) {
-    return codec.hasNull(entry, from);
+    return nullsDistinct && codec.hasNull(entry, from);
   }
 
   public Bytes rowKey(Bytes entry) {

@@ -47,20 +47,34 @@ public record Index(
    *
    * @param mostEntryBytes the longest entry that an index with this part may have. It is null in an
    *     index from a release that had no limit, whose stored entries must stay as they are
+   * @param nullsEqual true in each part of an index with NULLS NOT DISTINCT; otherwise null
    */
   public record Part(
-      Expr value, boolean descending, boolean nullsFirst, @Nullable Integer mostEntryBytes) {
+      Expr value,
+      boolean descending,
+      boolean nullsFirst,
+      @Nullable Integer mostEntryBytes,
+      @Nullable Boolean nullsEqual) {
     public Part(Expr value, boolean descending, boolean nullsFirst) {
-      this(value, descending, nullsFirst, null);
+      this(value, descending, nullsFirst, null, null);
+    }
+
+    public Part(Expr value, boolean descending, boolean nullsFirst, int mostEntryBytes) {
+      this(value, descending, nullsFirst, mostEntryBytes, null);
     }
 
     public Part map(UnaryOperator<Expr> change) {
-      return new Part(change.apply(value), descending, nullsFirst, mostEntryBytes);
+      return new Part(change.apply(value), descending, nullsFirst, mostEntryBytes, nullsEqual);
     }
 
     public Part withoutLimit() {
-      return new Part(value, descending, nullsFirst);
+      return new Part(value, descending, nullsFirst, null, nullsEqual);
     }
+  }
+
+  /** Returns false for an index with NULLS NOT DISTINCT. */
+  public boolean nullsDistinct() {
+    return parts.stream().allMatch(part -> part.nullsEqual() == null);
   }
 
   public Index withName(String newName) {

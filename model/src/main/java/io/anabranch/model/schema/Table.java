@@ -109,8 +109,22 @@ public record Table(
     return unsharded == null ? shardCount : 1;
   }
 
-  /** The columns that identify a row. They include the shard key. */
-  public record PrimaryKey(IndexId id, String name, List<ColumnId> columns) {}
+  /**
+   * The columns that identify a row. They include the shard key.
+   *
+   * @param provisional true if a dump made the table, and has named neither a primary key nor a
+   *     shard key; otherwise null
+   */
+  public record PrimaryKey(
+      IndexId id, String name, List<ColumnId> columns, @Nullable Boolean provisional) {
+    public PrimaryKey(IndexId id, String name, List<ColumnId> columns) {
+      this(id, name, columns, null);
+    }
+
+    public PrimaryKey asProvisional() {
+      return new PrimaryKey(id, name, columns, true);
+    }
+  }
 
   public TablePlacement placement() {
     return unsharded == null ? TablePlacement.SHARDED : TablePlacement.SINGLE;

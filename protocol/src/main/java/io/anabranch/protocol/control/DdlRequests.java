@@ -1,6 +1,8 @@
 package io.anabranch.protocol.control;
 
+import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.net.Done;
@@ -16,9 +18,14 @@ import org.jspecify.annotations.Nullable;
 public final class DdlRequests {
   private DdlRequests() {}
 
+  public static SqlException mayNotLoad() {
+    return new SqlException(
+        SqlState.INSUFFICIENT_PRIVILEGE, "only an administrator may set anabranch.loading");
+  }
+
   /** One DDL statement, and the settings that its session had when it ran. */
   public record Statement(
-      String text, String timeZone, TablePlacement placement, boolean migration) {}
+      String text, String timeZone, TablePlacement placement, boolean migration, boolean loading) {}
 
   /**
    * Runs statements as one atomic change, and reports when it ends or after the wait. Repeat it,

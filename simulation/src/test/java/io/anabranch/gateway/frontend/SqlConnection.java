@@ -60,7 +60,8 @@ public final class SqlConnection {
   public SqlConnection(Services services, String database) {
     this.services = services;
 
-    var session = new Session(services, 1, "admin", database, Settings.INITIAL, output);
+    var session =
+        new Session(services, 1, "admin", () -> false, database, Settings.INITIAL, output);
     conversation = new Conversation(session, new StatementCache(), input, output);
   }
 

@@ -23,6 +23,10 @@ final class CommentDrafts {
     comments.put(object, text);
   }
 
+  void move(long from, long to) {
+    comments.computeIfAbsent(to, _ -> comments.get(from));
+  }
+
   /** Adds the comments' changes to all the others. A comment is dropped with its object. */
   SchemaChange addTo(SchemaChange others) {
     if (comments.isEmpty()) {

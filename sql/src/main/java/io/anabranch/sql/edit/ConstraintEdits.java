@@ -76,7 +76,13 @@ final class ConstraintEdits {
   private void addUnique(Ddl.Unique unique) {
     List<Index.Part> parts =
         keyColumns(unique.columns()).stream()
-            .map(column -> new Index.Part(column.reference(), false, false, RowLimits.ENTRY_BYTES))
+            .map(column ->
+                new Index.Part(
+                    column.reference(),
+                    false,
+                    false,
+                    RowLimits.ENTRY_BYTES,
+                    unique.nullsDistinct() ? null : true))
             .toList();
     add(
         new Index(
@@ -121,7 +127,8 @@ final class ConstraintEdits {
                     expressions.indexPart(part.value()),
                     part.descending(),
                     part.nullsFirst(),
-                    RowLimits.ENTRY_BYTES))
+                    RowLimits.ENTRY_BYTES,
+                    create.nullsDistinct() ? null : true))
             .toList();
     Expr predicate =
         create.predicate() == null ? null : expressions.indexPredicate(create.predicate());

@@ -13,6 +13,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.schema.TablePlacement;
+import io.anabranch.model.schema.View;
 import io.anabranch.sql.syntax.RelationName;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -102,6 +103,21 @@ final class SchemaDraft {
     some.forEach(table -> new ForeignKeyEdits(this, table).tableDropped(cascade));
     new SequenceEdits(this)
         .dropOwnedBy(some.stream().flatMap(table -> table.columns.stream()).toList(), cascade);
+  }
+
+  /** Replaces a table by one with another id, no rows and no shard key yet. */
+  void remake(TableDraft old) {
+    drop(old);
+    TableDraft table = create(old.name);
+    table.namespace = old.namespace;
+    table.columns.addAll(old.columns);
+    table.indexes.addAll(old.indexes);
+    table.checks.addAll(old.checks);
+    definitions.replaceAll((_, each) ->
+        each instanceof View view
+            ? view.renumbered(id -> id == old.id().value() ? table.id().value() : id)
+            : each);
+    comments.move(old.id().value(), table.id().value());
   }
 
   private void drop(TableDraft table) {
@@ -301,6 +317,10 @@ final class SchemaDraft {
 
   void notice(String text) {
     notices.add(SqlNotice.plain(text));
+  }
+
+  void warn(String text) {
+    notices.add(new SqlNotice(SqlState.WARNING, text));
   }
 
   List<SqlNotice> takeNotices() {

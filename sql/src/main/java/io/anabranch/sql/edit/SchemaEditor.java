@@ -24,10 +24,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /** Works out what DDL does to a schema and its rows. It touches nothing. */
 public final class SchemaEditor {
   private final SchemaDraft schema;
+  private final Loading loading;
   private final ViewBinder viewBinder;
   private final ConstantBudget constants = new ConstantBudget();
   private BiConsumer<Ddl, Runnable> watch = (_, edit) -> edit.run();
@@ -36,6 +38,7 @@ public final class SchemaEditor {
   public SchemaEditor(Schema base, EditContext context, ViewBinder viewBinder) {
     this.viewBinder = viewBinder;
     this.schema = new SchemaDraft(base, context);
+    this.loading = new Loading(schema);
   }
 
   /** The net change of some statements, and the notices that they raised. */
@@ -72,6 +75,16 @@ public final class SchemaEditor {
   /** Takes the statements for a migration's, on a branch that has these edits already. */
   public void migrateAfter(SchemaChange unmerged) {
     watch = new MigrationWatch(schema, unmerged)::run;
+  }
+
+  /** Takes the statements for a dump's. It may replace tables that are said to be empty. */
+  public void load(Predicate<TableId> isEmpty) {
+    loading.begin(isEmpty);
+  }
+
+  /** Returns the tables that were replaced so, in which any row must stop the change. */
+  public Set<TableId> takenForEmpty() {
+    return loading.replaced();
   }
 
   /** Returns the net change so far. */
@@ -168,10 +181,14 @@ public final class SchemaEditor {
               .ifPresent(view -> views.alter(view, alter.actions()));
       case Ddl.AlterTable alter when views.find(alter.name()).isPresent() ->
           views.alter(views.find(alter.name()).orElseThrow(), alter.actions());
-      case Ddl.AlterTable alter ->
-          schema
-              .table(alter.name(), alter.ifExists())
-              .ifPresent(table -> new TableAlteration(schema, table).run(alter.actions()));
+      case Ddl.Skipped skipped -> loading.skip(skipped);
+      case Ddl.CreateExtension create -> loading.createExtension(create.name());
+      case Ddl.AlterTable alter -> {
+        loading.prepareFor(alter);
+        schema
+            .table(alter.name(), alter.ifExists())
+            .ifPresent(table -> new TableAlteration(schema, table).run(alter.actions()));
+      }
       case Ddl.CreateIndex create ->
           new ConstraintEdits(schema, schema.table(create.table(), false).orElseThrow())
               .createIndex(create);
@@ -206,6 +223,7 @@ public final class SchemaEditor {
     create.columns().forEach(columns::declare);
     create.columns().forEach(column -> columns.define(column, null));
     new ShardKeys(schema, table).place(create);
+    loading.created(table);
     ConstraintEdits constraints = new ConstraintEdits(schema, table);
     constraints.addAll(withoutRepeats(create.constraints()));
     ToolTables.impliedKey(table)
@@ -228,6 +246,7 @@ public final class SchemaEditor {
     return constraints.stream()
         .filter(constraint ->
             !(constraint instanceof Ddl.Unique unique)
+                || !unique.nullsDistinct()
                 || keys.add(unique.columns())
                 || unique.name() != null
                 || !unique.included().isEmpty())

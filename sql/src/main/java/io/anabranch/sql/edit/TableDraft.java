@@ -48,6 +48,9 @@ final class TableDraft {
   /** Null until a key, an option or the end of the edits decides it. */
   @Nullable ColumnId shardKey;
 
+  /** Whether a dump may yet choose another shard key, by adding a primary key. */
+  boolean awaitsKey;
+
   @Nullable String namespace;
   TablePlacement placement = TablePlacement.SHARDED;
   private final TableId id;
@@ -66,6 +69,7 @@ final class TableDraft {
     this.primaryKey = origin.hasPrimaryKey() ? origin.primaryKey() : null;
     this.rowId = origin.rowId().orElse(null);
     this.shardKey = origin.shardKey();
+    this.awaitsKey = origin.primaryKey().provisional() != null;
     this.namespace = origin.namespace();
     this.placement = origin.placement();
     columns.addAll(origin.visibleColumns());
@@ -224,9 +228,10 @@ final class TableDraft {
       new Backfill(this, schema).fill(rowId, RowIds.NEXT);
     }
     ColumnId spreadBy = new ShardKeys(schema, this).withoutPrimaryKey(rowId).id();
+    Table.PrimaryKey key = RowIds.key(spreadBy, rowId.id());
     return toTable(
         Stream.concat(Stream.of(rowId), columns.stream()).toList(),
-        RowIds.key(spreadBy, rowId.id()),
+        awaitsKey ? key.asProvisional() : key,
         spreadBy);
   }
 

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** What a table requires of all its rows. */
 final class TableRules {
   /** The primary key, or a unique index. */
-  record Key(IndexId id, String name, List<Expr> parts, @Nullable Expr predicate) {
+  record Key(
+      IndexId id, String name, List<Expr> parts, @Nullable Expr predicate, boolean nullsDistinct) {
     Stream<ColumnId> columns() {
       return Stream.concat(parts.stream(), Stream.ofNullable(predicate))
           .flatMap(expr -> Exprs.columns(expr).stream());
@@ -28,6 +29,7 @@ final class TableRules {
     boolean implies(Key other) {
       return id.equals(other.id)
           || (other.parts.containsAll(parts)
+              && (other.nullsDistinct || !nullsDistinct)
               && (predicate == null || predicate.equals(other.predicate)));
     }
   }
@@ -40,12 +42,19 @@ final class TableRules {
             table.primaryKey().id(),
             table.primaryKey().name(),
             table.keyColumns().stream().<Expr>map(Column::reference).toList(),
-            null);
+            null,
+            false);
     return Stream.concat(
         Stream.of(primary).filter(key -> !key.parts().isEmpty()),
         table.indexes().stream()
             .filter(Index::unique)
-            .map(index -> new Key(index.id(), index.name(), parts(index), index.predicate())));
+            .map(index ->
+                new Key(
+                    index.id(),
+                    index.name(),
+                    parts(index),
+                    index.predicate(),
+                    index.nullsDistinct())));
   }
 
   /** Returns the valid checks, and for each index that can fail on a row, one that fails alike. */

@@ -39,6 +39,7 @@ final class CallParser {
                   "xmlserialize",
                   "xmltable" ->
                   throw SqlException.unsupported(name.toUpperCase(Locale.ROOT));
+              case "uuid_generate_v4", "uuidv4" -> ordinary("gen_random_uuid");
               default -> ordinary(name);
             });
     if (Term.Call.WITHIN_GROUP.contains(name)) {

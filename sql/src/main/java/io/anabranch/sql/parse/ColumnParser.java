@@ -127,6 +127,11 @@ final class ColumnParser {
     }
   }
 
+  /** Reads NULLS [NOT] DISTINCT, if it is there. */
+  static boolean nullsDistinct(Tokens in) {
+    return in.accept("nulls", "distinct") || !in.accept("nulls", "not", "distinct");
+  }
+
   /** Reads INCLUDE, if it is there. */
   static List<String> included(Tokens in) {
     return in.accept("include") ? in.parenthesizedList(in::name) : List.of();
@@ -155,20 +160,21 @@ final class ColumnParser {
 
   private Ddl.Constraint constraint(@Nullable String name, Supplier<List<String>> columns) {
 
-    in.refuse("EXCLUDE", "UNIQUE NULLS NOT DISTINCT");
+    in.refuse("EXCLUDE");
     Ddl.Constraint constraint;
     if (in.accept("primary", "key")) {
       constraint = new Ddl.PrimaryKey(name, columns.get());
     } else if (in.accept("unique")) {
-      in.accept("nulls", "distinct");
-      constraint = new Ddl.Unique(name, columns.get(), included(in));
+      boolean nullsDistinct = nullsDistinct(in);
+      constraint = new Ddl.Unique(name, columns.get(), included(in), nullsDistinct);
     } else {
       in.expect("check");
       constraint = new Ddl.CheckCondition(name, in.parenthesized(terms::term), true);
     }
+    StorageParameters.skip(in);
     in.accept("not", "deferrable");
     in.accept("initially", "immediate");
-    in.refuse("DEFERRABLE", "INITIALLY DEFERRED", "NO INHERIT", "INCLUDE", "WITH", "USING INDEX");
+    in.refuse("DEFERRABLE", "INITIALLY DEFERRED", "NO INHERIT", "INCLUDE", "USING INDEX");
 
     return constraint;
   }

@@ -1,7 +1,6 @@
 package io.anabranch.sql.parse;
 
 import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.PlacementMark;
@@ -11,7 +10,6 @@ import io.anabranch.sql.syntax.TableAction;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.TypeName;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -21,7 +19,8 @@ import java.util.Set;
 final class DdlParser {
   /** The operator classes that sort text by its bytes, as every index here does. */
   private static final Set<String> BYTE_ORDER_CLASSES =
-      Names.words("text_ops text_pattern_ops varchar_pattern_ops bpchar_pattern_ops");
+      Names.words(
+          "text_ops varchar_ops bpchar_ops text_pattern_ops varchar_pattern_ops bpchar_pattern_ops");
 
   private final Tokens in;
   private final TermParser terms;
@@ -155,16 +154,7 @@ final class DdlParser {
         columns.add(element.column());
       }
     }
-    Map<String, String> options = new HashMap<>();
-    if (in.accept("with")) {
-      for (Map.Entry<String, String> option : in.parenthesizedList(this::tableOption)) {
-        if (options.put(option.getKey(), option.getValue()) != null) {
-          throw new SqlException(
-              SqlState.INVALID_PARAMETER_VALUE,
-              "parameter \"" + option.getKey() + "\" specified more than once");
-        }
-      }
-    }
+    Map<String, String> options = StorageParameters.read(in, Set.of("shard_key", "placement"));
     String placement = options.get("placement");
     in.refuse("INHERITS", "PARTITION BY", "USING", "WITHOUT OIDS", "ON COMMIT", "TABLESPACE");
     return new Ddl.CreateTable(
@@ -174,21 +164,6 @@ final class DdlParser {
         List.copyOf(constraints),
         options.get("shard_key"),
         placement == null ? null : TablePlacement.named(placement));
-  }
-
-  private Map.Entry<String, String> tableOption() {
-    String option = in.label();
-    // No row lives in a page, so this changes nothing.
-    if (option.equals("fillfactor")) {
-      in.expect("=");
-      return Map.entry(
-          option, in.at(Token.Kind.STRING) ? in.string() : String.valueOf(in.integer()));
-    }
-    if (!option.equals("shard_key") && !option.equals("placement")) {
-      throw SqlException.unsupported("the storage parameter " + option);
-    }
-    in.expect("=");
-    return Map.entry(option, in.at(Token.Kind.STRING) ? in.string() : in.name());
   }
 
   private Ddl createIndex(boolean unique) {
@@ -203,10 +178,19 @@ final class DdlParser {
     }
     List<Query.SortKey> parts = in.parenthesizedList(this::indexPart);
     List<String> included = ColumnParser.included(in);
-    in.accept("nulls", "distinct");
-    in.refuse("NULLS NOT DISTINCT", "WITH", "TABLESPACE");
+    boolean nullsDistinct = ColumnParser.nullsDistinct(in);
+    StorageParameters.skip(in);
+    in.refuse("TABLESPACE");
     return new Ddl.CreateIndex(
-        name, ifNotExists, unique, concurrently, table, parts, included, terms.termAfter("where"));
+        name,
+        ifNotExists,
+        unique,
+        concurrently,
+        table,
+        parts,
+        included,
+        nullsDistinct,
+        terms.termAfter("where"));
   }
 
   private Query.SortKey indexPart() {

@@ -32,8 +32,8 @@ public final class Parser {
   private static final Set<String> OTHER_STATEMENTS =
       Names.words(
           """
-          call checkpoint cluster grant import
-          listen load merge notify reassign refresh reindex revoke security
+          call checkpoint cluster import
+          listen load merge notify reassign refresh reindex security
           unlisten
           """);
 
@@ -113,6 +113,10 @@ public final class Parser {
     }
     in.require(in.at(Token.Kind.WORD));
     Token first = in.next();
+    return new DumpParser(in).after(first.value()).orElseGet(() -> statement(first, in));
+  }
+
+  private static Statement statement(Token first, Tokens in) {
     return switch (first.value()) {
       case "insert" -> new WriteParser(in).insert();
       case "update" -> new WriteParser(in).update();

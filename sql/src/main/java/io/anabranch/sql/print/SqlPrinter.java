@@ -307,7 +307,7 @@ public final class SqlPrinter {
   /** Returns a unique constraint's clause, or the CREATE INDEX of any other index. */
   public static String index(Table table, Index index) {
     return index.constraint()
-        ? constraint(index.name(), "UNIQUE " + parts(table, index))
+        ? constraint(index.name(), "UNIQUE" + nulls(index) + " " + parts(table, index))
         : createIndex(table, index, name(table));
   }
 
@@ -326,7 +326,7 @@ public final class SqlPrinter {
             index.unique() ? "UNIQUE " : "",
             identifier(index.name()),
             target,
-            parts(table, index),
+            parts(table, index) + nulls(index),
             predicate);
   }
 
@@ -347,6 +347,11 @@ public final class SqlPrinter {
             })
             .collect(Collectors.joining(", ", "(", ")"))
         + included(table, index);
+  }
+
+  /** Returns an index's NULLS NOT DISTINCT with a space before it, or nothing. */
+  public static String nulls(Index index) {
+    return index.nullsDistinct() ? "" : " NULLS NOT DISTINCT";
   }
 
   /** Returns an index's INCLUDE with a space before it, or nothing. */

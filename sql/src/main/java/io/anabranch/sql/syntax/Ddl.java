@@ -34,6 +34,8 @@ public sealed interface Ddl extends Statement {
       case CreateType create -> create.unlessExists() ? "DO" : "CREATE TYPE";
       case AddEnumValue _, RenameEnumValue _, RenameType _ -> "ALTER TYPE";
       case DropType _ -> "DROP TYPE";
+      case CreateExtension _ -> "CREATE EXTENSION";
+      case Skipped skipped -> skipped.command();
       case Comment _ -> "COMMENT";
       case Update _ -> "UPDATE";
     };
@@ -60,6 +62,16 @@ public sealed interface Ddl extends Statement {
       @Nullable String shardKey,
       @Nullable TablePlacement placement)
       implements Ddl {}
+
+  /** CREATE EXTENSION. */
+  record CreateExtension(String name) implements Ddl {}
+
+  /**
+   * A statement that only a loading session accepts, and that does nothing.
+   *
+   * @param construct how a refusal names it
+   */
+  record Skipped(String command, String construct, @Nullable String warning) implements Ddl {}
 
   /** CREATE SCHEMA. */
   record CreateSchema(String name, boolean ifNotExists) implements Ddl {}
@@ -120,6 +132,7 @@ public sealed interface Ddl extends Statement {
       RelationName table,
       List<Query.SortKey> parts,
       List<String> included,
+      boolean nullsDistinct,
       @Nullable Term predicate)
       implements Ddl {}
 
@@ -184,7 +197,8 @@ public sealed interface Ddl extends Statement {
   record PrimaryKey(@Nullable String name, List<String> columns) implements Constraint {}
 
   /** UNIQUE. */
-  record Unique(@Nullable String name, List<String> columns, List<String> included)
+  record Unique(
+      @Nullable String name, List<String> columns, List<String> included, boolean nullsDistinct)
       implements Constraint {}
 
   /** CHECK, which is valid unless ALTER TABLE adds it as NOT VALID. */

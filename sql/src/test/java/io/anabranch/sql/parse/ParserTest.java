@@ -62,11 +62,8 @@ class ParserTest {
           CREATE INDEX ON t USING gin (a) | gin
           ALTER TABLE t ADD PRIMARY KEY (a) INCLUDE (b) | INCLUDE
           CREATE TYPE t AS (a int) | a type that is not an enum
-          ALTER TYPE t OWNER TO u | OWNER TO
-          COMMENT ON SCHEMA public IS NULL | COMMENT ON SCHEMA
           DO $$ BEGIN END $$ | DO
           ALTER TABLE t ADD UNIQUE (a) NOT VALID | NOT VALID
-          ALTER TABLE t OWNER TO u | OWNER
           WITH RECURSIVE r AS (SELECT 1) CYCLE a SET b USING c SELECT 1 | CYCLE
           SELECT a::interval day to second | list of fields
           SELECT N'a' | national
@@ -92,7 +89,6 @@ class ParserTest {
           UPDATE t SET (a, b) = (SELECT 1, 2) | several columns
           COPY t FROM '/etc/passwd' | file
           COMMIT AND CHAIN | AND CHAIN
-          GRANT ALL ON t TO u | GRANT
           """)
   void namesWhatItDoesNotSupport(String sql, String construct) {
     assertFails(sql, SqlState.FEATURE_NOT_SUPPORTED, construct);
