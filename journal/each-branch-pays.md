@@ -20,6 +20,9 @@ A shed branch is still priced for the trees that it lost, so it is readmitted wh
 
 The budget has a part that grows with the mirror's own work. Without it, any bulk load in production would shed every branch that has one index.
 
+The random stories found one consequence. A branch that is shed when a merge comes that it cannot follow stays at its earlier P, where the manual promised the position just before that merge.
+The mirror could keep that promise only by waiting for the costly build, or with a second freeze to build from. So the manual changed. The stories' model cannot tell that P, so they let branches catch up before a merge, and `CostlyBranchTest` has the case.
+
 ## What else a branch could do to the loop
 
 - **A small table was built on the loop**, a row at a time. Its rows are now tried first, and costly ones go through files.

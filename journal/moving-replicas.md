@@ -23,16 +23,34 @@ and only if the other catalog nodes and most of production have none.
 Redirects from the shards would not reach a gateway all of whose known replicas have gone. So the catalog posts each layout, and every node asks one random node a second. A layout can be stale, or come from a copy of the cluster, so it only closes a replica. Deleting takes the leader's word.
 
 **What grows with the cluster**, by estimate. At rest a node sends one question a second and answers about one, and the catalog asks each shard node every 5 s: 576 small calls a second for twice 1,440 nodes.
-But a layout travels whole. For 480 shards on that many nodes it is about 300 KB, so each wave of moves makes the catalog send about 900 MB. That needs differences in place of layouts before such a cluster exists.
+But a layout travels whole. For 480 shards on that many nodes it is 259 KB, measured, and takes 0.5 ms to encode or decode. So each change makes the catalog send about 750 MB, and every node sync that file, up to ten times a second while replicas move. The target that no node's work grows with the cluster is missed then.
+Posting only to the nodes concerned would not do, since the others ask the catalog every 10 s. It needs differences in place of layouts before such a cluster exists.
 
 ## What the tests found
 
 - Seed 2924 of the simulation stopped for good. Its last state suggests that a leader of two made itself the only voter, told its peer in an answer to a probe, and crashed before saving it. Restarted, it learned this from the peer, and then waited to hear from nobody. The gate now opens when no peer is left.
-- The outside checker played 17 of the 24 faults at a step of a move, beside 19 merges and 54,007 acknowledged writes, and every rule of correctness held. The machine was several times oversubscribed, so stalls were not judged, and the slowest write of a move is still to be measured.
+- The outside checker played 17 of the 24 faults at a step of a move, beside 19 merges and 54,007 acknowledged writes, and every rule of correctness held. The machine was several times oversubscribed, so stalls were not judged.
 - Of four planted bugs, the random simulation stopped at three within 80 seeds. A vote that ignores the members passed all 3,000, probably because under steady writes a removed replica's log is too short to win anyway. An idle group now has a scenario of its own.
 - By hand, on that machine, three production nodes were swapped for three new ones during a backup and 200 updates a second. Six replicas of 275 MB moved by snapshot in 18 s. All 9,098 updates were there, none failed, and the backup verified.
 - A test that killed a staying replica and then waited for the move to end was wrong: the move rightly waited.
 - The first test of the longer log proved little. In some seeds its follower was away for under 20 s, and a silent follower had always pinned the log for 30 s. Its control showed that.
+
+## What clients see
+
+One run: four shards of about 100 MB, 1,000 updates a second on skewed keys from ten connections, and all nodes on eight cores that other work shared (load average 40 to 67 of 32). Times are from each statement's sending.
+All 218,764 updates were there, and none failed.
+
+| | took, s | p99, ms | slowest, ms | writes over 100 ms |
+| --- | --- | --- | --- | --- |
+| at rest, four spells | 60 | 6 to 38 | 12 to 77 | 0 |
+| 3 nodes grow to 6 | 21 | 38 | 127 | 13 of 19,026 |
+| 6 shrink to 3 | 24 | 14 | 60 | 0 |
+| production's nodes restart in turn, as for an upgrade | 95 | 38 | 208 | 37 of 85,530 |
+
+So the target of 100 ms was missed twice, on a machine too busy to say why. Each change moved six replicas, two at a time, which is about 7 s for each. The first branch copied all four shards side by side in 7 s, with its cut.
+So one move is about as fast as one seed, and a whole plan half as fast.
+
+`MoveSimulationTest` runs the nodes' own code for opening and deleting replicas. Its first 18 seeds, with 211 moves and six healings of five replicas, found nothing.
 
 ## A peer that is lost during a clean restart
 

@@ -72,7 +72,7 @@ public final class BranchRole implements ShardRole {
 
   private final MirrorHost host;
   private final ProductionLink production;
-  private final FeedBudget budget;
+  private final Supplier<FeedBudget> budget;
   private final SeedCopier copier;
   private final Handlers handlers;
   private final ClashWatch clashes;
@@ -82,10 +82,11 @@ public final class BranchRole implements ShardRole {
   private volatile boolean awaitsFirstCopy;
 
   public BranchRole(ShardHost shard, Transport transport, Topology topology) {
-    this(shard, transport, topology, FeedBudget.DEFAULT);
+    this(shard, transport, topology, () -> FeedBudget.DEFAULT);
   }
 
-  public BranchRole(ShardHost shard, Transport transport, Topology topology, FeedBudget budget) {
+  public BranchRole(
+      ShardHost shard, Transport transport, Topology topology, Supplier<FeedBudget> budget) {
     this.budget = budget;
     host = new MirrorHost(shard, this::data, new Waiters(shard.loop()));
     production = new ProductionLink(transport, shard.scheduler(), topology, shard.shard());

@@ -124,6 +124,25 @@ class CostlyBranchTest {
   }
 
   @Test
+  void keepsItsPositionAcrossAMergeThatItCannotFollowUntilItIsRebased() {
+    long before = pair.position(costly);
+    pair.whileMirrorIsCutOff(() -> {
+      insert(ROWS, COSTLY);
+      pair.alterProduction("ALTER TABLE t ALTER n TYPE int USING n / 1000");
+    });
+    pair.until(() -> pair.feeding(costly) == BranchRequests.Feeding.NEEDS_REBASE);
+
+    // On a slow machine it may have caught up before the swap.
+    assertThat(pair.rowsByIndex(costly, "h0"))
+        .hasSize(pair.position(costly) == before ? 1 : ROWS + 1)
+        .contains("0,1");
+    assertThat(report(costly).shedBecause()).isNull();
+    assertThat(pair.ddl(costly, "DROP INDEX h0, h1, h2")).isEmpty();
+    pair.rebase(costly);
+    assertCatchesUp(ROWS + 1);
+  }
+
+  @Test
   void staysPausedWhenItIsReadmitted() {
     pair.pause(costly);
     whileShed(() -> insert(ROWS, COSTLY), () -> {});

@@ -11,6 +11,7 @@ import io.anabranch.base.WireException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Topology;
 import io.anabranch.net.tcp.AddressBook;
+import io.anabranch.shard.HeldReplicas;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -125,7 +126,7 @@ final class DataFolder implements java.io.Closeable {
               Placement.shardsOn(node, topology).stream()
                   .filter(shard -> Placement.clusterOf(node, topology).get(shard).size() == 1)
                   .filter(shard ->
-                      !Files.exists(node.dataDir().resolve(ShardService.folderName(shard))))
+                      !Files.exists(node.dataDir().resolve(HeldReplicas.folderName(shard))))
                   .toList();
         };
     if (node.generation() > 1 && !lossAccepted.containsAll(alone)) {

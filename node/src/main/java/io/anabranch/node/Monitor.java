@@ -9,6 +9,7 @@ import io.anabranch.api.Json;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.Secrets;
+import io.anabranch.net.Topology;
 import io.anabranch.net.tls.Credentials;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftStatus;
@@ -39,7 +40,8 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves {@code /health} to anyone, and {@code /status} and {@code /metrics} to the monitor token.
+ * Serves {@code /health} to anyone, and {@code /status}, {@code /layout} and {@code /metrics} to
+ * the monitor token.
  */
 final class Monitor implements java.io.Closeable {
   private static final String TEXT = "text/plain; version=0.0.4; charset=utf-8";
@@ -51,6 +53,7 @@ final class Monitor implements java.io.Closeable {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Map<String, MultiGauge> gauges = new HashMap<>();
   private volatile Supplier<Map<Integer, RaftGroup<?>>> replicas = Map::of;
+  private volatile @Nullable Topology topology;
   private boolean started;
 
   Monitor(
@@ -89,6 +92,10 @@ final class Monitor implements java.io.Closeable {
       started = true;
       server.start();
     }
+  }
+
+  void show(Topology view) {
+    topology = view;
   }
 
   private synchronized String scrape() {
@@ -151,6 +158,12 @@ final class Monitor implements java.io.Closeable {
       send(exchange, HttpURLConnection.HTTP_OK, TEXT, scrape());
     } else if (path.equals("/status")) {
       send(exchange, HttpURLConnection.HTTP_OK, "application/json", Json.write(status.get()));
+    } else if (path.equals("/layout") && topology != null) {
+      send(
+          exchange,
+          HttpURLConnection.HTTP_OK,
+          "application/json",
+          Json.write(Holdings.of(topology)));
     } else {
       send(exchange, HttpURLConnection.HTTP_NOT_FOUND, TEXT, "try /health, /status or /metrics\n");
     }

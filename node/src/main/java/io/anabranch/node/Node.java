@@ -145,6 +145,7 @@ public final class Node implements java.io.Closeable {
           monitor.start(Map::of);
         });
     startingAs = STARTING;
+    monitor.show(layout.topology());
     DataFolder.requireOnlyCopiesIn(layout.topology(), config, lossAccepted);
     var runtime =
         new NodeRuntime(cluster, config, layout, folder, credentials, transport, scheduler);

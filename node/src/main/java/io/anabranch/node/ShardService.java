@@ -21,6 +21,7 @@ import io.anabranch.net.layout.ShardLayout;
 import io.anabranch.node.warm.WarmUp;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftTuning;
+import io.anabranch.shard.HeldReplicas;
 import io.anabranch.shard.ShardConfig;
 import io.anabranch.shard.ShardServer;
 import io.anabranch.shard.role.ShardHost;
@@ -29,6 +30,7 @@ import io.anabranch.shard.term.StagingLimits;
 import io.anabranch.store.Storage;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -61,10 +63,17 @@ record ShardService(
     if (followers) {
       warmUp.link();
     }
+    Path home = node.config().dataDir();
     var held =
         new HeldReplicas(
-            node,
-            storage,
+            node.layout(),
+            node.transport(),
+            scheduler,
+            new HeldReplicas.Disk(
+                home,
+                node.folder().scratch(),
+                home.toFile()::getUsableSpace,
+                (_, folder) -> ShardServer.lastEntryIn(folder, storage, scheduler)),
             starting.stream().map(scheduler::await).toList(),
             shard -> start(node, shard, storage));
     if (followers && node.config().cluster() == Cluster.PRODUCTION) {
@@ -116,7 +125,7 @@ record ShardService(
     NodeKind kind = Placement.kindOf(node.config());
     var config =
         new ShardConfig(
-            node.folder().resolve(folderName(shard)),
+            node.folder().resolve(HeldReplicas.folderName(shard)),
             shard,
             kind,
             Placement.clusterOf(node.config(), node.topology()),
@@ -148,10 +157,6 @@ record ShardService(
         ? new BranchRole(host, transport, topology)
         : new ProductionRole(
             host, transport, new LogRetention(cluster.logRetention().bytes(), LONGEST_LOG_AGE));
-  }
-
-  static String folderName(int shard) {
-    return "shard-" + shard;
   }
 
   static Storage startStorage(NodeConfig node, DataFolder folder, Scheduler scheduler)

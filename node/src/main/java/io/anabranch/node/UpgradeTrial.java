@@ -15,6 +15,7 @@ import io.anabranch.raft.Raft;
 import io.anabranch.raft.RaftConfig;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftStatus;
+import io.anabranch.shard.HeldReplicas;
 import io.anabranch.shard.ShardConfig;
 import io.anabranch.shard.ShardServer;
 import io.anabranch.store.Storage;
@@ -76,7 +77,7 @@ final class UpgradeTrial {
     List<List<NodeId>> groups = Collections.nCopies(topology.shardCount(), List.of(alone.self()));
     try (Storage storage = ShardService.startStorage(node, folder, scheduler)) {
       for (int shard : Placement.shardsOn(node, topology)) {
-        Path copy = copy(folder, ShardService.folderName(shard));
+        Path copy = copy(folder, HeldReplicas.folderName(shard));
         try (var server =
             ShardServer.start(
                 new ShardConfig(copy, shard, alone.kind(), groups, null),

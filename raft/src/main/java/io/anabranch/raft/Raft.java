@@ -82,7 +82,12 @@ public final class Raft<R> implements RaftGroup<R> {
    * damaged, or ends before what its state has applied. Blocks.
    */
   public static Optional<Mark> lastEntryIn(Path folder, long appliedIndex) throws IOException {
-    return RaftLog.endOn(new FolderDisk(folder.resolve(LOG_FOLDER)))
+    return lastEntryOn(new FolderDisk(folder.resolve(LOG_FOLDER)), appliedIndex);
+  }
+
+  /** Does the same for a log on the given disk, as a simulation has it. */
+  public static Optional<Mark> lastEntryOn(Disk disk, long appliedIndex) throws IOException {
+    return RaftLog.endOn(disk)
         .filter(last -> last.index() >= appliedIndex)
         .map(last -> new Mark(last.term(), last.index()));
   }

@@ -120,6 +120,10 @@ class MovingReplicasTest {
                 () -> replicasOn(cluster, "production-1") + replicasOn(cluster, "branch-1") == 0);
 
         kill(cluster, "production-1");
+        assertThat(cluster.nodes())
+            .filteredOn(node -> node.id().equals("production-1"))
+            .singleElement()
+            .satisfies(down -> assertThat(down.shards()).isEmpty());
         DurableFiles.delete(data);
         Files.move(images.resolve("production-1"), data);
         cluster.up();

@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -86,7 +87,8 @@ public final class Feeder {
   private @Nullable Meeting meeting;
   private @Nullable CommitSizer sizer;
 
-  public Feeder(MirrorHost host, ProductionLink production, SeedCopier copier, FeedBudget budget) {
+  public Feeder(
+      MirrorHost host, ProductionLink production, SeedCopier copier, Supplier<FeedBudget> budget) {
     this.host = host;
     this.production = production;
     this.copier = copier;

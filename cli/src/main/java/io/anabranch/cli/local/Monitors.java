@@ -1,5 +1,6 @@
 package io.anabranch.cli.local;
 
+import com.google.common.collect.Streams;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.Json;
@@ -7,10 +8,9 @@ import io.anabranch.api.Problem;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.Secrets;
-import io.anabranch.net.Topology;
 import io.anabranch.net.tls.Credentials;
 import io.anabranch.node.ClusterCredentials;
-import io.anabranch.node.Placement;
+import io.anabranch.node.Holdings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -40,13 +41,13 @@ public final class Monitors {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   private final ClusterConfig config;
-  private final Topology topology;
+  private volatile Holdings holdings;
   private final String token;
   private final @Nullable SSLContext tls;
 
   public Monitors(ClusterConfig config) {
     this.config = config;
-    topology = Placement.of(config);
+    holdings = Holdings.founding(config);
     try {
       token = Secrets.read(config.credentials().resolve(ClusterCredentials.MONITOR_TOKEN));
       tls =
@@ -59,7 +60,37 @@ public final class Monitors {
   }
 
   public ClusterStatus status() {
-    return new ClusterStatus(status(config.nodes()));
+    List<ClusterStatus.Node> states = status(config.nodes());
+    if (states.stream().anyMatch(Monitors::isAbsent)) {
+      learnHoldings(states);
+    }
+    return new ClusterStatus(
+        Streams.zip(
+                config.nodes().stream(),
+                states.stream(),
+                (node, state) ->
+                    isAbsent(state)
+                        ? absent(node, state.pid(), Objects.requireNonNull(state.problem()))
+                        : state)
+            .toList());
+  }
+
+  private static boolean isAbsent(ClusterStatus.Node node) {
+    return NOT_RUNNING.equals(node.problem()) || NOT_ANSWERING.equals(node.problem());
+  }
+
+  /** Replicas may have moved from where the cluster file puts them. */
+  private void learnHoldings(List<ClusterStatus.Node> states) {
+    for (int i = 0; i < states.size(); i++) {
+      try {
+        if (states.get(i).up()) {
+          holdings = ask(config.nodes().get(i), "/layout", Holdings.class);
+          return;
+        }
+      } catch (IOException _) {
+        // The next node knows it too.
+      }
+    }
   }
 
   public ClusterStatus.Node status(NodeConfig node) {
@@ -114,9 +145,7 @@ public final class Monitors {
 
   private ClusterStatus.Node absent(NodeConfig node, long pid, String problem) {
     List<Integer> shards =
-        node.role() == ClusterStatus.NodeRole.CATALOG
-            ? List.of(0)
-            : Placement.shardsOn(node, topology);
+        node.role() == ClusterStatus.NodeRole.CATALOG ? List.of(0) : holdings.on(node.id());
     return new ClusterStatus.Node(
         node.id(),
         node.cluster(),
@@ -182,9 +211,12 @@ public final class Monitors {
   }
 
   private ClusterStatus.Node ask(NodeConfig node) throws IOException {
+    return ask(node, "/status", ClusterStatus.Node.class);
+  }
+
+  private <T> T ask(NodeConfig node, String path, Class<T> answer) throws IOException {
     var http =
-        (HttpURLConnection)
-            node.monitorUrl().resolve("/status").toURL().openConnection(Proxy.NO_PROXY);
+        (HttpURLConnection) node.monitorUrl().resolve(path).toURL().openConnection(Proxy.NO_PROXY);
     if (tls != null && http instanceof HttpsURLConnection https) {
       https.setSSLSocketFactory(tls.getSocketFactory());
     }
@@ -193,8 +225,7 @@ public final class Monitors {
     http.setInstanceFollowRedirects(false);
     http.setRequestProperty("Authorization", "Bearer " + token);
     try (InputStream in = http.getInputStream()) {
-      return Json.readAnswer(
-          ClusterStatus.Node.class, new String(in.readAllBytes(), StandardCharsets.UTF_8));
+      return Json.readAnswer(answer, new String(in.readAllBytes(), StandardCharsets.UTF_8));
     }
   }
 }

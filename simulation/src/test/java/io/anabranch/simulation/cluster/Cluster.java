@@ -22,10 +22,13 @@ import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.net.layout.ClusterLayout;
 import io.anabranch.net.layout.KnownLayout;
+import io.anabranch.net.layout.ShardLayout;
+import io.anabranch.net.tcp.AddressBook;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.client.ClusterClient;
 import io.anabranch.query.run.MemoryBudget;
 import io.anabranch.raft.RaftTuning;
+import io.anabranch.shard.HeldReplicas;
 import io.anabranch.shard.ShardConfig;
 import io.anabranch.shard.ShardServer;
 import io.anabranch.shard.term.StagingLimits;
@@ -33,12 +36,16 @@ import io.anabranch.simulation.SimulatedNetwork;
 import io.anabranch.simulation.SimulatedProcess;
 import io.anabranch.simulation.World;
 import io.anabranch.store.Storage;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -62,6 +69,8 @@ public final class Cluster implements AutoCloseable {
   private final Topology topology;
   private final LogRetention retention;
   private final FeedBudget budget;
+  private final boolean moves;
+  private int spared;
   private final List<Machine> machines = new ArrayList<>();
   private final Map<NodeId, Api> apis = new LinkedHashMap<>();
   private final Map<NodeId, Gateway> gateways = new LinkedHashMap<>();
@@ -83,15 +92,33 @@ public final class Cluster implements AutoCloseable {
   }
 
   private Cluster(World world, LogRetention retention, boolean buildsAhead, FeedBudget budget) {
+    this(world, retention, buildsAhead, budget, 3, false);
+  }
+
+  /** Returns one whose nodes follow the layout. Each side has one node more than it needs. */
+  static Cluster moving(World world, LogRetention retention, int replicas) {
+    return new Cluster(world, retention, false, FeedBudget.DEFAULT, replicas, true);
+  }
+
+  private Cluster(
+      World world,
+      LogRetention retention,
+      boolean buildsAhead,
+      FeedBudget budget,
+      int replicas,
+      boolean moves) {
+    this.moves = moves;
     this.budget = budget;
     this.buildsAhead = buildsAhead;
     this.world = world;
     this.retention = retention;
     network = new SimulatedNetwork(world);
     int shards = world.pick(List.of(2, 2, 3));
-    var production = names("p", 4);
-    var branch = names("b", 3);
-    topology = new Topology(place(production, shards), place(branch, shards), names("c", 3));
+    var production = names("p", replicas + 1);
+    var branch = names("b", moves ? replicas + 1 : replicas);
+    topology =
+        new Topology(
+            place(production, shards, replicas), place(branch, shards, replicas), names("c", 3));
     production.forEach(id -> add(id, NodeKind.PRODUCTION_SHARD, this::startShards));
     branch.forEach(id -> add(id, NodeKind.BRANCH_SHARD, this::startShards));
     topology.catalog().forEach(id -> add(id, NodeKind.CATALOG, this::startCatalog));
@@ -104,10 +131,12 @@ public final class Cluster implements AutoCloseable {
     return IntStream.range(0, count).mapToObj(i -> new NodeId(prefix + i)).toList();
   }
 
-  private static List<List<NodeId>> place(List<NodeId> nodes, int shards) {
+  private static List<List<NodeId>> place(List<NodeId> nodes, int shards, int replicas) {
     return IntStream.range(0, shards)
         .mapToObj(shard ->
-            IntStream.range(shard, shard + 3).mapToObj(i -> nodes.get(i % nodes.size())).toList())
+            IntStream.range(shard, shard + replicas)
+                .mapToObj(i -> nodes.get(i % nodes.size()))
+                .toList())
         .toList();
   }
 
@@ -118,39 +147,97 @@ public final class Cluster implements AutoCloseable {
   /** So that a transaction of a dozen rows is staged and drained like one of millions. */
   private static final StagingLimits TINY_COMMITS = new StagingLimits(24, 8);
 
+  private KnownLayout layoutOf(Machine machine, Transport transport) {
+    if (!moves) {
+      return new KnownLayout(ClusterLayout.founding(topology, List.of()), _ -> {});
+    }
+    var address = new AddressBook.Entry("localhost", 1, 1);
+    var listed =
+        shardNodes().stream()
+            .map(node ->
+                new io.anabranch.net.layout.Machine(
+                    node.id, node.kind, node.id.name(), address, false))
+            .toList();
+    return Gossip.start(
+        ClusterLayout.founding(topology, listed), machine.folder(), machine.process(), transport);
+  }
+
+  public boolean sheds() {
+    return budget.timesTheMirror() == 0;
+  }
+
+  /** Does some work, during which no branch is shed. */
+  public <T> T withoutShedding(Supplier<T> work) {
+    spared++;
+    try {
+      return work.get();
+    } finally {
+      spared--;
+    }
+  }
+
+  private FeedBudget budget() {
+    return spared > 0 ? new FeedBudget(1_000, 0, 0, budget.longestWait()) : budget;
+  }
+
+  List<Machine> shardNodes() {
+    return machines.stream()
+        .filter(
+            node -> node.kind == NodeKind.PRODUCTION_SHARD || node.kind == NodeKind.BRANCH_SHARD)
+        .toList();
+  }
+
   private void startShards(Machine machine, SimulatedProcess process, Transport transport) {
     boolean production = machine.kind == NodeKind.PRODUCTION_SHARD;
-    var replicas = production ? topology.production() : topology.branch();
+    KnownLayout layout = layoutOf(machine, transport);
+    var replicas = production ? layout.topology().production() : layout.topology().branch();
     Storage storage = Storage.simulated(process);
     machine.onRelease(storage::close);
-    var servers = new ArrayList<ShardServer>();
-    for (int shard = 0; shard < replicas.size(); shard++) {
-      if (replicas.get(shard).contains(machine.id)) {
-        var config =
-            new ShardConfig(
-                machine.folder().resolve("shard-" + shard),
-                shard,
-                machine.kind,
-                replicas,
-                replicas.get(shard).getFirst(),
-                RaftTuning.DEFAULT,
-                TINY_COMMITS);
-        servers.add(
-            ShardServer.start(
-                config,
-                transport,
-                process,
-                storage,
-                host -> {
-                  machine.onRelease(() -> host.store().abandon());
-                  return production
-                      ? new ProductionRole(host, transport, retention)
-                      : new BranchRole(host, transport, topology, budget);
-                },
-                machine::openRaft));
-      }
+    IntFunction<ShardServer> opener =
+        shard -> {
+          Path folder = machine.folder().resolve(HeldReplicas.folderName(shard));
+          if (moves && !Files.exists(folder)) {
+            machine.eraseDisk(shard);
+          }
+          Supplier<ShardLayout> place = () -> layout.get().shardsOf(machine.kind).get(shard);
+          return ShardServer.start(
+              new ShardConfig(
+                  folder,
+                  shard,
+                  machine.kind,
+                  replicas,
+                  place.get().settled(),
+                  () -> Optional.of(place.get().planned().getFirst()),
+                  RaftTuning.DEFAULT,
+                  TINY_COMMITS),
+              transport,
+              process,
+              storage,
+              host -> {
+                machine.onRelease(() -> host.store().abandon());
+                return production
+                    ? new ProductionRole(host, transport, retention)
+                    : new BranchRole(host, transport, layout.topology(), this::budget);
+              },
+              machine::openRaft);
+        };
+    List<ShardServer> servers =
+        IntStream.range(0, replicas.size())
+            .filter(shard -> replicas.get(shard).contains(machine.id))
+            .mapToObj(opener)
+            .toList();
+    if (moves) {
+      var disk =
+          new HeldReplicas.Disk(
+              machine.folder(),
+              machine.folder(),
+              () -> 1L << 40,
+              (shard, _) -> machine.lastEntry(shard));
+      var held = new HeldReplicas(layout, transport, process, disk, servers, opener);
+      machine.onCleanStop(held::close);
+    } else {
+      servers.forEach(server -> machine.onCleanStop(server::close));
     }
-    servers.forEach(server -> machine.onCleanStop(server::close));
   }
 
   private void startCatalog(Machine machine, SimulatedProcess process, Transport transport) {
@@ -163,8 +250,8 @@ public final class Cluster implements AutoCloseable {
         Catalog.start(
             new CatalogSettings(
                 machine.folder(),
-                new KnownLayout(ClusterLayout.founding(topology, List.of()), _ -> {}),
-                Duration.ofMinutes(10),
+                layoutOf(machine, transport),
+                moves ? Duration.ofSeconds(10) : Duration.ofMinutes(10),
                 members,
                 ADMIN,
                 64 << 20,
@@ -179,10 +266,10 @@ public final class Cluster implements AutoCloseable {
 
   private void startGateway(Machine machine, SimulatedProcess process, Transport transport) {
     boolean branches = machine.kind == NodeKind.BRANCH_GATEWAY;
+    Topology known = layoutOf(machine, transport).topology();
     var client =
         new ClusterClient(
-            Router.witnessing(
-                transport, process, branches ? topology.branch() : topology.production()),
+            Router.witnessing(transport, process, branches ? known.branch() : known.production()),
             process);
     gateways.put(
         machine.id,

@@ -3,6 +3,7 @@ package io.anabranch.simulation.cluster;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
+import io.anabranch.net.Mark;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
@@ -48,6 +50,7 @@ public final class Machine {
   private BiConsumer<Machine, String> failpoints = (_, _) -> {};
   private SimulatedProcess process;
   private boolean rollBack;
+  private boolean destroyed;
 
   private int lives;
 
@@ -108,8 +111,8 @@ public final class Machine {
             config.folder(),
             config.group(),
             config.self(),
-            config.membership().voters(),
-            config.preferredLeader(),
+            config.membership(),
+            config.preference(),
             SMALL_LOG);
     try {
       var group =
@@ -147,8 +150,26 @@ public final class Machine {
     process.crash();
   }
 
+  /** Its log is not in the replica's folder, so it does not go with that. */
+  void eraseDisk(int group) {
+    disks.remove(group);
+  }
+
+  Optional<Mark> lastEntry(int group) throws IOException {
+    return Raft.lastEntryOn(
+        disks.computeIfAbsent(group, _ -> new SimulatedDisk(world)).mount(process), 0);
+  }
+
+  void destroy() {
+    destroyed = true;
+    process.crash();
+  }
+
   private void restart() {
     release();
+    if (destroyed) {
+      return;
+    }
     disks.values().forEach(SimulatedDisk::losePower);
     Path image = world.folder().resolve(id + "-image");
     if (rollBack) {

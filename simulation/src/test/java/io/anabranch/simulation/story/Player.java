@@ -1,5 +1,6 @@
 package io.anabranch.simulation.story;
 
+import io.anabranch.api.ApiException;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.simulation.SimulatedProcess;
 import io.anabranch.simulation.World;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -32,6 +34,9 @@ final class Player {
   /** Also covers how far the catalog's clock may be from the director's. */
   private static final Duration UNTIL_A_MOMENT = Duration.ofSeconds(8);
 
+  private static final Set<Action.Verb> SWAPS_PRODUCTION =
+      Set.of(
+          Action.Verb.MERGE, Action.Verb.APPLY, Action.Verb.REVERT, Action.Verb.REVERT_DISCARDING);
   private static final Duration LONGEST_STEP = Duration.ofSeconds(90);
 
   /** The events that took place, a line for each answer, and what went wrong. */
@@ -254,7 +259,7 @@ final class Player {
     Reply reply =
         switch (action) {
           case Action.Sql sql -> sessions.send(sql);
-          case Action.Command command -> operator.give(command);
+          case Action.Command command -> give(command);
           case Action.CreateAt create -> operator.create(create);
         };
     note(action + "  => " + reply);
@@ -267,6 +272,23 @@ final class Player {
       world.count(reply.answer() instanceof Answer.Failed failed ? failed.state() : "statement");
     }
     return reply.answer();
+  }
+
+  /** The model cannot tell the P of a branch that is behind when a merge stops its feed. */
+  private Reply give(Action.Command command) {
+    if (!cluster.sheds() || !SWAPS_PRODUCTION.contains(command.verb())) {
+      return operator.give(command);
+    }
+    return cluster.withoutShedding(() -> {
+      for (String database : new TreeSet<>(state().databases())) {
+        try {
+          operator.awaitFeed(database);
+        } catch (ApiException _) {
+          // It is not a live branch.
+        }
+      }
+      return operator.give(command);
+    });
   }
 
   private void conclude(Judge.Plan plan, List<Answer> answers) {

@@ -1,4 +1,4 @@
-package io.anabranch.node;
+package io.anabranch.shard;
 
 import com.google.common.collect.Maps;
 import io.anabranch.base.DurableFiles;
@@ -6,13 +6,14 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.Done;
 import io.anabranch.net.Mark;
+import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
+import io.anabranch.net.Transport;
 import io.anabranch.net.layout.ForgottenMove;
+import io.anabranch.net.layout.KnownLayout;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.control.LayoutRequests;
-import io.anabranch.shard.ShardServer;
-import io.anabranch.store.Storage;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,17 +27,30 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The replicas that a shard node runs, which it opens and deletes as the layout says. */
-final class HeldReplicas implements AutoCloseable {
+public final class HeldReplicas implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HeldReplicas.class);
   private static final Duration LOOK = Duration.ofMillis(100);
   private static final Duration RETRY = Duration.ofSeconds(2);
 
-  private final NodeRuntime node;
-  private final Storage storage;
+  /** The folder of the replicas' folders, one beside it that each start empties, and their room. */
+  public record Disk(Path home, Path scratch, LongSupplier freeBytes, LogEnds logs) {}
+
+  /** Reads a closed replica as {@link ShardServer#lastEntryIn} does. */
+  public interface LogEnds {
+    Optional<Mark> lastEntry(int shard, Path folder) throws IOException;
+  }
+
+  private final KnownLayout layout;
+  private final Transport transport;
+  private final Disk disk;
+  private final List<List<NodeId>> holders;
+
   private final Scheduler scheduler;
   private final IntFunction<ShardServer> opener;
   private final Router router;
@@ -44,30 +58,40 @@ final class HeldReplicas implements AutoCloseable {
   private final CompletableFuture<Done> following;
   private volatile boolean closed;
 
-  HeldReplicas(
-      NodeRuntime node,
-      Storage storage,
+  /** Follows the layout from now on. */
+  public HeldReplicas(
+      KnownLayout layout,
+      Transport transport,
+      Scheduler scheduler,
+      Disk disk,
       List<ShardServer> opened,
       IntFunction<ShardServer> opener) {
-    this.node = node;
-    this.storage = storage;
+    this.layout = layout;
+    this.transport = transport;
+    this.disk = disk;
+
     this.opener = opener;
-    scheduler = node.scheduler();
-    router =
-        Router.withoutDetours(
-            node.transport(), scheduler, Placement.clusterOf(node.config(), node.topology()));
+    this.scheduler = scheduler;
+    holders =
+        transport.kind() == NodeKind.BRANCH_SHARD
+            ? layout.topology().branch()
+            : layout.topology().production();
+    router = Router.withoutDetours(transport, scheduler, holders);
     opened.forEach(server -> servers.put(server.shard(), server));
-    node.transport()
-        .serve(
-            Topology.NODE_GROUP,
-            LayoutRequests.ReadRoom.class,
-            Set.of(NodeKind.CATALOG),
-            (_, _) -> scheduler.offload(this::room));
+    transport.serve(
+        Topology.NODE_GROUP,
+        LayoutRequests.ReadRoom.class,
+        Set.of(NodeKind.CATALOG),
+        (_, _) -> scheduler.offload(this::room));
     following = scheduler.spawn("follow-layout", this::follow);
   }
 
+  public static String folderName(int shard) {
+    return "shard-" + shard;
+  }
+
   /** Returns a view of the open replicas, in the order of their shards. */
-  Collection<ShardServer> servers() {
+  public Collection<ShardServer> servers() {
     return servers.values();
   }
 
@@ -89,7 +113,7 @@ final class HeldReplicas implements AutoCloseable {
 
   private LayoutRequests.Room room() {
     return new LayoutRequests.Room(
-        node.config().dataDir().toFile().getUsableSpace(),
+        disk.freeBytes().getAsLong(),
         Map.copyOf(Maps.transformValues(servers, ShardServer::diskBytes)));
   }
 
@@ -97,7 +121,7 @@ final class HeldReplicas implements AutoCloseable {
     long matchedEpoch = -1;
     while (!closed) {
       refuseForgotten();
-      long epoch = node.layout().get().epoch();
+      long epoch = layout.get().epoch();
       if (epoch == matchedEpoch || match()) {
         matchedEpoch = epoch;
         scheduler.sleep(LOOK);
@@ -109,12 +133,11 @@ final class HeldReplicas implements AutoCloseable {
   }
 
   private void refuseForgotten() {
-    List<ForgottenMove> moves = node.layout().forgotten();
+    List<ForgottenMove> moves = layout.forgotten();
     servers.forEach((shard, server) ->
         server.embargo(
             moves.stream()
-                .filter(
-                    move -> move.shard() == shard && move.to().kind() == node.transport().kind())
+                .filter(move -> move.shard() == shard && move.to().kind() == transport.kind())
                 .findFirst()
                 .map(ForgottenMove::describe)
                 .orElse(null)));
@@ -122,10 +145,14 @@ final class HeldReplicas implements AutoCloseable {
 
   /** Returns whether the node now has just the replicas that it should. */
   private boolean match() {
-    List<Integer> wanted = Placement.shardsOn(node.config(), node.topology());
+    List<Integer> wanted =
+        IntStream.range(0, holders.size())
+            .filter(shard -> holders.get(shard).contains(transport.self()))
+            .boxed()
+            .toList();
     scheduler.budget().turns().shareAmong(Math.max(1, wanted.size()));
     boolean matched = true;
-    for (int shard = 0; shard < node.topology().shardCount() && !closed; shard++) {
+    for (int shard = 0; shard < holders.size() && !closed; shard++) {
       try {
         if (!wanted.contains(shard)) {
           matched &= giveUp(shard);
@@ -151,14 +178,14 @@ final class HeldReplicas implements AutoCloseable {
           .filter(meter -> Integer.toString(shard).equals(meter.getId().getTag("shard")))
           .forEach(Metrics.globalRegistry::remove);
     }
-    Path folder = node.folder().resolve(ShardService.folderName(shard));
+    Path folder = disk.home().resolve(folderName(shard));
     if (!Files.exists(folder)) {
       return true;
     }
-    Optional<Mark> last = ShardServer.lastEntryIn(folder, storage, scheduler);
+    Optional<Mark> last = disk.logs().lastEntry(shard, folder);
     var question = new LayoutRequests.ReadMembership(last.orElse(Mark.START));
     LayoutRequests.Members group = scheduler.await(router.call(shard, question, RETRY));
-    if (group.membership().all().contains(node.transport().self())) {
+    if (group.membership().all().contains(transport.self())) {
       return false;
     }
     if (last.isEmpty() || !group.hasAll()) {
@@ -167,7 +194,7 @@ final class HeldReplicas implements AutoCloseable {
     }
     Failpoints.reach("move.deleting");
     LOG.info("Shard {} has moved, and its files here are deleted", shard);
-    Path trash = node.folder().scratch().resolve("moved");
+    Path trash = disk.scratch().resolve("moved");
     DurableFiles.delete(trash);
     DurableFiles.move(folder, trash);
     DurableFiles.delete(trash);
@@ -176,8 +203,8 @@ final class HeldReplicas implements AutoCloseable {
 
   /** Left in its place, the folder would be opened if the shard ever came back here. */
   private void setAside(int shard, Path folder) throws IOException {
-    Path aside = node.folder().resolve("set-aside");
-    Path kept = aside.resolve(ShardService.folderName(shard) + "-" + scheduler.epochMillis());
+    Path aside = disk.home().resolve("set-aside");
+    Path kept = aside.resolve(folderName(shard) + "-" + scheduler.epochMillis());
     DurableFiles.createFolder(aside);
     DurableFiles.move(folder, kept);
     LOG.error(
