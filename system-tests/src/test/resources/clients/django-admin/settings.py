@@ -4,6 +4,7 @@ SECRET_KEY = "test"
 USE_TZ = True
 ALLOWED_HOSTS = ["testserver"]
 ROOT_URLCONF = "urls"
+TEST_RUNNER = "runner.BranchRunner"
 STATIC_URL = "/static/"
 INSTALLED_APPS = [f"django.contrib.{app}" for app in ["admin", "auth", "contenttypes", "sessions", "messages"]]
 MIDDLEWARE = [

@@ -20,6 +20,7 @@ class RelatedTablesTest {
   void djangosOwnAppsMigrateOnABranchAndTheAdminSiteWorksOnceMerged() throws Exception {
     cluster.ok("branch", "create", "django");
     assertThat(django("django", "-m django migrate")).contains("Applying admin.0001_initial... OK");
+    assertThat(django("django", "-m django test")).contains("Ran 2 tests", "OK");
     cluster.ok("merge", "request", "django");
     cluster.ok("merge", "approve", "django");
     cluster.ok("merge", "apply", "django");
