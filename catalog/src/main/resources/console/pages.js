@@ -64,9 +64,10 @@ function feedCard(status) {
     "Own rows": count(status.own_rows),
   };
   const problem = status.problem && note("warn", status.problem);
+  const copy = status.copy && quiet(`Still being copied from production: ${status.copy.tables.join(", ")}.`);
   const rebased = status.rebased && quiet(`Rebased when production rewrote ${status.rebased.tables.join(", ")}.`);
   const reset = status.own_rows > 0 && quiet(["Discard own rows with ", code(`anabranch branch reset ${status.name} [--table TABLE]`)]);
-  return card("Feed", problem, rebased, figures(totals), scrolling(table(columns, status.shards)), reset);
+  return card("Feed", problem, copy, rebased, figures(totals), scrolling(table(columns, status.shards)), reset);
 }
 
 export async function branchPage(context, name) {

@@ -1,5 +1,6 @@
 package io.anabranch.api;
 
+import com.google.common.collect.Iterables;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param problem why it is not being fed
  * @param rebased the last time that it was rebased unasked, if ever
  * @param at the time of the earlier moment that it shows, if it was created at one
+ * @param copy null unless tables of production have yet to reach a replica that serves a shard
  */
 public record BranchStatus(
     String name,
@@ -28,7 +30,25 @@ public record BranchStatus(
     @Nullable String problem,
     @Nullable Rebased rebased,
     boolean locked,
-    @Nullable String at) {
+    @Nullable String at,
+    @Nullable Copy copy) {
+  /**
+   * The first copy of production, while branches already answer.
+   *
+   * @param tables those still to come on any shard, for which statements wait
+   * @param secondsLeft on the slowest shard, or null while one shows no progress
+   */
+  public record Copy(
+      List<String> tables, long bytesCopied, long bytesTotal, @Nullable Long secondsLeft) {
+    private static final int MOST_NAMED = 5;
+
+    /** Names the first few tables. */
+    public String describeTables() {
+      return String.join(", ", Iterables.limit(tables, MOST_NAMED))
+          + (tables.size() > MOST_NAMED ? " and " + (tables.size() - MOST_NAMED) + " more" : "");
+    }
+  }
+
   /** A rebase that production's rewrite of some tables brought about. */
   public record Rebased(String at, List<String> tables) {}
 

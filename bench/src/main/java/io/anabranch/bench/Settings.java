@@ -75,6 +75,13 @@ final class Settings {
   int sideTables;
 
   @Option(
+      names = "--crowded",
+      scope = ScopeType.INHERIT,
+      description =
+          "Add tables of four times the rows, and a small one. The branch phase waits only for the large table.")
+  boolean crowded;
+
+  @Option(
       names = "--branches",
       paramLabel = "N",
       scope = ScopeType.INHERIT,
@@ -164,7 +171,8 @@ final class Settings {
     require(
         warmUpSeconds >= 0 && idleSeconds > 0,
         "--idle must be positive, and --warm-up not negative");
-    return new Dataset(rows, sideTables, slice, slices);
+    return new Dataset(
+        rows, crowded ? Math.max(1, sideTables) : sideTables, crowded, slice, slices);
   }
 
   /**
@@ -182,6 +190,7 @@ final class Settings {
     share.crossShard = crossShard;
     share.hotShard = hotShard;
     share.sideTables = sideTables;
+    share.crowded = crowded;
     share.branches = branches;
     share.warmUpSeconds = warmUpSeconds;
     share.idleSeconds = idleSeconds;

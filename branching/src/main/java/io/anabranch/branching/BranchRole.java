@@ -1,5 +1,6 @@
 package io.anabranch.branching;
 
+import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -90,7 +91,7 @@ public final class BranchRole implements ShardRole {
     this.budget = budget;
     host = new MirrorHost(shard, this::data, new Waiters(shard.loop()));
     production = new ProductionLink(transport, shard.scheduler(), topology, shard.shard());
-    copier = new SeedCopier(shard, transport, this::data);
+    copier = new SeedCopier(shard, transport, this::data, production, this::applied);
     handlers = new Handlers(shard, transport);
     clashes = new ClashWatch(shard.scheduler(), shard.loop(), shard::store, this::ledBranches);
     new BranchService(host, copier, clashes, this::leadership).register(handlers);
@@ -181,7 +182,10 @@ public final class BranchRole implements ShardRole {
     Branch branch = data().branch(id);
     return branch == null
         ? null
-        : GuardedDatabase.of(new BranchDatabase(branch, data().isWhole(), clashes), branch, data());
+        : copier.guard(
+            GuardedDatabase.of(
+                new BranchDatabase(branch, data().isWhole(), clashes), branch, data()),
+            branch);
   }
 
   @Override
@@ -344,7 +348,7 @@ public final class BranchRole implements ShardRole {
     if (command instanceof MirrorCommand.SeedSecured && data().lost().mirror()) {
       return copier.securedElsewhere();
     }
-    return trees;
+    return Sets.union(trees, copier.awaitedBy(command));
   }
 
   @Override

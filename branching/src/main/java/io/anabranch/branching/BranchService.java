@@ -196,7 +196,7 @@ final class BranchService {
 
   private BranchRequests.MirrorReport mirrorReport() {
     Feeder feeder = leadership.get().feeder();
-    MirrorState.Seed seed = host.data().mirror().seed();
+    MirrorState.Seed seed = copier.seed();
     LogTail applied = host.data().feed().applied();
     long bytes =
         seed != null
@@ -214,7 +214,8 @@ final class BranchService {
                 host.data().lost().mirror() ? LostRows.MIRROR_LOST : null)
             .filter(Objects::nonNull)
             .findFirst()
-            .orElse(null));
+            .orElse(null),
+        copier.toCome());
   }
 
   private CompletableFuture<BranchRequests.BranchReport> await(BranchRequests.Await await) {

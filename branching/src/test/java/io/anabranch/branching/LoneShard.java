@@ -223,6 +223,11 @@ final class LoneShard implements ShardHost, AutoCloseable {
   }
 
   @Override
+  public boolean stalled() {
+    return false;
+  }
+
+  @Override
   public void retryApply() {}
 
   @Override

@@ -461,7 +461,7 @@ final class FakeShards {
     }
 
     private BranchRequests.MirrorReport mirrorReport() {
-      return new BranchRequests.MirrorReport(mirror && !building, 0, 0, 0, 0, null);
+      return new BranchRequests.MirrorReport(mirror && !building, 0, 0, 0, 0, null, null);
     }
 
     private BranchReport report(DatabaseId id) {

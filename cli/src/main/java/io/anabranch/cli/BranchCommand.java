@@ -170,6 +170,7 @@ final class BranchCommand extends Subcommand {
                 : name
                     + " is "
                     + Words.name(status.state())
-                    + (status.at() == null ? "." : " at " + status.at() + "."));
+                    + (status.at() == null ? "." : " at " + status.at() + ".")
+                    + (status.copy() == null ? "" : "\n" + Reports.toCome(status.copy())));
   }
 }

@@ -41,6 +41,19 @@ final class Reports {
                 node.describe()));
   }
 
+  static String toCome(BranchStatus.Copy copy) {
+    return "Still to come: %s (%s of %s copied%s).\nA statement on such a table waits, and has it copied next."
+        .formatted(
+            Words.plain(copy.describeTables()),
+            Words.bytes(copy.bytesCopied()),
+            Words.bytes(copy.bytesTotal()),
+            copy.secondsLeft() == null
+                ? ""
+                : ", "
+                    + Words.seconds(copy.secondsLeft().doubleValue())
+                    + " left on the slowest shard");
+  }
+
   static String branch(BranchStatus status) {
     BranchStatus.Rebased rebased = status.rebased();
     return "%s is %s, with %s misfit rows and %s rows of its own.\n"
@@ -55,6 +68,7 @@ final class Reports {
             : "")
         + (status.at() == null ? "" : "It shows production as of " + status.at() + ".\n")
         + (status.locked() ? "It is locked.\n" : "")
+        + (status.copy() == null ? "" : toCome(status.copy()) + "\n")
         + (status.building() ? "It is building tables or indexes.\n" : "")
         + (rebased == null
             ? ""

@@ -168,7 +168,15 @@ public final class BranchRequests {
       long bytesTotal,
       long appliedPosition,
       long productionPosition,
-      @Nullable String problem) {}
+      @Nullable String problem,
+      @Nullable ToCome toCome) {}
+
+  /**
+   * The tables that a shard's leader still lacks, in the order of their coming.
+   *
+   * @param secondsLeft null while the copy shows no progress
+   */
+  public record ToCome(List<String> tables, @Nullable Long secondsLeft) {}
 
   /**
    * One branch on one shard.

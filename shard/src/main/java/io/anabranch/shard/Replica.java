@@ -307,7 +307,8 @@ final class Replica implements ShardHost, LocalShard {
   }
 
   /** Returns whether the next command waits for trees. */
-  boolean stalled() {
+  @Override
+  public boolean stalled() {
     return machine.stalled();
   }
 

@@ -56,7 +56,7 @@ final class ShardMachine implements StateMachine<Long> {
   private final StoreFolders folders;
   private final Deque<Proposal> proposals = new ArrayDeque<>();
   private final EarlyPieces earlyPieces;
-  private boolean stalled;
+  private volatile boolean stalled;
   private boolean lacksBuild;
 
   ShardMachine(Replica replica, StoreFolders folders) {

@@ -1,7 +1,11 @@
 package io.anabranch.store;
 
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Folders;
+import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Scan;
@@ -10,11 +14,17 @@ import io.anabranch.store.rocks.Tuning;
 import io.anabranch.store.rocks.View;
 import io.anabranch.store.rocks.Writes;
 import io.anabranch.store.tree.Shape;
+import io.anabranch.store.tree.Spaces;
+import io.anabranch.store.tree.Tally;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -33,28 +43,69 @@ final class Export {
   /**
    * Replaces a checkpoint with its export. Returns those of the meta keys that the checkpoint had,
    * which the export does not hold. Blocks.
+   *
+   * @param firstBytes the smallest families are in no part, up to about this much in all
    */
-  static Map<Bytes, Bytes> replace(Path checkpoint, Tuning tuning, List<Bytes> metaKeys) {
+  static Store.Exported replace(
+      Path checkpoint, Tuning tuning, List<Bytes> metaKeys, long firstBytes) {
     Path whole = checkpoint.resolveSibling(checkpoint.getFileName() + ".whole");
     Failures.run(() -> Files.move(checkpoint, whole));
     try (Rocks source = new Rocks(whole, tuning, Rocks.Use.COPY);
         View view = source.view()) {
+      Shape shape = Shape.read(view);
+      List<ExportPart> parts;
       try (Rocks export = new Rocks(checkpoint, tuning, Rocks.Use.COPY)) {
-        Shape.read(view).treeSpaces().stream()
+        shape.treeSpaces().stream()
             .map(Space::family)
             .distinct()
             .sorted()
             .forEach(family -> export.families().copyFrom(source, family, whole.resolve("links")));
         copyRecords(view, export);
+        parts = parts(shape, view, export, firstBytes);
       }
       Stream.of("LOCK", "LOG").map(checkpoint::resolve).forEach(Folders::delete);
-      return meta(view, metaKeys);
+      return new Store.Exported(meta(view, metaKeys), parts);
     } catch (RuntimeException e) {
       Folders.delete(checkpoint);
       throw e;
     } finally {
       Folders.delete(whole);
     }
+  }
+
+  private static List<ExportPart> parts(Shape shape, View view, Rocks export, long firstBytes) {
+    SetMultimap<Long, TreeId> trees = MultimapBuilder.treeKeys().linkedHashSetValues().build();
+    Map<Long, Long> bytes = new TreeMap<>();
+    Set<Long> neededAtOnce = new HashSet<>();
+    for (TreeId tree : Sets.filter(shape.forest().trees().keySet(), shape::isComplete)) {
+      Spaces spaces = shape.complete(tree);
+      List<Space> filled =
+          spaces.all().stream()
+              .filter(space -> !Tally.read(view, space).equals(Tally.ZERO))
+              .toList();
+      // A write must read the tree if that has misfits, or rows with dropped values.
+      if (filled.equals(List.of(spaces.entries())) && spaces.unpurgedFrom() == null) {
+        trees.put(spaces.entries().family(), tree);
+        bytes.merge(
+            spaces.entries().family(), export.size(spaces.entries(), KeyRange.ALL), Long::sum);
+      } else {
+        filled.forEach(space -> neededAtOnce.add(space.family()));
+      }
+    }
+    bytes.keySet().removeAll(neededAtOnce);
+
+    List<ExportPart> parts = new ArrayList<>();
+    long sum = 0;
+    for (var family : bytes.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList()) {
+      sum += family.getValue();
+      if (sum > firstBytes) {
+        parts.add(
+            new ExportPart(
+                Set.copyOf(trees.get(family.getKey())),
+                export.families().fileNames(family.getKey())));
+      }
+    }
+    return parts;
   }
 
   private static void copyRecords(View view, Rocks export) {

@@ -1,5 +1,6 @@
 package io.anabranch.store;
 
+import com.google.common.collect.ImmutableSortedMap;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.store.rocks.Failures;
@@ -14,58 +15,128 @@ import io.anabranch.store.tree.Staging;
 import io.anabranch.store.tree.Tally;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Another store's checkpoint, opened through a private copy so that the folder itself never
  * changes.
  */
 final class RocksDonor implements Store.Donor {
+  private static final Comparator<TreeId> BY_ID = Comparator.comparingLong(TreeId::value);
+
+  /** Stands for the new family that takes the spaces whose files have not come. */
+  private static final long BLANK = -1;
+
   private final Rocks target;
   private final Staging staging;
-  private final Path scratch;
+  private final Arrivals arrivals;
   private final Rocks rocks;
+  private final Path scratch;
+  private long blankSlots;
 
-  RocksDonor(Rocks target, Staging staging, Tuning tuning, Path checkpoint, Path scratch) {
+  RocksDonor(Rocks target, Staging staging, Arrivals arrivals, Rocks rocks, Path scratch) {
     this.target = target;
     this.staging = staging;
+    this.arrivals = arrivals;
+    this.rocks = rocks;
     this.scratch = scratch;
+  }
+
+  /** Opens the files of some folders as one database, below the scratch. */
+  static Rocks open(List<Path> folders, Tuning tuning, Rocks.Use use, Path scratch) {
     Path copy = Folders.create(scratch.resolve("copy"));
-    for (Path file : Folders.list(checkpoint)) {
+    Set<String> tables = new HashSet<>();
+    for (Path file : folders.stream().flatMap(folder -> Folders.list(folder).stream()).toList()) {
       Path to = copy.resolve(file.getFileName());
       // RocksDB never changes an SST file, but may append to the others.
-      Failures.call(() ->
-          file.toString().endsWith(".sst") ? Files.createLink(to, file) : Files.copy(file, to));
+      if (file.toString().endsWith(".sst")) {
+        tables.add(file.getFileName().toString());
+        Failures.run(() -> Files.createLink(to, file));
+      } else {
+        Failures.run(() -> Files.copy(file, to));
+      }
     }
-    rocks = new Rocks(copy, tuning, Rocks.Use.COPY);
+    var rocks = new Rocks(copy, tuning, use);
+    try {
+      if (use == Rocks.Use.MEND) {
+        rocks.families().requireFiles(tables);
+      }
+      return rocks;
+    } catch (RuntimeException e) {
+      rocks.close();
+      Folders.delete(scratch);
+      throw e;
+    }
   }
 
   @Override
-  public void stage(Map<TreeId, TreeId> trees) {
+  public void stage(Map<TreeId, TreeId> trees, Set<TreeId> absent) {
     Map<Long, Long> families = new HashMap<>();
     try (View view = rocks.view()) {
       Writes writes = new Writes(target);
       Shape shape = Shape.read(view);
+      Set<Long> lacking =
+          absent.stream()
+              .map(tree -> shape.complete(tree).entries().family())
+              .collect(Collectors.toSet());
       Map<TreeId, Spaces> staged = new HashMap<>();
-      trees.forEach((theirs, ours) ->
-          staged.put(
-              ours,
-              shape
-                  .complete(theirs)
-                  .map(space -> {
-                    Space moved =
-                        new Space(
-                            families.computeIfAbsent(space.family(), this::importFamily),
-                            space.slot());
-                    Tally.read(view, space).write(writes, moved);
-                    return moved;
-                  })));
+      ImmutableSortedMap.copyOf(trees, BY_ID)
+          .forEach((theirs, ours) -> {
+            Spaces spaces =
+                shape
+                    .complete(theirs)
+                    .map(space -> {
+                      Space moved =
+                          lacking.contains(space.family())
+                              ? blank(families)
+                              : imported(space, families);
+                      Tally.read(view, space).write(writes, moved);
+                      return moved;
+                    });
+            staged.put(ours, absent.contains(theirs) ? spaces.absent(blank(families)) : spaces);
+          });
       Failpoints.reach("store.imported");
       staging.add(target, writes, staged);
     } finally {
       families.values().forEach(target.families()::settle);
     }
+  }
+
+  @Override
+  public Store.Arrival bring(Map<TreeId, TreeId> trees) {
+    Map<Long, Long> families = new HashMap<>();
+    try (View view = rocks.view()) {
+      Shape shape = Shape.read(view);
+      List<Arrivals.Brought> brought = new ArrayList<>();
+      ImmutableSortedMap.copyOf(trees, BY_ID)
+          .forEach((theirs, ours) -> {
+            Spaces spaces = shape.complete(theirs);
+            Tally tally = Tally.read(view, spaces.entries());
+            Space space =
+                tally.equals(Tally.ZERO) ? blank(families) : imported(spaces.entries(), families);
+            brought.add(new Arrivals.Brought(ours, space, tally, spaces.slots()));
+          });
+      return () -> arrivals.complete(brought);
+    } catch (RuntimeException e) {
+      families.values().forEach(target.families()::settle);
+      throw e;
+    }
+  }
+
+  private Space blank(Map<Long, Long> families) {
+    return new Space(
+        families.computeIfAbsent(BLANK, _ -> target.families().create()), blankSlots++);
+  }
+
+  private Space imported(Space space, Map<Long, Long> families) {
+    return new Space(families.computeIfAbsent(space.family(), this::importFamily), space.slot());
   }
 
   private long importFamily(long family) {

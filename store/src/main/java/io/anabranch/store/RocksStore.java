@@ -26,7 +26,6 @@ import io.anabranch.store.tree.Tree;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -56,6 +55,7 @@ final class RocksStore implements Store, Ledger.Listener {
   private final Sweeper sweeper;
   private final Purger purger;
   private final Mover mover;
+  private final Arrivals arrivals;
   private final AtomicLong donorCount = new AtomicLong();
   private final AtomicLong unflushedBytes = new AtomicLong();
   private final AtomicBoolean flushing = new AtomicBoolean();
@@ -65,6 +65,7 @@ final class RocksStore implements Store, Ledger.Listener {
   private long sweptLogBytes;
   private long spilledBytes;
   private boolean startsDue;
+  private volatile Runnable progressed = () -> {};
   private volatile @Nullable BuildRehearsal rehearsal;
 
   RocksStore(Storage storage, Rocks rocks, Path folder, Loop shardLoop) {
@@ -90,6 +91,16 @@ final class RocksStore implements Store, Ledger.Listener {
             storage.workers(),
             () -> storage.spareDiskShare(folder),
             this::requestSweep);
+    arrivals =
+        new Arrivals(
+            rocks,
+            ledger,
+            loop,
+            storage.workers(),
+            () -> {
+              sweeper.request();
+              progressed.run();
+            });
     if (!storage.tuning().repeatable()) {
       rocks.families().afterFlush(this::joinFlushedFiles);
     }
@@ -369,12 +380,14 @@ final class RocksStore implements Store, Ledger.Listener {
 
   @Override
   public void onProgress(Runnable listener) {
-    builder.onProgress(() ->
-        shardLoop.execute(() -> {
-          if (!closed.get()) {
-            listener.run();
-          }
-        }));
+    progressed =
+        () ->
+            shardLoop.execute(() -> {
+              if (!closed.get()) {
+                listener.run();
+              }
+            });
+    builder.onProgress(progressed);
   }
 
   @Override
@@ -459,7 +472,7 @@ final class RocksStore implements Store, Ledger.Listener {
   }
 
   @Override
-  public Map<Bytes, Bytes> export(Path target, List<Bytes> metaKeys) {
+  public Exported exportInParts(Path target, List<Bytes> metaKeys) {
     unflushedBytes.set(0);
     rocks.checkpoint(target);
     if (UndoLog.isOpenIn(target, storage.tuning())) {
@@ -467,7 +480,8 @@ final class RocksStore implements Store, Ledger.Listener {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE, "the copy was taken in the middle of a large batch");
     }
-    return Export.replace(target, storage.tuning(), metaKeys);
+    return Export.replace(
+        target, storage.tuning(), metaKeys, 2 * storage.workers().largeness().bytes());
   }
 
   @Override
@@ -475,9 +489,33 @@ final class RocksStore implements Store, Ledger.Listener {
     // Every replica takes these same files, so none would have a good copy of a bad block.
     Storage.verify(
         checkpoint, verifiedFiles, storage.workers().scheduler().budget(), builder::priority);
+    return donor(List.of(checkpoint), Rocks.Use.COPY);
+  }
+
+  @Override
+  public Donor openPartialDonor(List<Path> folders) {
+    return donor(folders, Rocks.Use.MEND);
+  }
+
+  @Override
+  public Set<TreeId> absentTrees() {
+    return ledger.shape().absent();
+  }
+
+  @Override
+  public void emptyAbsentTrees() {
+    ledger.emptyAbsent();
+  }
+
+  private Donor donor(List<Path> folders, Rocks.Use use) {
     Path scratch = donors.resolve(Long.toString(donorCount.incrementAndGet()));
-    return Failures.call(
-        () -> new RocksDonor(rocks, ledger.staging(), storage.tuning(), checkpoint, scratch));
+    return Failures.call(() ->
+        new RocksDonor(
+            rocks,
+            ledger.staging(),
+            arrivals,
+            RocksDonor.open(folders, storage.tuning(), use, scratch),
+            scratch));
   }
 
   @Override
@@ -513,6 +551,7 @@ final class RocksStore implements Store, Ledger.Listener {
     builder.stop();
     purger.stop();
     mover.stop();
+    arrivals.stop();
 
     rocks.close();
 

@@ -57,7 +57,7 @@ public interface Store extends StoreReader, AutoCloseable {
 
   BuildProgress progress(TreeId tree);
 
-  /** Sets what runs on the loop whenever a build changes phase. */
+  /** Sets what runs on the loop whenever a build changes phase, or a tree arrives. */
   void onProgress(Runnable listener);
 
   /**
@@ -129,7 +129,15 @@ public interface Store extends StoreReader, AutoCloseable {
    * Makes a copy for {@link #openDonor}, of the complete trees and nothing else. Returns those of
    * the meta keys that the store had at that moment, with their values. Blocks.
    */
-  Map<Bytes, Bytes> export(Path folder, List<Bytes> metaKeys);
+  default Map<Bytes, Bytes> export(Path folder, List<Bytes> metaKeys) {
+    return exportInParts(folder, metaKeys).meta();
+  }
+
+  /** Does the same, and says which of the files can come later. */
+  Exported exportInParts(Path folder, List<Bytes> metaKeys);
+
+  /** What an export holds. The files of no part are few enough to be copied in a moment. */
+  record Exported(Map<Bytes, Bytes> meta, List<ExportPart> parts) {}
 
   /**
    * Opens a copy of another store's checkpoint, to take trees from, unless any block is damaged.
@@ -142,13 +150,43 @@ public interface Store extends StoreReader, AutoCloseable {
   /** Does not read again the named files, which have passed a {@link FileCheck}. */
   Donor openDonor(Path folder, Set<String> verifiedFiles);
 
+  /**
+   * Opens an export that lacks some of its parts. Its files are spread over the folders, and have
+   * all passed a {@link FileCheck}. Blocks.
+   */
+  Donor openPartialDonor(List<Path> folders);
+
+  /** Files of absent trees that are in the store, and wait for {@link #complete}. */
+  interface Arrival {
+    /**
+     * Adds the writes that the trees have taken, and durably makes them readable. Returns false,
+     * and leaves them absent, if that does not give just the entries that they have counted. For
+     * code that the scheduler spawned, and one arrival at a time.
+     */
+    boolean complete();
+  }
+
+  /** Makes each absent tree an empty one, in the freezes too, since its files will never come. */
+  void emptyAbsentTrees();
+
   /** Another store's checkpoint. */
   interface Donor extends AutoCloseable {
     /**
      * Takes complete trees, without copying rows, and durably holds them under new ids (the map's
      * values) until a reshape names those ids or {@link Store#discardStaged} is called. Blocks.
      */
-    void stage(Map<TreeId, TreeId> trees);
+    default void stage(Map<TreeId, TreeId> trees) {
+      stage(trees, Set.of());
+    }
+
+    /** Does the same, but takes some of the donor's trees as {@linkplain #absentTrees absent}. */
+    void stage(Map<TreeId, TreeId> trees, Set<TreeId> absent);
+
+    /**
+     * Takes the files of absent trees (the map's values). They may be of any moment since those
+     * were staged, as long as the trees have had all writes up to it. Blocks.
+     */
+    Arrival bring(Map<TreeId, TreeId> trees);
 
     @Override
     void close();

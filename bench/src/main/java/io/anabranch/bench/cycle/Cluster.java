@@ -3,6 +3,7 @@ package io.anabranch.bench.cycle;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
+import io.anabranch.api.BranchStatus;
 import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Operation;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -81,8 +83,24 @@ public record Cluster(
     api.await(started, progress::update);
   }
 
+  /** Returns once every shard answers from a whole copy. */
   public void createBranch(String branch) {
+    openBranch(branch);
+    awaitTables(branch, _ -> true);
+  }
+
+  /** Returns once the branch answers, perhaps with tables still to come. */
+  void openBranch(String branch) {
     await(api.createBranch(branch, false, null));
+  }
+
+  void awaitTables(String branch, Predicate<String> wanted) {
+    for (BranchStatus.Copy copy = api.branchStatus(branch).copy();
+        copy != null && copy.tables().stream().anyMatch(wanted);
+        copy = api.branchStatus(branch).copy()) {
+      progress.update("copy", copy.bytesCopied(), copy.bytesTotal(), Operation.Unit.BYTES);
+      Uninterruptibles.sleepUninterruptibly(BUILD_POLL);
+    }
   }
 
   /** Runs DDL on a branch, and returns once the rows and indexes that it calls for are built. */

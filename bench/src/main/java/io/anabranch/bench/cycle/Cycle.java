@@ -2,6 +2,7 @@ package io.anabranch.bench.cycle;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
+import com.google.common.base.Verify;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.bench.cycle.Timeline.Role;
 import io.anabranch.bench.workload.Checker;
@@ -37,6 +38,7 @@ public final class Cycle implements AutoCloseable {
    * What a cycle measured by itself. The load's latencies are in its logs.
    *
    * @param reversed whether it found the standard change made, and undid it
+   * @param firstAnswerSeconds until the first branch had read a small table, if there is one
    * @param settledSeconds from the first branch's start, or null if the clusters never settled
    * @param longestBlockMs the longest that the swap held a write, as the shards saw it
    * @param shards who led production's shards, over time
@@ -44,6 +46,7 @@ public final class Cycle implements AutoCloseable {
   public record Result(
       boolean reversed,
       List<Timeline.Phase> phases,
+      @Nullable Double firstAnswerSeconds,
       @Nullable Double settledSeconds,
       long swapAttempts,
       double longestBlockMs,
@@ -94,9 +97,11 @@ public final class Cycle implements AutoCloseable {
       // What earlier work left to do must not count as the usual latency.
       watch.awaitSettled(System.currentTimeMillis(), LONGEST_WAIT_TO_START);
       timeline.idle(warmUp, idle);
+      AtomicReference<Double> firstAnswerSeconds = new AtomicReference<>();
       long startMillis =
           timeline
-              .run("branch", Role.CYCLE, dataset.rows(), () -> cluster.createBranch(branch))
+              .run(
+                  "branch", Role.CYCLE, dataset.rows(), () -> firstAnswerSeconds.set(firstBranch()))
               .startMillis();
       if (branches > 1) {
         crowd.gather(branches - 1, idle, log);
@@ -134,6 +139,7 @@ public final class Cycle implements AutoCloseable {
       return new Result(
           reversed,
           timeline.phases(),
+          firstAnswerSeconds.get(),
           settledSeconds.get(),
           merge.swapAttempts(),
           merge.longestBlockMs(),
@@ -141,6 +147,27 @@ public final class Cycle implements AutoCloseable {
           branches > 1 ? crowd.result() : null,
           watch.changes());
     }
+  }
+
+  /** Returns the seconds until it had read a small table, if there is one. */
+  private @Nullable Double firstBranch() {
+    long start = System.nanoTime();
+    cluster.openBranch(branch);
+    Double answered = null;
+    if (dataset.sideTables() > 0) {
+      readEveryShard(Dataset.sideTable(1));
+      answered = (System.nanoTime() - start) / 1e9;
+    }
+    if (dataset.crowded()) {
+      readEveryShard(Dataset.MAIN_TABLE);
+    }
+    cluster.awaitTables(branch, table -> !dataset.crowded() || table.equals(Dataset.MAIN_TABLE));
+    return answered;
+  }
+
+  private void readEveryShard(String table) {
+    String query = "SELECT account_id FROM " + table + " ORDER BY account_id LIMIT 1";
+    Verify.verify(cluster.database(branch).number(query) <= 1, "%s lacks its first row", table);
   }
 
   /** Drops the branch, also after a failure, so that no merge is left waiting. */

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record Report(
     boolean reversed,
     double cycleSeconds,
+    @Nullable Double firstAnswerSeconds,
     @Nullable Double settledSeconds,
     List<PhaseReport> phases,
     List<Stall> stalls,
@@ -77,6 +78,7 @@ public record Report(
     return new Report(
         cycle.reversed(),
         millis / 1e3,
+        cycle.firstAnswerSeconds(),
         cycle.settledSeconds(),
         PhaseReport.of(phases, logs),
         Stall.of(slow, phases, cycle.shards()),
@@ -122,6 +124,13 @@ public record Report(
             swapAttempts,
             longestBlockMs,
             OpenTransaction.LENGTH.toSeconds()));
+    if (firstAnswerSeconds != null) {
+      out.append(
+          String.format(
+              Locale.ROOT,
+              "The first branch answered from a small table after %.2f s.%n",
+              firstAnswerSeconds));
+    }
     if (branches != null) {
       out.append(describe(branches));
     }

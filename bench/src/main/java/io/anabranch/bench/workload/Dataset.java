@@ -1,7 +1,7 @@
 package io.anabranch.bench.workload;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -9,12 +9,20 @@ import java.util.stream.LongStream;
  * checks.
  *
  * @param rows the rows of the large table, over all slices
+ * @param crowded whether other tables hold four times as many rows
  * @param slice this machine's slice, from 0
  */
-public record Dataset(long rows, int sideTables, int slice, int slices) {
+public record Dataset(long rows, int sideTables, boolean crowded, int slice, int slices) {
   public static final String MAIN_TABLE = "charges";
 
   private static final int SIDE_TABLE_RATIO = 1000;
+
+  /** Each is half as large as the main table, which a seed would therefore bring last. */
+  private static final int ARCHIVES = 8;
+
+  public Dataset(long rows, int sideTables, int slice, int slices) {
+    this(rows, sideTables, false, slice, slices);
+  }
 
   /** One table's accounts from {@code first} up to {@code end}, exclusive. */
   public record Part(String table, long first, long end) {
@@ -36,12 +44,14 @@ public record Dataset(long rows, int sideTables, int slice, int slices) {
   /** Returns this slice of each table, the large one first. Accounts start at 1. */
   public List<Part> parts() {
     long accounts = rows / Charge.PER_ACCOUNT;
-    return IntStream.rangeClosed(0, sideTables)
-        .mapToObj(number ->
-            number == 0
-                ? part(MAIN_TABLE, accounts)
-                : part(sideTable(number), Math.max(accounts / SIDE_TABLE_RATIO, slices)))
-        .toList();
+    List<Part> parts = new ArrayList<>(List.of(part(MAIN_TABLE, accounts)));
+    for (int number = 1; number <= sideTables; number++) {
+      parts.add(part(sideTable(number), Math.max(accounts / SIDE_TABLE_RATIO, slices)));
+    }
+    for (int number = 1; crowded && number <= ARCHIVES; number++) {
+      parts.add(part("archived_charges_" + number, Math.max(accounts / 2, slices)));
+    }
+    return parts;
   }
 
   public long sliceRows() {

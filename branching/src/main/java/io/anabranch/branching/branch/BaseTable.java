@@ -11,9 +11,11 @@ import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
+import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +80,12 @@ public record BaseTable(
     return interim == null
         ? Optional.of(this)
         : target().filter(built -> built.placement.trees().stream().allMatch(trees::isComplete));
+  }
+
+  boolean isAbsent(StoreReader store) {
+    Set<TreeId> absent = store.absentTrees();
+    return !absent.isEmpty()
+        && (absent.contains(sourceRows) || placement.trees().stream().anyMatch(absent::contains));
   }
 
   boolean hasSameRowsAs(BaseTable other) {

@@ -235,10 +235,10 @@ public record Branch(
     return base().tables().values().stream().allMatch(table -> table.built(trees).isPresent());
   }
 
-  /** Returns null for a table that holds no rows of production. */
+  /** Returns null for a table that holds no rows of production, or none yet. */
   @Nullable Clashes clashes(Table table, StoreReader store) {
     BaseTable base = base().tables().get(table.id());
-    return base == null ? null : new Clashes(this, table, base, store);
+    return base == null || base.isAbsent(store) ? null : new Clashes(this, table, base, store);
   }
 
   /** Returns each table's misfits, given its rows that share a unique value with an own row. */

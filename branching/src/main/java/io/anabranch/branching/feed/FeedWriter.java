@@ -169,7 +169,7 @@ final class FeedWriter {
         new MirrorCommand.ApplyEvent(entry.bytes()),
         switch (entry.event()) {
           case LogEvent.Marker(long cutId) -> () -> !pausesAt(cutId) || awaitSecured();
-          case LogEvent.Swapped swapped -> () -> awaitSecured() && takeBuiltShadows(swapped);
+          case LogEvent.Swapped swapped -> () -> watch.allows(swapped) && takeBuiltShadows(swapped);
           case LogEvent.LargeBegun _ -> this::mayHoldBranches;
           case LogEvent.LargeEnded _ -> this::beginTurn;
           default -> () -> true;
@@ -197,7 +197,7 @@ final class FeedWriter {
         .anyMatch(order -> order != null && order.pause() && order.cutId() == cutId);
   }
 
-  /** No later seed could bring back the rows of a pause, or of a hold at production's swap. */
+  /** No later seed could bring back the rows of a pause. */
   private boolean awaitSecured() {
     watch.hurry();
     return host.data().isSecured();

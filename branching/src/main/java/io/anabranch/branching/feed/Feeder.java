@@ -204,7 +204,11 @@ public final class Feeder {
                 host.data().store(),
                 host.data().lost().mirror(),
                 copier.failure() != null));
-    Optional<FeedRequests.Checkpoint> faster = fasterLender(view.mirror().seed());
+    Optional<FeedRequests.Checkpoint> faster = fasterLender(copier.seed());
+    if (faster.isPresent() && view.mirror().seed() == null) {
+      faster.filter(rival -> !copier.changeLender(rival)).ifPresent(production::release);
+      faster = Optional.empty();
+    }
     if (!view.mirror().wanted()) {
       problem = null;
       host.awaitOnLoop(() ->

@@ -5,6 +5,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.mirror.MirrorState;
 import io.anabranch.branching.seed.SeedCopier;
+import io.anabranch.net.NodeId;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -16,9 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds out whether another production follower would lend a seed sooner. Two replicas hold
- * different files, so leaving a lender means starting again. Only a trial can tell a slow lender or
- * link from a slow receiver, so a long copy makes one as it starts, and another whenever its speed
- * has halved. One task uses it at a time.
+ * different files, so leaving a lender means starting again on each table that has not arrived.
+ * Only a trial can tell a slow lender or link from a slow receiver, so a long copy makes one as it
+ * starts, and another whenever its speed has halved. One task uses it at a time.
  */
 final class LenderTrial {
   private static final Logger LOG = LoggerFactory.getLogger(LenderTrial.class);
@@ -31,12 +32,16 @@ final class LenderTrial {
   /** Speeds measured over one second are rough, so a rival must win clearly. */
   private static final double MARGIN = 0.8;
 
+  /** Writes feel a lender that has come to lead, so it is left unless that loses more than this. */
+  private static final double MOST_SECONDS_LOST = 10;
+
   private static final int MOST_IDLE_WINDOWS = 30;
 
   private final Scheduler scheduler;
   private final ProductionLink production;
   private final SeedCopier copier;
   private FeedRequests.@Nullable Checkpoint lastWinner;
+  private long lastGeneration;
   private double speedOfLastWinner = Double.POSITIVE_INFINITY;
 
   LenderTrial(Scheduler scheduler, ProductionLink production, SeedCopier copier) {
@@ -48,25 +53,36 @@ final class LenderTrial {
   /** Watches a copy while this replica leads, and returns a checkpoint that would beat it. */
   Optional<FeedRequests.Checkpoint> watch(MirrorState.Seed seed, BooleanSupplier leading) {
     long total = seed.checkpoint().manifest().totalBytes();
-    if (!seed.checkpoint().equals(lastWinner)) {
+    if (!seed.checkpoint().equals(lastWinner) && seed.generation() != lastGeneration) {
       speedOfLastWinner = Double.POSITIVE_INFINITY;
     }
+    lastGeneration = seed.generation();
     BooleanSupplier copying = () -> leading.getAsBoolean() && copier.isCopying(seed.generation());
     scheduler.sleep(RUN_UP);
     int idleWindows = 0;
     while (copying.getAsBoolean() && copier.bytesCopied() < total) {
+      Optional<FeedRequests.Checkpoint> present = copier.awaitedCheckpoint();
       Speedometer alone = new Speedometer(copier.bytesCopied());
       scheduler.sleep(WINDOW);
+      if (present.isEmpty() || !present.equals(copier.awaitedCheckpoint())) {
+        continue;
+      }
       double speed = alone.read(copier.bytesCopied());
       idleWindows = speed > 0 ? 0 : idleWindows + 1;
-      boolean due = speed < speedOfLastWinner / 2 || idleWindows > MOST_IDLE_WINDOWS;
+      NodeId lender = present.get().holder();
+      boolean sparesLeader =
+          production.leads(lender)
+              && copier.bytesNeededFrom(present.get()) - (total - copier.bytesCopied())
+                  < MOST_SECONDS_LOST * speed;
+      boolean due =
+          sparesLeader || speed < speedOfLastWinner / 2 || idleWindows > MOST_IDLE_WINDOWS;
       if (due
           && copying.getAsBoolean()
           && total - copier.bytesCopied() > LEAST_SECONDS_LEFT * speed) {
         idleWindows = 0;
         speedOfLastWinner = speed;
-        Optional<FeedRequests.Checkpoint> rival = production.leaseRival(seed.checkpoint().holder());
-        if (rival.isPresent() && wins(rival.get(), total, speed)) {
+        Optional<FeedRequests.Checkpoint> rival = production.leaseRival(lender);
+        if (rival.isPresent() && (sparesLeader || wins(rival.get(), total, speed))) {
           lastWinner = rival.get();
           return rival;
         }
@@ -92,7 +108,7 @@ final class LenderTrial {
     // What the rival took from the copy shows a limit of this machine, which it would have alone.
     double rivalSpeed = theirs.read(held.get()) + speed - speedBeside;
     double secondsLeft = (total - copier.bytesCopied()) / Math.max(1, speed);
-    double rivalSeconds = (rival.manifest().totalBytes() - held.get()) / Math.max(1, rivalSpeed);
+    double rivalSeconds = (copier.bytesNeededFrom(rival) - held.get()) / Math.max(1, rivalSpeed);
     boolean wins = held.get() > 0 && rivalSeconds + WINDOW.toSeconds() < MARGIN * secondsLeft;
     speedOfLastWinner = wins ? rivalSpeed : speed;
     LOG.info(

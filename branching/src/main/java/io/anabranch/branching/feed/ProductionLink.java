@@ -6,6 +6,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogRun;
+import io.anabranch.branching.seed.Lenders;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * A branch shard's read-only line to its production shard. Its methods wait, so they are not for a
  * loop.
  */
-public final class ProductionLink {
+public final class ProductionLink implements Lenders {
   private static final Duration PAGE_PATIENCE = Duration.ofSeconds(4);
   private static final Duration ANSWER_TIME = Duration.ofMillis(500);
   private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(30);
@@ -120,7 +121,8 @@ public final class ProductionLink {
    *
    * @throws AllDamagedException if every replica knows that they are
    */
-  FeedRequests.Checkpoint leaseCheckpoint(@Nullable NodeId failed) {
+  @Override
+  public FeedRequests.Checkpoint leaseCheckpoint(@Nullable NodeId failed) {
     long position = readLog(Long.MAX_VALUE, Duration.ZERO).lastPosition();
     NodeId leader = router.leader(shard);
     List<NodeId> order = new ArrayList<>(topology.production().get(shard));
@@ -165,7 +167,12 @@ public final class ProductionLink {
             replica, shard, new FeedRequests.LeaseCheckpoint(position), CHECKPOINT_TIMEOUT));
   }
 
-  void release(FeedRequests.Checkpoint checkpoint) {
+  boolean leads(NodeId replica) {
+    return router.leader(shard).equals(replica);
+  }
+
+  @Override
+  public void release(FeedRequests.Checkpoint checkpoint) {
     tellReplica(
         checkpoint.holder(), new FeedRequests.ReleaseCheckpoint(checkpoint.manifest().id()));
   }

@@ -11,7 +11,10 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.net.files.FileManifest;
 import io.anabranch.shard.role.Wholeness;
+import io.anabranch.store.ExportPart;
+import java.util.List;
 import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
 
 /** All that a branch node may ask of a production shard. None of it changes production. */
 public final class FeedRequests {
@@ -44,9 +47,33 @@ public final class FeedRequests {
    */
   public record LeaseCheckpoint(long leastPosition) implements Bulk<Checkpoint> {}
 
-  /** A shard's files at one position, and the replica that holds them. */
+  /**
+   * A shard's files at one position, and the replica that holds them.
+   *
+   * @param parts those of the files that can come after the adoption, or null if none can
+   */
   public record Checkpoint(
-      NodeId holder, FileManifest manifest, LogTail tail, ProductionTables tables) {}
+      NodeId holder,
+      FileManifest manifest,
+      LogTail tail,
+      ProductionTables tables,
+      @Nullable List<ExportPart> parts) {
+    private static final char PART_MARK = '_';
+
+    public Checkpoint inOnePiece() {
+      return new Checkpoint(holder, manifest, tail, tables, null);
+    }
+
+    /** Returns the id under which some of the files are fetched. */
+    public String idOfPart(int number) {
+      return manifest.id() + PART_MARK + number;
+    }
+
+    /** Returns the id of the checkpoint, given its own or that of a part. */
+    public static String idOfWhole(String id) {
+      return id.indexOf(PART_MARK) < 0 ? id : id.substring(0, id.indexOf(PART_MARK));
+    }
+  }
 
   /** Tells a replica that a copy of its checkpoint was damaged. It checks its files for itself. */
   public record InspectFiles() implements Bulk<Done> {}

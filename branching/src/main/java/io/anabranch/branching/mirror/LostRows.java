@@ -89,6 +89,10 @@ public record LostRows(
         hiddenKeys);
   }
 
+  LostRows withMirrorSince(long id) {
+    return new LostRows(id, freezes, byMajority, hiddenKeys);
+  }
+
   LostRows withHiddenKeys(TreeId tree) {
     return new LostRows(
         since, freezes, byMajority, Set.copyOf(Sets.union(hiddenKeys, Set.of(tree))));

@@ -47,6 +47,8 @@ public final class MirrorData {
   private static final MetaKey<Parts> PARTS = MetaKey.named("parts", Parts.class);
   private static final MetaKey<MirrorState> MIRROR = MetaKey.named("mirror", MirrorState.class);
   private static final MetaKey<Adoption> ADOPTION = MetaKey.named("adoption", Adoption.class);
+  private static final MetaKey<MirrorState.Seed> IN_PARTS =
+      MetaKey.named("in-parts", MirrorState.Seed.class);
   private static final MetaKey<LostRows> LOST = MetaKey.named("lost", LostRows.class);
   private static final MetaKey<FeedPosition> FEED = MetaKey.named("feed", FeedPosition.class);
   private static final MetaKey<BranchEntry> BRANCH = MetaKey.named("branch", BranchEntry.class);
@@ -63,6 +65,7 @@ public final class MirrorData {
   private FeedPosition feed;
   private @Nullable Parts parts;
   private @Nullable Adoption adoption;
+  private MirrorState.@Nullable Seed inParts;
   private LostRows lost;
   private boolean diverged;
   private boolean torn;
@@ -77,6 +80,7 @@ public final class MirrorData {
     feed = FEED.read(store).orElse(FeedPosition.START);
     parts = PARTS.read(store).orElse(null);
     adoption = ADOPTION.read(store).orElse(null);
+    inParts = IN_PARTS.read(store).orElse(null);
     lost = LOST.read(store).orElse(LostRows.NONE);
     diverged = DIVERGED.read(store).isPresent();
     torn = TORN.read(store).isPresent();
@@ -115,6 +119,27 @@ public final class MirrorData {
   /** Returns null without a mirror, or for one that an earlier release seeded on a majority. */
   public @Nullable Adoption adoption() {
     return adoption;
+  }
+
+  /** Returns the adopted seed, while a replica may have applied this far without all its parts. */
+  public MirrorState.@Nullable Seed seedInParts() {
+    return inParts;
+  }
+
+  void setSeedInParts(Batch batch, MirrorState.@Nullable Seed seed) {
+    if (seed != null) {
+      IN_PARTS.write(batch, seed);
+    } else if (inParts != null) {
+      IN_PARTS.delete(batch);
+    }
+    inParts = seed;
+  }
+
+  /** Counts this store's mirror as lost if it still lacks tables, since they will not come. */
+  public void giveUpAbsentTables(Batch batch) {
+    if (adoption != null && !store.absentTrees().isEmpty()) {
+      put(batch, lost.withMirrorSince(adoption.generation()));
+    }
   }
 
   /** Returns false while the loss of one replica could lose the mirror's rows. */
@@ -242,6 +267,7 @@ public final class MirrorData {
   void forgetSeeds(Batch batch) {
     adoption = null;
     ADOPTION.delete(batch);
+    setSeedInParts(batch, null);
     lost = LostRows.NONE;
     LOST.delete(batch);
   }

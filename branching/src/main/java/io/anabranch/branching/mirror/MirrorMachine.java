@@ -98,6 +98,7 @@ public final class MirrorMachine {
         Adoption adoption = data.adoption();
         if (adoption != null && adoption.generation() == generation) {
           data.put(batch, adoption.asSecured());
+          data.setSeedInParts(batch, null);
         }
       }
       case MirrorCommand.Diverged(boolean diverged) ->
@@ -325,6 +326,8 @@ public final class MirrorMachine {
     }
     clearSpool(batch);
     data.setDiverged(batch, false);
+    data.giveUpAbsentTables(batch);
+    data.setSeedInParts(batch, null);
     begin.history().forEach((version, change) -> data.remember(batch, version, change));
     data.put(batch, new MirrorData.FeedPosition(data.feed().applied(), begin.checkpoint().tail()));
     reshape(
@@ -336,7 +339,9 @@ public final class MirrorMachine {
           reshaping.setSeed(
               new MirrorState.Seed(
                   reshaping.draft().newId(),
-                  begin.checkpoint(),
+                  data.mirror().tables() == null
+                      ? begin.checkpoint()
+                      : begin.checkpoint().inOnePiece(),
                   local,
                   reshaping.draft().definitions(local.trees()),
                   trees));
@@ -353,6 +358,7 @@ public final class MirrorMachine {
     boolean withRows = data.store().staged().containsAll(seed.localTrees());
     BuildQuorum quorum = data.seedQuorum();
     Adoption earlier = data.adoption();
+    data.setSeedInParts(batch, seed.checkpoint().parts() == null ? null : seed);
     data.put(
         batch,
         new Adoption(

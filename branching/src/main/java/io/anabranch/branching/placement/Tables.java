@@ -13,6 +13,7 @@ import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -128,14 +129,25 @@ public record Tables(Schema schema, Map<TableId, Placement> placements) {
 
   /** Returns, for each of these trees, the one that holds the same in a copy of these tables. */
   public Map<TreeId, TreeId> treesIn(Tables copy) {
+    return treesIn(copy, schema.tables());
+  }
+
+  /** Does the same for some of the tables. */
+  public Map<TreeId, TreeId> treesIn(Tables copy, Collection<Table> some) {
     Map<TreeId, TreeId> trees = new HashMap<>();
-    for (Table table : schema.tables()) {
+    for (Table table : some) {
       Placement from = placement(table.id());
       Placement to = copy.placement(table.id());
       trees.put(from.rows(), to.rows());
       table.indexes().forEach(index -> trees.put(from.index(index.id()), to.index(index.id())));
     }
     return trees;
+  }
+
+  /** Returns whether a table is among these, and has one of the trees. */
+  public boolean hasAny(TableId table, Set<TreeId> trees) {
+    Placement placement = placements.get(table);
+    return placement != null && placement.trees().stream().anyMatch(trees::contains);
   }
 
   public Set<TreeId> trees() {

@@ -69,7 +69,10 @@ final class CheckpointServer implements AutoCloseable {
     leases = new Leases<>(host, MAX_CHECKPOINTS, trash::retire);
     files =
         new FileTransfer(transport, host.scheduler(), FileTransfer.Purpose.SEED, host.shard())
-            .serve(LogServer.READERS, leases::use, host::inspect);
+            .serve(
+                LogServer.READERS,
+                id -> leases.use(FeedRequests.Checkpoint.idOfWhole(id)),
+                host::inspect);
     var checkpoints = new Allowance(host.scheduler()::nanos, CHECKPOINT_BURST);
     var inspections = new Allowance(host.scheduler()::nanos, 1);
     handlers.serve(
@@ -139,12 +142,18 @@ final class CheckpointServer implements AutoCloseable {
   private FeedRequests.Checkpoint checkpoint(Store store, String id) {
     Path folder = root.resolve(id);
     Folders.create(root);
-    Exported exported = ProductionData.export(store, folder);
+    Store.Exported files = ProductionData.exportInParts(store, folder);
+    Exported exported = ProductionData.exported(files.meta());
     leases.grant(id, folder);
     FileManifest manifest = FileManifest.of(id, folder);
     lentBytes.set(manifest.totalBytes());
     Failpoints.reach("seed.checkpointed");
-    return new FeedRequests.Checkpoint(self, manifest, exported.tail(), exported.tables());
+    return new FeedRequests.Checkpoint(
+        self,
+        manifest,
+        exported.tail(),
+        exported.tables(),
+        files.parts().isEmpty() ? null : files.parts());
   }
 
   @Override

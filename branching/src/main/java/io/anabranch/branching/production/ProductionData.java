@@ -153,7 +153,14 @@ final class ProductionData {
 
   /** Copies a store's trees into a new folder. Blocks. */
   static Exported export(Store store, Path folder) {
-    Map<Bytes, Bytes> meta = store.export(folder, List.of(TAIL.key(), STATE.key()));
+    return exported(exportInParts(store, folder).meta());
+  }
+
+  static Store.Exported exportInParts(Store store, Path folder) {
+    return store.exportInParts(folder, List.of(TAIL.key(), STATE.key()));
+  }
+
+  static Exported exported(Map<Bytes, Bytes> meta) {
     return new Exported(
         Optional.ofNullable(meta.get(TAIL.key())).map(TAIL::decode).orElse(LogTail.START),
         Optional.ofNullable(meta.get(STATE.key())).map(STATE::decode).orElse(State.NONE).tables());

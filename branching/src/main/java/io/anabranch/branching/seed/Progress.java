@@ -31,10 +31,6 @@ final class Progress {
     movedAtNanos = scheduler.nanos();
   }
 
-  synchronized long bytes() {
-    return bytes;
-  }
-
   synchronized boolean moving() {
     return scheduler.nanos() - movedAtNanos < STALL.toNanos();
   }

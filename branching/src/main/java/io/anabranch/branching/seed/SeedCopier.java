@@ -1,26 +1,45 @@
 package io.anabranch.branching.seed;
 
+import io.anabranch.base.Bytes;
+import io.anabranch.base.MigrationTables;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.log.FeedRequests;
+import io.anabranch.branching.log.LogEntry;
+import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.mirror.Adoption;
+import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.mirror.MirrorState;
+import io.anabranch.branching.placement.Tables;
 import io.anabranch.branching.seed.SeedRequests.Answer;
 import io.anabranch.branching.seed.SeedRequests.Holding;
 import io.anabranch.branching.support.Handlers;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
 import io.anabranch.net.files.FetchListener;
+import io.anabranch.protocol.BranchRequests;
+import io.anabranch.shard.role.BuildQuorum;
+import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.ShardHost;
+import io.anabranch.store.Batch;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,14 +57,19 @@ public final class SeedCopier implements AutoCloseable {
   /** No number of builds outweighs a step, since a replica that lacks the seed lacks those too. */
   private static final int WORK_OF_A_STEP = 10_000;
 
+  private static final Set<TreeId> NEVER = Set.of(new TreeId(Long.MAX_VALUE));
+
   private final ShardHost host;
-  private final Transport transport;
+  private final Runnable changed;
+  private final Demand demand;
+  private final SeedCopy.Means means;
   private final Supplier<MirrorData> data;
   private final SeedFiles files;
   private final SeedPeers peers;
   private final Handlers handlers;
   private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
   private boolean swept;
+  private boolean retryDue;
   private boolean leading;
   private volatile @Nullable SeedCopy copy;
   private volatile boolean lost;
@@ -53,12 +77,24 @@ public final class SeedCopier implements AutoCloseable {
   private volatile long offeredUntilNanos;
   private volatile long awaitedUntilNanos;
 
-  public SeedCopier(ShardHost host, Transport transport, Supplier<MirrorData> data) {
+  /**
+   * Makes one.
+   *
+   * @param changed runs on the loop when the last table has come, or never will
+   */
+  public SeedCopier(
+      ShardHost host,
+      Transport transport,
+      Supplier<MirrorData> data,
+      Lenders lenders,
+      Runnable changed) {
     this.host = host;
-    this.transport = transport;
+    this.changed = changed;
     this.data = data;
     files = new SeedFiles(host, transport);
     peers = new SeedPeers(transport, host.shard(), host::voters);
+    demand = new Demand(host.scheduler());
+    means = new SeedCopy.Means(host, transport, files, peers, lenders, demand, this::isAwaited);
     offeredUntilNanos = host.scheduler().nanos();
     awaitedUntilNanos = offeredUntilNanos;
     handlers = new Handlers(host, transport);
@@ -69,8 +105,10 @@ public final class SeedCopier implements AutoCloseable {
 
   /** Starts or stops copying, to match the replicated state. */
   public void follow() {
-    MirrorState.Seed seed = data.get().mirror().seed();
+    dropTablesThatWillNotCome();
     lost = data.get().lost().mirror();
+    boolean isMirror = data.get().mirror().seed() == null;
+    MirrorState.Seed seed = isMirror ? unfinishedSeed() : data.get().mirror().seed();
     securedWithoutIt &= lost;
     if (!swept) {
       sweep(seed);
@@ -88,7 +126,14 @@ public final class SeedCopier implements AutoCloseable {
     if (seed != null && copy == null) {
       SeedCopy next =
           new SeedCopy(
-              seed, data.get().seedQuorum(), host, transport, files, peers, this::isAwaited);
+              seed,
+              isMirror ? BuildQuorum.SERVING_REPLICA : data.get().seedQuorum(),
+              isMirror,
+              means);
+      demand.clear();
+      if (isMirror) {
+        inform(next);
+      }
       next.setLeading(leading);
       files.use(next.id());
       copy = next;
@@ -96,7 +141,171 @@ public final class SeedCopier implements AutoCloseable {
           lastTask
               .exceptionally(_ -> null)
               .thenCompose(_ -> host.scheduler().spawn("seed", next::run));
+      if (seed.checkpoint().parts() != null) {
+        lastTask.thenRunAsync(() -> ended(next), host.loop());
+      }
+    } else if (copy != null && isMirror) {
+      inform(copy);
     }
+  }
+
+  /** Returns the adopted seed until all of its tables are durably here. */
+  private MirrorState.@Nullable Seed unfinishedSeed() {
+    boolean unfinished =
+        !host.store().absentTrees().isEmpty()
+            || (copy != null && copy.lacksTables() && host.store().equals(copy.store));
+    return unfinished && !lost ? data.get().seedInParts() : null;
+  }
+
+  private void inform(SeedCopy of) {
+    MirrorData state = data.get();
+    of.later().mirrorIsAt(state.feed().applied().position());
+    of.setBuilding(
+        !state.tables().shadows().isEmpty()
+            || state
+                .branches()
+                .anyMatch(branch -> branch.pending() != null || !branch.isBuilt(host.store())));
+  }
+
+  private void ended(SeedCopy over) {
+    if (over.equals(copy)) {
+      changed.run();
+    }
+  }
+
+  /** What a store lacks is its own affair, so this needs no entry of the log. */
+  private void dropTablesThatWillNotCome() {
+    Store store = host.store();
+    if (store.absentTrees().isEmpty()) {
+      return;
+    }
+    if (copy != null && store.equals(copy.store) && copy.step() instanceof SeedSources.GoWithout) {
+      Batch batch = store.batch();
+      data.get().giveUpAbsentTables(batch);
+      batch.commit(store.appliedIndex());
+    }
+    if (data.get().lost().mirror()) {
+      store.emptyAbsentTrees();
+      host.loop().execute(host::retryApply);
+    }
+  }
+
+  /** Returns a database whose statements wait for the tables that are still to come. */
+  public Database guard(Database database, Branch branch) {
+    Set<TreeId> absent = host.store().absentTrees();
+    return absent.isEmpty()
+        ? database
+        : new ArrivingDatabase(database, branch, data.get().tables().current(), absent, demand);
+  }
+
+  /** Returns the trees that must arrive before a command is applied, and asks for them. */
+  public Set<TreeId> awaitedBy(MirrorCommand command) {
+    if ((lost || lacksTables()) && !leading && wantsSnapshot()) {
+      return holdForSnapshot();
+    }
+    Set<TreeId> absent = host.store().absentTrees();
+    if (absent.isEmpty()) {
+      return absent;
+    }
+    return switch (command) {
+      case MirrorCommand.SeedSecured _ -> absent;
+      case MirrorCommand.ApplyEvent(Bytes entry)
+          when new LogEntry(entry).event() instanceof LogEvent.Swapped swap ->
+          awaitedBy(swap);
+      case MirrorCommand.Relist _ ->
+          await(
+              data.get().tables().current().schema().findTable(MigrationTables.FLYWAY).stream()
+                  .map(Table::id));
+      default -> Set.of();
+    };
+  }
+
+  /** A replica that went on applying would be past each snapshot by the time that it came. */
+  private Set<TreeId> holdForSnapshot() {
+    if (!retryDue) {
+      retryDue = true;
+      host.loop()
+          .schedule(
+              SeedCopy.RETRY,
+              () -> {
+                retryDue = false;
+                host.retryApply();
+              });
+    }
+    return NEVER;
+  }
+
+  Set<TreeId> awaitedBy(LogEvent.Swapped swap) {
+    return await(
+        data.get().tables().findPending(swap.switchId()).stream()
+            .flatMap(pending -> pending.change().tables().stream())
+            .map(TableChange::id));
+  }
+
+  private Set<TreeId> await(Stream<TableId> tables) {
+    Tables mirror = data.get().tables().current();
+    Set<TreeId> awaited = new HashSet<>();
+    tables
+        .filter(table -> mirror.hasAny(table, host.store().absentTrees()))
+        .forEach(table -> {
+          demand.ask(table);
+          awaited.addAll(mirror.placement(table).trees());
+        });
+    return awaited;
+  }
+
+  /** Returns the seed that is being copied, before its adoption or after. Any thread. */
+  public MirrorState.@Nullable Seed seed() {
+    SeedCopy present = copy;
+    return present == null ? null : present.seed;
+  }
+
+  /** Returns whether this replica has only some of a seed's tables. Any thread. */
+  public boolean lacksTables() {
+    return arriving().isPresent();
+  }
+
+  private Optional<SeedCopy> arriving() {
+    return Optional.ofNullable(copy).filter(SeedCopy::lacksTables);
+  }
+
+  /** Any thread. */
+  public BranchRequests.@Nullable ToCome toCome() {
+    return arriving()
+        .map(present -> new BranchRequests.ToCome(present.later().names(), present.secondsLeft()))
+        .orElse(null);
+  }
+
+  /**
+   * Returns the checkpoint that is being copied, unless the copy gives way to builds. Any thread.
+   */
+  public Optional<FeedRequests.Checkpoint> awaitedCheckpoint() {
+    return Optional.ofNullable(copy)
+        .filter(present -> present.priority() == Priority.AWAITED)
+        .map(present -> present.later().loan().checkpoint());
+  }
+
+  /** Returns what another checkpoint would have to send. Any thread. */
+  public long bytesNeededFrom(FeedRequests.Checkpoint rival) {
+    return arriving()
+        .map(present -> present.later().bytesLeft(Loan.later(present.seed, files, rival)))
+        .orElse(rival.manifest().totalBytes());
+  }
+
+  /**
+   * Takes the tables that are still to come from another checkpoint, if it has them. Any thread.
+   */
+  public boolean changeLender(FeedRequests.Checkpoint rival) {
+    SeedCopy present = arriving().orElse(null);
+    if (present == null) {
+      return false;
+    }
+    Loan loan = Loan.later(present.seed, files, rival);
+    boolean covers = loan.covers(present.later().lacking());
+    if (covers) {
+      present.changeLender(loan);
+    }
+    return covers;
   }
 
   /** Removes what a crash left behind. The peers may still need the files of the last seed. */
@@ -154,15 +363,24 @@ public final class SeedCopier implements AutoCloseable {
    */
   public Set<TreeId> securedElsewhere() {
     securedWithoutIt = true;
-    return Set.of(new TreeId(Long.MAX_VALUE));
+    return NEVER;
   }
 
   /** Starts to copy a checkpoint that may become the seed, until it is cancelled. Any thread. */
   public CompletableFuture<Void> tryOut(
       FeedRequests.Checkpoint checkpoint, FetchListener listener) {
-    files.linger(checkpoint.manifest().id());
-    return files.fetch(
-        checkpoint.holder(), checkpoint.manifest(), () -> Priority.AWAITED, listener);
+    String id = checkpoint.manifest().id();
+    Piece piece =
+        arriving()
+            .flatMap(present ->
+                Loan.later(present.seed, files, checkpoint)
+                    .piecesWith(present.later().lacking())
+                    .max(Comparator.comparingLong(Piece::bytesLeft)))
+            .orElseGet(() -> {
+              files.linger(id);
+              return new Piece(checkpoint.manifest(), files.folder(id), Map.of());
+            });
+    return files.fetch(checkpoint.holder(), piece, () -> Priority.AWAITED, listener);
   }
 
   /** Returns whether it has no seed's files left. Any thread. */
@@ -186,14 +404,15 @@ public final class SeedCopier implements AutoCloseable {
   public int unfinishedWork() {
     SeedCopy present = copy;
     if (present == null) {
-      return lost ? STEPS_OF_A_COPY * WORK_OF_A_STEP : 0;
+      return lost ? 2 * STEPS_OF_A_COPY * WORK_OF_A_STEP : 0;
     }
-    if (present.isStaged()) {
+    if (present.isWhole()) {
       return 0;
     }
     long total = Math.max(1, present.seed.checkpoint().manifest().totalBytes());
     long stepsDone = Math.min(STEPS_OF_A_COPY - 1, STEPS_OF_A_COPY * present.bytesCopied() / total);
-    return (STEPS_OF_A_COPY - (int) stepsDone) * WORK_OF_A_STEP;
+    // One that can answer from some tables is ahead of any that cannot.
+    return ((present.servesSome() ? 1 : 2) * STEPS_OF_A_COPY - (int) stepsDone) * WORK_OF_A_STEP;
   }
 
   /** Returns whether a peer has rows that only a snapshot can bring here. Any thread. */
@@ -289,10 +508,12 @@ public final class SeedCopier implements AutoCloseable {
     if (mirror.nextId() <= generation || host.damage() != null) {
       return Holding.NOTHING;
     }
+    SeedCopy present = copy;
+    if (present != null && present.seed.generation() == generation && present.lacksTables()) {
+      return present.servesSome() ? Holding.SOME_TABLES : Holding.NOTHING;
+    }
     if (mirror.seed() != null && mirror.seed().generation() == generation) {
-      return host.store().staged().containsAll(mirror.seed().localTrees())
-          ? Holding.ROWS
-          : Holding.NOTHING;
+      return present != null && present.isWhole() ? Holding.ROWS : Holding.NOTHING;
     }
     if (mirror.tables() == null || (adoption != null && adoption.firstGeneration() > generation)) {
       return Holding.DELETED;
@@ -306,6 +527,7 @@ public final class SeedCopier implements AutoCloseable {
     files.close();
     if (copy != null) {
       copy.stop();
+      copy = null;
     }
   }
 }

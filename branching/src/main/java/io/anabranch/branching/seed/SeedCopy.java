@@ -20,11 +20,13 @@ import io.anabranch.store.Store;
 import io.anabranch.store.StoreException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -35,13 +37,31 @@ import org.slf4j.LoggerFactory;
 /**
  * Gets one seed into one store. Until the log adopts the seed, only the leader copies, from
  * production. The others fill in behind it: after the adoption of a mirror's first seed, and before
- * that of a later one. Any thread may ask how it stands.
+ * that of a later one. A first seed is staged once its head has come, and its {@link LaterTables}
+ * follow. Any thread may ask how it stands.
  */
 final class SeedCopy {
   private static final Logger LOG = LoggerFactory.getLogger(SeedCopy.class);
   private static final Duration POLL = Duration.ofMillis(100);
-  private static final Duration RETRY = Duration.ofMillis(500);
+  static final Duration RETRY = Duration.ofMillis(500);
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration LANDING_POLL = Duration.ofMillis(10);
+
+  /** These take about two seconds, and leaving a lender loses the piece under way. */
+  private static final int FAILURES_OF_A_LENDER = 3;
+
+  /** If so many checkpoints do not fit, only a new seed will. */
+  private static final int MOST_MISMATCHES = 2;
+
+  /** What the copies of one replica share. */
+  record Means(
+      ShardHost host,
+      Transport transport,
+      SeedFiles files,
+      SeedPeers peers,
+      Lenders lenders,
+      Demand demand,
+      BooleanSupplier awaited) {}
 
   final MirrorState.Seed seed;
   final Store store;
@@ -54,7 +74,14 @@ final class SeedCopy {
   private final boolean needsMajority;
   private final SeedSources sources;
   private final Progress progress;
-  private final Set<String> verified = ConcurrentHashMap.newKeySet();
+  private final Lenders lenders;
+  private final Loan first;
+  private final LaterTables later;
+  private final TimeLeft timeLeft;
+  private final AtomicReference<@Nullable Loan> faster = new AtomicReference<>();
+  private volatile boolean whole;
+  private volatile boolean wanted = true;
+  private volatile boolean building;
   private volatile boolean staged;
   private volatile CompletableFuture<Void> woken = new CompletableFuture<>();
   private volatile CompletableFuture<Void> fetch = CompletableFuture.completedFuture(null);
@@ -66,27 +93,27 @@ final class SeedCopy {
   private volatile boolean onlyHope;
   private volatile boolean wantsSnapshot;
   private boolean lenderSpoiled;
+  private int lenderFailures;
+  private int mismatches;
 
-  SeedCopy(
-      MirrorState.Seed seed,
-      BuildQuorum quorum,
-      ShardHost host,
-      Transport transport,
-      SeedFiles files,
-      SeedPeers peers,
-      BooleanSupplier awaited) {
-    this.awaited = awaited;
+  SeedCopy(MirrorState.Seed seed, BuildQuorum quorum, boolean isMirror, Means means) {
+    awaited = means.awaited();
     needsMajority = quorum == BuildQuorum.MAJORITY;
     this.seed = seed;
-    this.host = host;
-    this.transport = transport;
-    this.files = files;
-    this.peers = peers;
+    host = means.host();
+    transport = means.transport();
+    files = means.files();
+    peers = means.peers();
+    lenders = means.lenders();
     store = host.store();
     scheduler = host.scheduler();
     progress = new Progress(scheduler);
     sources = new SeedSources(scheduler, peers.all(), peers.before(), lender());
-    staged = store.staged().containsAll(seed.localTrees());
+    first = Loan.of(seed, files);
+    later = new LaterTables(seed, first, host, means.demand());
+    timeLeft = new TimeLeft(scheduler::nanos, this::bytesLeft);
+    adopted = isMirror;
+    staged = isMirror || store.staged().containsAll(seed.localTrees());
   }
 
   String id() {
@@ -97,13 +124,48 @@ final class SeedCopy {
     return seed.checkpoint().holder();
   }
 
-  /** Returns whether the seed's trees are durably in the store. */
-  boolean isStaged() {
-    return staged;
+  /** Returns whether all of the seed's rows are durably in the store. */
+  boolean isWhole() {
+    return whole || (staged && seed.checkpoint().parts() == null);
+  }
+
+  /** Returns whether only some of its tables are. */
+  boolean lacksTables() {
+    return staged && !isWhole();
+  }
+
+  /** Returns whether it could answer from those, as far as the log has come. */
+  boolean servesSome() {
+    return lacksTables() && !host.stalled();
+  }
+
+  LaterTables later() {
+    return later;
   }
 
   long bytesCopied() {
-    return staged ? seed.checkpoint().manifest().totalBytes() : progress.bytes();
+    return Math.max(0, seed.checkpoint().manifest().totalBytes() - bytesLeft());
+  }
+
+  private long bytesLeft() {
+    return (staged ? 0 : first.head().bytesLeft()) + later.bytesLeft(later.loan());
+  }
+
+  @Nullable Long secondsLeft() {
+    return timeLeft.seconds();
+  }
+
+  /**
+   * Says whether a branch or production is building, to which tables that nobody wants give way.
+   */
+  void setBuilding(boolean now) {
+    building = now;
+  }
+
+  /** Takes the remaining tables from another checkpoint. */
+  void changeLender(Loan next) {
+    faster.set(next);
+    fetch.cancel(false);
   }
 
   @Nullable RuntimeException failure() {
@@ -112,16 +174,16 @@ final class SeedCopy {
 
   /** Returns what the replica is doing to get a seed that was adopted without it. */
   SeedSources.@Nullable Step step() {
-    return staged ? null : step;
+    return isWhole() ? null : step;
   }
 
   /** Returns whether the shard stands still for this copy, since no peer that answers has rows. */
   boolean isOnlyHope() {
-    return onlyHope;
+    return onlyHope && !servesSome();
   }
 
   boolean wantsSnapshot() {
-    return wantsSnapshot && !staged && !(step instanceof SeedSources.GoWithout);
+    return wantsSnapshot && !isWhole() && !(step instanceof SeedSources.GoWithout);
   }
 
   void setLeading(boolean now) {
@@ -139,6 +201,7 @@ final class SeedCopy {
 
   void stop() {
     stopped = true;
+    later.stop();
     fetch.cancel(false);
     woken.complete(null);
   }
@@ -149,12 +212,17 @@ final class SeedCopy {
 
   Done run() {
     boolean flushed = false;
-    while (!stopped && !staged && !(step instanceof SeedSources.GoWithout)) {
+    while (!stopped && !isWhole() && !(step instanceof SeedSources.GoWithout)) {
       try {
         woken = new CompletableFuture<>();
-        if (!flushed) {
+        reviewLanding();
+        if (staged && later.haveCome()) {
+          whole = true;
+        } else if (!flushed) {
           inTurn(this::flush);
           flushed = true;
+        } else if (staged && leading) {
+          fetchAsLeader();
         } else if (adopted) {
           fillIn();
         } else if (leading && !lenderSpoiled) {
@@ -171,6 +239,7 @@ final class SeedCopy {
         scheduler.sleep(RETRY);
       }
     }
+    borrow(first);
     failure = null;
     return Done.DONE;
   }
@@ -190,10 +259,64 @@ final class SeedCopy {
     scheduler.budget().turns().run(this::priority, () -> scheduler.await(scheduler.offload(step)));
   }
 
+  private void fetchAsLeader() {
+    wantsSnapshot = false;
+    Optional.ofNullable(faster.getAndSet(null)).ifPresent(this::borrow);
+    if (lenderFailures >= FAILURES_OF_A_LENDER) {
+      borrow(Loan.later(seed, files, lenders.leaseCheckpoint(later.loan().checkpoint().holder())));
+      if (mismatches >= MOST_MISMATCHES || !later.loan().covers(later.lacking())) {
+        giveUp("lost");
+        return;
+      }
+    }
+    NodeId holder = later.loan().checkpoint().holder();
+    step = new SeedSources.Copy(holder);
+    long left = bytesLeft();
+    try {
+      copyFrom(holder);
+    } catch (CallException | FileTransfer.SourceGoneException e) {
+      lenderFailures = bytesLeft() < left ? 1 : lenderFailures + 1;
+      throw e;
+    }
+  }
+
+  /** Leaves the present checkpoint, with whatever had not been copied whole. */
+  private void borrow(Loan next) {
+    Loan old = later.loan();
+    if (!old.equals(next)) {
+      lenderFailures = 0;
+      old.pieces().stream()
+          .filter(piece -> piece.bytesLeft() > 0 && piece.bytesLeft() < piece.bytes)
+          .forEach(files::delete);
+      if (!old.equals(first)) {
+        lenders.release(old.checkpoint());
+      }
+      later.use(next);
+    }
+  }
+
+  private void giveUp(String fate) {
+    LOG.info("Shard {} goes on without the rows of a seed that is {}", host.shard(), fate);
+    step = new SeedSources.GoWithout();
+    Failpoints.reach("seed.given-up");
+    host.loop().execute(host::retryApply);
+  }
+
+  /** A follower may be anywhere in the log, so only the checkpoint that the log names will do. */
   private void fillIn() {
+    borrow(first);
     Map<NodeId, SeedRequests.Answer> answers =
         scheduler.await(peers.ask(new SeedRequests.Seek(seed.generation())));
     noteHolders(answers);
+    if ((servesSome() || (staged && wantsSnapshot))
+        && answers.values().stream().noneMatch(SeedRequests.Answer::hasRows)) {
+      // It may come to lead, and then takes its tables from any checkpoint.
+      step = new SeedSources.AwaitTurn();
+      Duration pause = wantsSnapshot ? RETRY.multipliedBy(2) : POLL;
+      wantsSnapshot = false;
+      scheduler.sleep(pause);
+      return;
+    }
     SeedSources.Step next = sources.next(answers);
     if (next instanceof SeedSources.AwaitPeers
         && !needsMajority
@@ -208,14 +331,7 @@ final class SeedCopy {
       case SeedSources.Copy(NodeId source) -> fillFrom(source);
       case SeedSources.AwaitTurn _ -> scheduler.sleep(POLL);
       case SeedSources.TakeSnapshot _, SeedSources.AwaitPeers _ -> scheduler.sleep(RETRY);
-      case SeedSources.GoWithout _ -> {
-        LOG.info(
-            "Shard {} goes on without the rows of a seed that is {}",
-            host.shard(),
-            SeedSources.isDeleted(answers) ? "deleted" : "lost");
-        Failpoints.reach("seed.given-up");
-        host.loop().execute(host::retryApply);
-      }
+      case SeedSources.GoWithout _ -> giveUp(SeedSources.isDeleted(answers) ? "deleted" : "lost");
     }
   }
 
@@ -244,50 +360,101 @@ final class SeedCopy {
   private void fillFrom(NodeId source) {
     Failpoints.reach("seed.filling");
     try {
-      copyFrom(source);
+      while (!staged || !later.haveCome()) {
+        if (stopped || (staged && leading)) {
+          return;
+        }
+        copyFrom(source);
+        reviewLanding();
+      }
       Failpoints.reach("seed.filled");
     } catch (CallException | FileTransfer.SourceGoneException _) {
       sources.failed(source);
     }
   }
 
+  private void reviewLanding() {
+    later
+        .takeEnded()
+        .ifPresent(landing ->
+            takingIn(landing.piece(), landing.source(), () -> scheduler.await(landing.done())));
+  }
+
+  /** Copies one piece. */
   private void copyFrom(NodeId source) {
-    try {
-      download(source);
-      scheduler.await(SeedCopier.discardStaged(host, store));
-      inTurn(this::stage);
-    } catch (StoreException e) {
-      verified.clear();
-      scheduler.await(files.delete(id()));
-      if (StoreException.isDamage(e)) {
-        spoil(source);
-      }
-      throw e;
+    if (staged) {
+      later
+          .next()
+          .ifPresentOrElse(next -> copyLater(source, next), () -> scheduler.sleep(LANDING_POLL));
+      return;
     }
+    download(source, first.head(), () -> false);
+    takingIn(
+        first.head(),
+        source,
+        () -> {
+          scheduler.await(SeedCopier.discardStaged(host, store));
+          inTurn(this::stage);
+        });
     staged = true;
     host.loop().execute(host::retryApply);
   }
 
-  private void download(NodeId source) {
+  private void copyLater(NodeId source, LaterTables.Next next) {
+    download(source, later.loan().head(), () -> false);
+    Failpoints.reach("seed.part-begun");
+    download(source, next.piece(), () -> isOvertaken(next.piece()));
+    Failpoints.reach("seed.part-copied");
+    later.land(next.piece(), source);
+  }
+
+  private boolean isOvertaken(Piece piece) {
+    Optional<LaterTables.Next> urgent =
+        later.next().filter(next -> next.demand() != Demand.Level.UNASKED);
+    wanted = urgent.isPresent();
+    return urgent.filter(next -> !next.piece().equals(piece)).isPresent();
+  }
+
+  /** Runs a step that reads a piece's files, and deletes them if they turn out to be of no use. */
+  private void takingIn(Piece piece, NodeId source, Runnable work) {
+    try {
+      work.run();
+    } catch (StoreException | LaterTables.MismatchException e) {
+      scheduler.await(files.delete(piece));
+      if (StoreException.isDamage(e) || e instanceof LaterTables.MismatchException) {
+        spoil(piece, source, e);
+      }
+      throw e;
+    }
+  }
+
+  private void download(NodeId source, Piece piece, BooleanSupplier overtaken) {
     progress.touch();
     CompletableFuture<Void> running =
-        files.fetch(source, seed.checkpoint().manifest(), this::priority, new Arrivals());
+        files.fetch(source, piece, this::priority, new Arrivals(piece));
     fetch = running;
-    while (!running.isDone()) {
-      if (!isNeeded()) {
+    boolean asLeader = leading && (staged || !adopted);
+    for (long askedAtNanos = scheduler.nanos(); !running.isDone(); ) {
+      boolean leads = leading && (staged || !adopted);
+      if (!isNeeded() || (staged && leads != asLeader) || overtaken.getAsBoolean()) {
         running.cancel(false);
-      } else if ((adopted || !leading) && !progress.moving()) {
+      } else if (!leads && !progress.moving()) {
         running.cancel(false);
         throw new CallException.NotDelivered(source + " has stopped sending");
       }
-      CompletableFuture<Void> timer = scheduler.after(RETRY);
+      timeLeft.look();
+      CompletableFuture<Void> timer = scheduler.after(POLL);
       scheduler.await(CompletableFuture.anyOf(running.exceptionally(_ -> null), timer));
       timer.cancel(false);
-      if (adopted && !running.isDone()) {
+      if (adopted
+          && !leads
+          && !running.isDone()
+          && scheduler.nanos() - askedAtNanos >= RETRY.toNanos()) {
+        askedAtNanos = scheduler.nanos();
         askPeers(source, running);
       }
     }
-    scheduler.await(running);
+    takingIn(piece, source, () -> scheduler.await(running));
   }
 
   /**
@@ -311,11 +478,14 @@ final class SeedCopy {
   }
 
   private void noteHolders(Map<NodeId, SeedRequests.Answer> answers) {
-    onlyHope = answers.values().stream().noneMatch(SeedRequests.Answer::hasRows);
+    onlyHope = answers.values().stream().noneMatch(SeedRequests.Answer::canServe);
   }
 
   /** Says who waits for this replica to have the seed, however it comes. */
   Priority priority() {
+    if (staged && leading) {
+      return wanted || !building ? Priority.AWAITED : Priority.BEHIND;
+    }
     return !adopted || onlyHope || awaited.getAsBoolean() ? Priority.AWAITED : Priority.BEHIND;
   }
 
@@ -324,10 +494,16 @@ final class SeedCopy {
    * copy's pace limits this work too.
    */
   private final class Arrivals implements FetchListener {
+    private final Piece piece;
+
+    Arrivals(Piece piece) {
+      this.piece = piece;
+    }
+
     @Override
     public void holds(long bytes) {
       progress.touch();
-      if (progress.reach(bytes)) {
+      if (piece.reach(bytes)) {
         failure = null;
         wantsSnapshot = false;
       }
@@ -344,29 +520,41 @@ final class SeedCopy {
     }
 
     private void check(Path file, Consumer<? super FileCheck> run) {
-      String name = file.getFileName().toString();
-      if (!verified.contains(name)) {
-        run.accept(
-            new FileCheck(
-                file.toAbsolutePath().toString(), seed.checkpoint().manifest().totalBytes()));
-        verified.add(name);
-      }
+      piece.check(file, seed.checkpoint().manifest().totalBytes(), run);
       progress.touch();
     }
   }
 
   private Done stage() {
     Failpoints.reach("seed.copied");
-    Checkpoints.stage(store, files.folder(id()), verified, seed.trees());
+    Piece head = first.head();
+    if (seed.checkpoint().parts() == null) {
+      Checkpoints.stage(store, head.folder, head.verifiedFiles(), seed.trees());
+    } else {
+      head.checkRest(head.bytes);
+      try (Store.Donor donor = store.openPartialDonor(List.of(head.folder))) {
+        donor.stage(seed.trees(), first.laterTrees().keySet());
+      }
+    }
     Failpoints.reach("seed.staged");
     return Done.DONE;
   }
 
-  /** Damaged files are not copied twice. A leader begins another seed instead. */
-  private void spoil(NodeId source) {
+  /** Damaged files are not copied twice. A leader takes another checkpoint instead. */
+  private void spoil(Piece piece, NodeId source, RuntimeException cause) {
+    Loan loan = later.loan();
+    if (!loan.pieces().contains(piece)) {
+      return;
+    }
+    if (staged) {
+      // The fault may be in the records, which every piece is read with.
+      scheduler.await(files.delete(loan.head()));
+    }
+    mismatches += cause instanceof LaterTables.MismatchException ? 1 : 0;
     sources.spoiled(source);
-    if (source.equals(lender())) {
+    if (source.equals(loan.checkpoint().holder())) {
       lenderSpoiled = true;
+      lenderFailures = FAILURES_OF_A_LENDER;
       transport.call(source, host.shard(), new FeedRequests.InspectFiles(), REPORT_TIMEOUT);
     }
   }

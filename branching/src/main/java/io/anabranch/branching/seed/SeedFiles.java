@@ -2,6 +2,7 @@ package io.anabranch.branching.seed;
 
 import io.anabranch.base.Folders;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.support.CheckpointTrash;
 import io.anabranch.branching.support.Leases;
 import io.anabranch.net.Done;
@@ -9,7 +10,6 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Transport;
 import io.anabranch.net.files.FetchListener;
-import io.anabranch.net.files.FileManifest;
 import io.anabranch.net.files.FileTransfer;
 import io.anabranch.shard.role.ShardHost;
 import java.nio.file.Files;
@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class SeedFiles implements AutoCloseable {
   private static final Duration LINGER = Duration.ofSeconds(20);
   private static final int MAX_LINGERING = 2;
+  private static final Pattern ID = Pattern.compile("\\w+");
 
   private final ShardHost host;
   private final CheckpointTrash trash;
@@ -46,15 +48,27 @@ public final class SeedFiles implements AutoCloseable {
     transfer =
         new FileTransfer(transport, host.scheduler(), FileTransfer.Purpose.SEED, host.shard());
     lingering = new Leases<>(host, LINGER, MAX_LINGERING, this::retire);
-    serving =
-        transfer.serve(
-            Set.of(NodeKind.BRANCH_SHARD),
-            id -> keep(id) ? Optional.of(folder(id)) : Optional.empty(),
-            host::inspect);
+    serving = transfer.serve(Set.of(NodeKind.BRANCH_SHARD), this::served, host::inspect);
   }
 
   Path folder(String id) {
     return root.resolve(id);
+  }
+
+  /** Returns where a piece of a seed goes. Only the head has the seed's own id. */
+  Path folder(String seed, String piece) {
+    return piece.equals(seed) ? folder(seed) : laterPieces(seed).resolve(piece);
+  }
+
+  private Path laterPieces(String seed) {
+    return root.resolve(seed + ".parts");
+  }
+
+  private Optional<Path> served(String piece) {
+    String seed = FeedRequests.Checkpoint.idOfWhole(piece);
+    return ID.matcher(piece).matches() && keep(seed)
+        ? Optional.of(folder(seed, piece))
+        : Optional.empty();
   }
 
   /** Names the seed that is being copied or awaits adoption, and lets the last one linger. */
@@ -81,13 +95,14 @@ public final class SeedFiles implements AutoCloseable {
   }
 
   CompletableFuture<Void> fetch(
-      NodeId source, FileManifest manifest, Supplier<Priority> priority, FetchListener listener) {
-    return transfer.fetch(List.of(source), manifest, folder(manifest.id()), priority, listener);
+      NodeId source, Piece piece, Supplier<Priority> priority, FetchListener listener) {
+    return transfer.fetch(List.of(source), piece.manifest, piece.folder, priority, listener);
   }
 
   /** Removes a copy that cannot be used, whole or not. */
-  CompletableFuture<Done> delete(String id) {
-    return transfer.delete(folder(id));
+  CompletableFuture<Done> delete(Piece piece) {
+    piece.forget();
+    return transfer.delete(piece.folder);
   }
 
   /** Removes what a crash left behind, but for the given seeds. */
@@ -105,6 +120,7 @@ public final class SeedFiles implements AutoCloseable {
   private void retire(String id) {
     if (!id.equals(inUse)) {
       trash.retire(folder(id));
+      trash.retire(laterPieces(id));
       transfer.deletePartial(folder(id));
     }
   }

@@ -22,6 +22,10 @@ final class SeedRequests {
 
   /** What a replica has of a seed, and how many bytes its own copy has come to. */
   record Answer(Holding holding, long bytesCopied) {
+    boolean canServe() {
+      return hasRows() || holding == Holding.SOME_TABLES;
+    }
+
     boolean hasRows() {
       return holding == Holding.FILES || holding == Holding.ROWS;
     }
@@ -30,6 +34,9 @@ final class SeedRequests {
   enum Holding {
     @WireTag(0x51c0a1)
     NOTHING,
+    /** Enough to serve some tables, and to fetch the others if it leads. */
+    @WireTag(0x51c0e5)
+    SOME_TABLES,
     /** The rows, and the files that they came in. */
     @WireTag(0x51c0b2)
     FILES,

@@ -71,7 +71,10 @@ final class SeedSources {
     if (isDeleted(answers)) {
       return new GoWithout();
     }
-    if (before.stream().anyMatch(peer -> isCopying(peer, answers))) {
+    boolean leaderIsCopying =
+        answers.values().stream().anyMatch(Answer::canServe)
+            && answers.values().stream().noneMatch(Answer::hasRows);
+    if (leaderIsCopying || before.stream().anyMatch(peer -> isCopying(peer, answers))) {
       return new AwaitTurn();
     }
     // The last in the list is the least likely to lead, and so has the most time to spare.
@@ -111,7 +114,7 @@ final class SeedSources {
 
   private boolean isCopying(NodeId peer, Map<NodeId, Answer> answers) {
     Answer answer = answers.get(peer);
-    if (answer == null || answer.holding() != Holding.NOTHING) {
+    if (answer == null || answer.hasRows()) {
       return false;
     }
     Progress known = progress.computeIfAbsent(peer, _ -> new Progress(scheduler));

@@ -2,6 +2,7 @@ package io.anabranch.branching.seed;
 
 import io.anabranch.base.Failpoints;
 import io.anabranch.branching.log.FeedRequests;
+import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.mirror.Adoption;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class SeedWatch {
   private static final Duration FIRST_PAUSE = Duration.ofMillis(20);
   private static final Duration LONGEST_PAUSE = Duration.ofMillis(500);
+  private static final Duration OWN_COPY_PAUSE = Duration.ofMillis(50);
   private static final Duration RENEWAL = Duration.ofSeconds(10);
   private static final Duration HURRY_LASTS = Duration.ofSeconds(2);
 
@@ -88,6 +90,19 @@ public final class SeedWatch {
     hurriedUntilNanos = host.scheduler().nanos() + HURRY_LASTS.toNanos();
   }
 
+  /**
+   * Returns whether the mirror may pass a swap of production's, and hurries what that waits for. A
+   * swap may hold a branch, which would need a rebase if those rows were lost. So it waits for a
+   * majority, unless the leader itself is still copying, which can take hours.
+   */
+  public boolean allows(LogEvent.Swapped swap) {
+    if (copier.lacksTables()) {
+      return copier.awaitedBy(swap).isEmpty();
+    }
+    hurry();
+    return data.get().isSecured();
+  }
+
   /** Counts what the feed adds to the log. Any thread. */
   public void logged(int bytes) {
     backlogBytes.addAndGet(bytes);
@@ -113,6 +128,10 @@ public final class SeedWatch {
       copier.files().keep(adoption.checkpointId());
       tellLender.accept(
           adoption.lender(), new FeedRequests.RenewCheckpoint(adoption.checkpointId()));
+    }
+    if (copier.lacksTables()) {
+      host.loop().schedule(OWN_COPY_PAUSE, () -> ask(of));
+      return;
     }
     boolean awaited =
         (!adoption.secured() && (now - hurriedUntilNanos < 0 || data.get().mirror().seed() != null))

@@ -101,7 +101,8 @@ public final class Verifier {
   /** It is the built tables that are verified, so a verification waits for them. */
   private boolean isBuilt(DatabaseId id) {
     Branch branch = host.data().branch(id);
-    return branch == null || branch.isBuilt(host.data().store());
+    return branch == null
+        || (branch.isBuilt(host.data().store()) && host.data().store().absentTrees().isEmpty());
   }
 
   private Job start(BranchRequests.Verify request, int tries) {

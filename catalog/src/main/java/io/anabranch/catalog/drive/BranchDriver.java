@@ -1,6 +1,7 @@
 package io.anabranch.catalog.drive;
 
 import com.google.common.collect.Comparators;
+import io.anabranch.api.BranchStatus;
 import io.anabranch.api.Operation;
 import io.anabranch.api.Problem;
 import io.anabranch.base.Failpoints;
@@ -177,25 +178,33 @@ final class BranchDriver {
     do {
       leader.checkCancelled(task);
       mirrors = keepMirrors(keep);
-      String text =
-          mirrors.stream()
-              .map(MirrorReport::problem)
-              .filter(Objects::nonNull)
-              .findFirst()
-              .orElse("copying production");
-      leader
-          .board()
-          .show(
-              task,
-              new ProgressBoard.Activity(
-                  text,
-                  mirrors.stream().mapToLong(MirrorReport::bytesCopied).sum(),
-                  mirrors.stream().mapToLong(MirrorReport::bytesTotal).sum(),
-                  Operation.Unit.BYTES,
-                  false,
-                  SwitchReport.NONE));
-      leader.board().forecast(task, forecast.updateCopies(mirrors, leader.scheduler().nanos()));
+      showCopy(mirrors, forecast);
     } while (!mirrors.stream().allMatch(MirrorReport::seeded));
+  }
+
+  private void showCopy(List<MirrorReport> mirrors, Forecast forecast) {
+    String text =
+        mirrors.stream()
+            .map(MirrorReport::problem)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(
+                "copying "
+                    + Forecast.tablesToCome(mirrors)
+                        .map(BranchStatus.Copy::describeTables)
+                        .orElse("production"));
+    leader
+        .board()
+        .show(
+            task,
+            new ProgressBoard.Activity(
+                text,
+                mirrors.stream().mapToLong(MirrorReport::bytesCopied).sum(),
+                mirrors.stream().mapToLong(MirrorReport::bytesTotal).sum(),
+                Operation.Unit.BYTES,
+                false,
+                SwitchReport.NONE));
+    leader.board().forecast(task, forecast.updateCopies(mirrors, leader.scheduler().nanos()));
   }
 
   /**
@@ -203,12 +212,23 @@ final class BranchDriver {
    * Waiting for that before the cut keeps the other branches fed meanwhile.
    */
   private void secureMirror() {
+    var forecast = new Forecast();
     while (shards.askAll(new BranchRequests.SecureMirror(Shards.POLL_MILLIS)).contains(false)) {
       leader.checkCancelled(task);
-      leader
-          .board()
-          .show(
-              task, new ProgressBoard.Activity("copying the mirror to a majority of its replicas"));
+      List<MirrorReport> mirrors =
+          shards.askAll(new BranchRequests.Inspect()).stream()
+              .map(BranchRequests.ShardReport::mirror)
+              .toList();
+      if (Forecast.tablesToCome(mirrors).isPresent()) {
+        showCopy(mirrors, forecast);
+      } else {
+        leader
+            .board()
+            .show(
+                task,
+                new ProgressBoard.Activity("copying the mirror to a majority of its replicas"));
+        leader.board().forecast(task, Optional.empty());
+      }
     }
   }
 

@@ -1,16 +1,20 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.api.BranchStatus;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.protocol.BranchRequests.MirrorReport;
+import io.anabranch.protocol.BranchRequests.ToCome;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.SwitchRequests.Progress;
 import io.anabranch.protocol.SwitchRequests.Wait;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +51,7 @@ public final class Forecast {
     }
     for (int shard = 0; shard < mirrors.size(); shard++) {
       MirrorReport mirror = mirrors.get(shard);
-      if (mirror.seeded()) {
+      if (mirror.seeded() && mirror.toCome() == null) {
         samples.remove(shard);
       } else {
         double done = (double) mirror.bytesCopied() / Math.max(1, mirror.bytesTotal());
@@ -55,6 +59,29 @@ public final class Forecast {
       }
     }
     return slowest();
+  }
+
+  /** Adds up the tables that shards still lack, if they lack any. The time is the slowest one's. */
+  public static Optional<BranchStatus.Copy> tablesToCome(List<MirrorReport> mirrors) {
+    List<ToCome> shards =
+        mirrors.stream().map(MirrorReport::toCome).filter(Objects::nonNull).toList();
+    List<String> tables =
+        shards.stream().flatMap(shard -> shard.tables().stream()).distinct().toList();
+    if (tables.isEmpty()) {
+      return Optional.empty();
+    }
+    Long seconds =
+        Collections.max(
+                shards,
+                Comparator.comparing(
+                    ToCome::secondsLeft, Comparator.nullsLast(Comparator.<Long>naturalOrder())))
+            .secondsLeft();
+    return Optional.of(
+        new BranchStatus.Copy(
+            tables,
+            mirrors.stream().mapToLong(MirrorReport::bytesCopied).sum(),
+            mirrors.stream().mapToLong(MirrorReport::bytesTotal).sum(),
+            seconds));
   }
 
   private Optional<Estimate> slowest() {

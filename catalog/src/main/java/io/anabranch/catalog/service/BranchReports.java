@@ -10,6 +10,7 @@ import io.anabranch.api.Messages;
 import io.anabranch.api.Misfits;
 import io.anabranch.api.Problem;
 import io.anabranch.api.Verification;
+import io.anabranch.catalog.drive.Forecast;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.Refusals;
 import io.anabranch.catalog.drive.Shards;
@@ -227,7 +228,8 @@ final class BranchReports {
             ? null
             : new BranchStatus.Rebased(rebased.time().toString(), rebased.tables()),
         branch.isLocked(),
-        branch.past() == null ? null : branch.past().toString());
+        branch.past() == null ? null : branch.past().toString(),
+        Forecast.tablesToCome(reports.stream().map(ShardReport::mirror).toList()).orElse(null));
   }
 
   /** Gives each shard's count. A report on all branches leaves out the longer searches. */

@@ -52,7 +52,7 @@ class ForecastTest {
             .orElseThrow();
     assertThat(estimate.slowest().shard()).isEqualTo(1);
     assertThat(estimate.secondsLeft()).isEqualTo(30.0);
-    var failing = new MirrorReport(false, 25, 100, 0, 0, "cannot reach production");
+    var failing = new MirrorReport(false, 25, 100, 0, 0, "cannot reach production", null);
     assertThat(
             forecast.updateCopies(
                 List.of(copied(100), failing, copied(95)), Duration.ofSeconds(11).toNanos()))
@@ -60,7 +60,7 @@ class ForecastTest {
   }
 
   private static MirrorReport copied(int percent) {
-    return new MirrorReport(percent == 100, percent, 100, 0, 0, null);
+    return new MirrorReport(percent == 100, percent, 100, 0, 0, null, null);
   }
 
   private Optional<Estimate> at(int second, Progress... shards) {

@@ -93,7 +93,7 @@ final class Cluster implements AutoCloseable {
 
   /** Returns how long to wait for a failpoint, which is time for several cycles. */
   Duration aimLimit() {
-    return lane.kind() == Lane.Kind.LARGE ? Patience.LIMIT : Duration.ofSeconds(90);
+    return lane.kind().isLarge() ? Patience.LIMIT : Duration.ofSeconds(90);
   }
 
   Network network() {
@@ -268,8 +268,8 @@ final class Cluster implements AutoCloseable {
     int monitorPort = freePort();
     monitorPorts.put(id, monitorPort);
     file.append(
-        "\n[[node]]\nid = '%s'\nrole = '%s'\nzone = '%s'\nhost = '%s'\nport = %d\nmonitor_port = %d\nmemory = '768MB'\ndata_dir = '%s'\n"
-            .formatted(id, role, id, host, port, monitorPort, disk.data()));
+        "\n[[node]]\nid = '%s'\nrole = '%s'\nzone = '%s'\nhost = '%s'\nport = %d\nmonitor_port = %d\nmemory = '%s'\ndata_dir = '%s'\n"
+            .formatted(id, role, id, host, port, monitorPort, lane.kind().memory(), disk.data()));
     if (side != Side.CONTROL) {
       file.append("cluster = '" + side + "'\n");
     }

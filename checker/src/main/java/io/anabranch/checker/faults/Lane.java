@@ -50,14 +50,16 @@ public record Lane(List<Kind> kinds, int number, long seed) {
      * Rewrites and changes of an enum are merged and reverted, beside commits larger than the log's
      * retention. Half its faults land in a revert, and others are rolling restarts.
      */
-    REVERTS;
+    REVERTS,
+    /** Like {@link #LARGE}, on nodes that have a worker. Its faults strike a seed's tables. */
+    SEEDS;
 
     Workload.Load load() {
       return new Workload.Load(
           this == PEAK ? PEAK_RATE : 0,
           switch (this) {
             case PLAIN, TLS, PEAK, UNEVEN -> Workload.Extra.NONE;
-            case LARGE -> Workload.Extra.IDLE_ROWS;
+            case LARGE, SEEDS -> Workload.Extra.IDLE_ROWS;
             case BULK -> Workload.Extra.BULK;
             case EVERYDAY -> Workload.Extra.EVERYDAY;
             case REVERTS -> Workload.Extra.REVERTS;
@@ -67,6 +69,15 @@ public record Lane(List<Kind> kinds, int number, long seed) {
     /** Only the optimizing compiler has the processor's instructions for encryption. */
     boolean needsFastCode() {
       return this == TLS || this == PEAK;
+    }
+
+    boolean isLarge() {
+      return this == LARGE || this == SEEDS;
+    }
+
+    /** A shard node of under 1GB has no worker. */
+    String memory() {
+      return this == SEEDS ? "1GB" : "768MB";
     }
 
     private boolean isOrdinary() {
@@ -90,6 +101,7 @@ public record Lane(List<Kind> kinds, int number, long seed) {
               alternate(
                   Scenario.matching(Reverts.all(), only),
                   Scenario.matching(besideReverts(all), only));
+          case SEEDS -> endless(Scenario.matching(ArrivingTables.all(), only), ownSeed());
           case UNEVEN -> endless(Scenario.matching(UnevenReplicas.all(), only), ownSeed());
           case LARGE ->
               alternate(
@@ -117,7 +129,7 @@ public record Lane(List<Kind> kinds, int number, long seed) {
       case PLAIN, TLS, BULK, EVERYDAY, REVERTS -> 2 + number % 3;
       case UNEVEN -> 1 + number % 3;
       case PEAK -> 2;
-      case LARGE -> 1;
+      case LARGE, SEEDS -> 1;
     };
   }
 

@@ -104,6 +104,13 @@ final class Machine {
     end(Process::destroyForcibly);
   }
 
+  /** Kills the node's worker, and returns whether it had one. */
+  boolean killWorker() {
+    List<ProcessHandle> workers = Objects.requireNonNull(process).descendants().toList();
+    workers.forEach(ProcessHandle::destroyForcibly);
+    return !workers.isEmpty();
+  }
+
   void stopCleanly() {
     end(Process::destroy);
   }

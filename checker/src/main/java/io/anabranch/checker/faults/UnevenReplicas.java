@@ -231,7 +231,7 @@ final class UnevenReplicas {
   }
 
   /** The empty machine comes back at once, so that it meets the others as they are. */
-  private static void wipe(Stage stage, Machine machine) {
+  static void wipe(Stage stage, Machine machine) {
     stage.strike(machine).kill();
     machine.disk().erase();
     machine.start();

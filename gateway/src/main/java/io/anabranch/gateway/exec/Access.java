@@ -24,7 +24,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -80,8 +79,11 @@ public final class Access {
             && (path.probe() == null || !path.probe().key().contains(shardKeys.getFirst().expr())));
   }
 
-  Optional<IndexId> indexId() {
-    return Optional.ofNullable(index).map(Index::id);
+  /** Returns the table's primary key, and the index if it goes by one. */
+  List<IndexId> indexIds() {
+    return index == null
+        ? List.of(table.primaryKey().id())
+        : List.of(table.primaryKey().id(), index.id());
   }
 
   public Operation.Source source(UnaryOperator<Expr> renumber) {

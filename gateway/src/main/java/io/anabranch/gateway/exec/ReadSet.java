@@ -20,7 +20,7 @@ public record ReadSet(long schemaVersion, List<Access> reads, boolean locks) {
     boolean mayReadAny = false;
     var indexes = new HashSet<IndexId>();
     for (Access read : reads) {
-      read.indexId().ifPresent(indexes::add);
+      indexes.addAll(read.indexIds());
       Set<Integer> shards = read.shardsKnownAtStart(execution);
       if (shards == null) {
         mayReadAny = true;

@@ -1,5 +1,6 @@
 package io.anabranch.gateway.frontend;
 
+import io.anabranch.base.AbsentTable;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Exchange;
@@ -91,7 +92,7 @@ final class PlanRunner {
             StatementRequests.isRowMoved(e)
                 ? tries < TRIES_FOR_MOVED_ROWS && !hasSnapshot()
                 : tries < TRIES && (lost || lostOwnInstant(e) || mayBeStale(e, plan));
-        if (StatementRequests.isIndexUnfinished(e)) {
+        if (StatementRequests.isIndexUnfinished(e) || AbsentTable.caused(e)) {
           undo(mark, restoreSettings);
         }
         if (!again) {

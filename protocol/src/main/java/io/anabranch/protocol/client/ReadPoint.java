@@ -1,8 +1,10 @@
 package io.anabranch.protocol.client;
 
+import static java.util.concurrent.Future.State.FAILED;
 import static java.util.concurrent.Future.State.SUCCESS;
 
 import com.google.common.collect.Maps;
+import io.anabranch.base.AbsentTable;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.sql.Arguments;
@@ -93,9 +95,16 @@ public final class ReadPoint implements AutoCloseable {
   }
 
   /**
-   * Closes this point and fails if a shard has yet to finish one of the indexes that will be read.
+   * Closes this point and fails if a shard has yet to get a table, or to finish an index, that will
+   * be read.
    */
   ReadPoint requireFinished(Predicate<IndexId> read) {
+    for (CompletableFuture<Stamp> call : confirmations.values()) {
+      if (call.state() == FAILED && AbsentTable.caused(call.exceptionNow())) {
+        close();
+        cancellation.await(call);
+      }
+    }
     if (confirmations.values().stream()
         .filter(call -> call.state() == SUCCESS)
         .anyMatch(call -> call.resultNow().unfinishedIndexes().stream().anyMatch(read))) {

@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -164,7 +165,7 @@ public final class ShardSession {
             this,
             needed,
             mayReadAny ? database.shards() : needed,
-            _ -> new ReadStamp(database.id(), schemaVersion, null))
+            _ -> new ReadStamp(database.id(), schemaVersion, null, indexes))
         .requireFinished(indexes::contains);
   }
 
@@ -178,12 +179,18 @@ public final class ShardSession {
     for (int tries = 1; ; tries++) {
       cancellation.check();
       Schema schema = database.schema();
+      Set<IndexId> keys =
+          database.id().equals(DatabaseId.PRODUCTION)
+              ? Set.of()
+              : schema.tables().stream()
+                  .map(table -> table.primaryKey().id())
+                  .collect(Collectors.toSet());
       ReadPoint point =
           ReadPoint.ofShards(
                   this,
                   database.shards(),
                   database.shards(),
-                  _ -> new ReadStamp(database.id(), schema.version(), null))
+                  _ -> new ReadStamp(database.id(), schema.version(), null, keys))
               .requireFinished(_ -> true);
       try {
         point.requireSchema(database, schema.version());

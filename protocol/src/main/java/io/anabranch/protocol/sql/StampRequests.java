@@ -56,9 +56,17 @@ public final class StampRequests {
    * Asks for the lowest stamp at which a read misses nothing that anyone has been shown.
    *
    * @param only the one read that will follow, or null if any of the database may be read
+   * @param reads the indexes that will be read on a branch, with the primary key of each table. It
+   *     fails if such a table has yet to arrive.
    */
-  public record ReadStamp(DatabaseId database, long schemaVersion, @Nullable Statement only)
-      implements Request<Stamp> {}
+  public record ReadStamp(
+      DatabaseId database, long schemaVersion, @Nullable Statement only, Set<IndexId> reads)
+      implements Request<Stamp> {
+
+    public ReadStamp(DatabaseId database, long schemaVersion, @Nullable Statement only) {
+      this(database, schemaVersion, only, Set.of());
+    }
+  }
 
   /** A shard's confirmed stamp, and the indexes that a read at it may find unfinished. */
   public record Stamp(long value, Set<IndexId> unfinishedIndexes) {

@@ -191,6 +191,8 @@ final class KeyWork implements AutoCloseable {
         : duty.isCheck() && deferral.defers(link.key())) {
       duties.pop();
       duties.putOff(duty);
+    } else if (step.awaits(link.child()) || step.awaits(link.parent())) {
+      pause = step.nextLook();
     } else if (duty instanceof Duty.Vacated vacated) {
       findChildren(link, vacated);
     } else {

@@ -53,7 +53,19 @@ public final class PastQueries {
     return term.confirm()
         .thenCompose(_ -> onSchema(request.database(), request.schemaVersion()))
         .thenCompose(_ -> preparedEnded(request))
-        .thenApply(_ -> new Stamp(term.stamps().current(), unfinishedIndexes(request)));
+        .thenApply(_ -> {
+          requireArrived(request);
+          return new Stamp(term.stamps().current(), unfinishedIndexes(request));
+        });
+  }
+
+  private void requireArrived(ReadStamp request) {
+    if (!term.shard().store().absentTrees().isEmpty()) {
+      Database database = term.database(request.database());
+      database.schema().tables().stream()
+          .filter(table -> request.reads().contains(table.primaryKey().id()))
+          .forEach(table -> database.requireArrived(table.id()));
+    }
   }
 
   private Set<IndexId> unfinishedIndexes(ReadStamp request) {

@@ -109,6 +109,7 @@ public final class Queries {
             || sources.stream()
                 .anyMatch(source ->
                     database.hasMisfits(source.table(), store)
+                        || database.awaits(source.table())
                         || isUnfinished(source, database, store));
     return unusual
         ? declined()
@@ -143,6 +144,7 @@ public final class Queries {
     Statement statement = query.statement();
     Operation.Source source = compiled.plan().source();
     // The scan would find this out too, but by then other shards' rows may be with the client.
+    view.database().requireArrived(source.table());
     if (isUnfinished(source, view.database(), store)) {
       throw StatementRequests.indexUnfinished();
     }

@@ -122,6 +122,10 @@ final class RunningStatement extends RunningStep {
       after(loading, _ -> prepare());
       return;
     }
+    if (plan instanceof Compiler.OnTable on && awaits(on.rules().table().id())) {
+      after(nextLook(), _ -> prepare());
+      return;
+    }
     switch (plan) {
       case Compiler.Linked _ -> throw new IllegalArgumentException("linked reads take no locks");
       case Compiler.Advisory advisory ->

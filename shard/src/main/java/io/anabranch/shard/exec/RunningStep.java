@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class RunningStep implements ShardTransaction.Running {
   private static final int ITEMS_PER_TURN = 128;
+  private static final Duration ABSENCE_POLL = Duration.ofMillis(50);
   private static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
 
   final Term term;
@@ -121,6 +122,17 @@ abstract class RunningStep implements ShardTransaction.Running {
     return written.isEmpty() && duties.isEmpty()
         ? null
         : new StatementRequests.KeyReport(written, duties.areDue(deferral), !duties.isEmpty());
+  }
+
+  /** Returns whether a table has yet to reach this replica. */
+  boolean awaits(TableId table) {
+    return !term.shard().store().absentTrees().isEmpty()
+        && term.database(statement.database()).awaits(table);
+  }
+
+  /** Completes when it is time to ask that again. */
+  CompletableFuture<Void> nextLook() {
+    return term.after(ABSENCE_POLL);
   }
 
   /** Returns whether the loop's other work should have a turn, after so many items. */

@@ -8,6 +8,7 @@ import io.anabranch.store.ScratchReader;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.TreeReader;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Committed rows as of any moment, with a transaction's own scratch as of now. */
@@ -16,6 +17,11 @@ record SnapshotWithScratch(Snapshot committed, Snapshot present, long ownScratch
   @Override
   public TreeReader tree(TreeId tree, @Nullable FreezeId at) {
     return committed.tree(tree, at);
+  }
+
+  @Override
+  public Set<TreeId> absentTrees() {
+    return committed.absentTrees();
   }
 
   @Override

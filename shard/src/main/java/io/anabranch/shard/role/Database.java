@@ -1,5 +1,6 @@
 package io.anabranch.shard.role;
 
+import io.anabranch.base.AbsentTable;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
@@ -22,6 +23,18 @@ public interface Database {
   Schema schema();
 
   TableReader table(TableId table, StoreReader store);
+
+  /** Returns whether a table has yet to reach this replica, and if so has it come sooner. */
+  default boolean awaits(TableId table) {
+    return false;
+  }
+
+  /** Throws the error on which a gateway waits, if a table has yet to come. */
+  default void requireArrived(TableId table) {
+    if (awaits(table)) {
+      throw AbsentTable.error("table \"" + schema().table(table).name() + "\"");
+    }
+  }
 
   /** Returns the indexes of a table that this replica is still building, and so cannot read. */
   default Set<IndexId> unfinishedIndexes(TableId table, StoreReader store) {

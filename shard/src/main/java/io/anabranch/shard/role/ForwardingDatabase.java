@@ -24,6 +24,11 @@ public interface ForwardingDatabase extends Database {
   }
 
   @Override
+  default boolean awaits(TableId table) {
+    return below().awaits(table);
+  }
+
+  @Override
   default Schema schema() {
     return below().schema();
   }

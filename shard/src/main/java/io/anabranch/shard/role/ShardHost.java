@@ -59,6 +59,9 @@ public interface ShardHost {
    */
   boolean isCommitting(DatabaseId database, TableId table);
 
+  /** Returns whether the next command of the log waits for trees. Any thread. */
+  boolean stalled();
+
   /** Looks again at a command that was waiting for trees, and at the role's unfinished work. */
   void retryApply();
 

@@ -11,9 +11,12 @@ import java.util.Optional;
 public final class Trees {
   private Trees() {}
 
-  /** Returns whether each tree is complete here, or staged. */
+  /** Returns whether each tree is complete and has arrived here, or is staged. */
   public static boolean ready(Store store, Collection<TreeId> trees) {
-    return trees.stream().allMatch(tree -> store.isComplete(tree) || store.staged().contains(tree));
+    return trees.stream()
+        .allMatch(tree ->
+            (store.isComplete(tree) && !store.absentTrees().contains(tree))
+                || store.staged().contains(tree));
   }
 
   public static boolean complete(Store store, Collection<TreeId> trees) {

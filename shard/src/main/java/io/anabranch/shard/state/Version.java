@@ -12,6 +12,7 @@ import io.anabranch.store.TreeId;
 import io.anabranch.store.TreeReader;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,11 @@ public final class Version {
       @Override
       public TreeReader tree(TreeId tree, @Nullable FreezeId at) {
         return snapshot.tree(tree, at);
+      }
+
+      @Override
+      public Set<TreeId> absentTrees() {
+        return snapshot.absentTrees();
       }
 
       @Override

@@ -15,8 +15,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.rocksdb.*;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.TableProperties;
 
 /**
@@ -98,6 +101,36 @@ public final class Families {
         db.getPropertiesOfAllTables(handle(family)).values().stream()
             .mapToLong(TableProperties::getNumEntries)
             .sum());
+  }
+
+  /**
+   * Opens these files, which a database that lets missing files pass may not have done. RocksDB
+   * then compares each with the identity that its manifest records. Blocks.
+   */
+  public void requireFiles(Set<String> names) {
+    Set<String> unseen = new TreeSet<>(names);
+    rocks.run(db -> {
+      for (LiveFileMetaData file : db.getLiveFilesMetaData()) {
+        if (unseen.remove(Path.of(file.fileName()).getFileName().toString())) {
+          try (var options = new ReadOptions().setFillCache(false);
+              var entries = db.newIterator(handle(number(file.columnFamilyName())), options)) {
+            entries.seek(file.smallestKey());
+            entries.status();
+          }
+        }
+      }
+    });
+    if (!unseen.isEmpty()) {
+      throw Failures.damaged("the manifest lacks the tables " + unseen);
+    }
+  }
+
+  public Set<String> fileNames(long family) {
+    return rocks.call(db ->
+        db.getColumnFamilyMetaData(handle(family)).levels().stream()
+            .flatMap(level -> level.files().stream())
+            .map(file -> Path.of(file.fileName()).getFileName().toString())
+            .collect(Collectors.toSet()));
   }
 
   public int count() {

@@ -37,7 +37,7 @@ public final class Rocks implements AutoCloseable {
     SERVE,
     /** To read or make a copy: nothing is compacted, and files are deleted at once. */
     COPY,
-    /** Like {@link #COPY}, but missing files are let pass, so that their family can be dropped. */
+    /** Like {@link #COPY}, but missing files are let pass, for work on the other families. */
     MEND
   }
 

@@ -17,6 +17,10 @@ public record Freeze(Map<TreeId, Held> trees) {
       Frozen misfits,
       Frozen claims,
       @Nullable Slots slots) {
+    Held withEntries(Frozen next) {
+      return new Held(form, layout, next, misfits, claims, slots);
+    }
+
     List<Frozen> all() {
       return List.of(entries, misfits, claims);
     }

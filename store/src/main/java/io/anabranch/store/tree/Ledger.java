@@ -270,11 +270,14 @@ public final class Ledger {
 
   /** Gives a few keys their present values in a move's new space. */
   public void carry(Move move, Iterator<Bytes> keys, BooleanSupplier goOn) {
+    carry(keys, goOn, key -> writer.writes().set(move.to(), key, writer.get(move.from(), key)));
+  }
+
+  private void carry(Iterator<Bytes> keys, BooleanSupplier goOn, Consumer<Bytes> copy) {
     Step step = begin();
     try {
       do {
-        Bytes key = keys.next();
-        writer.writes().set(move.to(), key, writer.get(move.from(), key));
+        copy.accept(keys.next());
       } while (keys.hasNext() && goOn.getAsBoolean() && writer.writes().treeBytes() < stepBytes);
       step.commit();
     } finally {
@@ -291,6 +294,54 @@ public final class Ledger {
       step.commit();
       moved.put(move.from(), move.to());
     }
+  }
+
+  /** From now on, writes to these absent trees also go to the spaces of their files. */
+  public List<Fill> beginFills(Map<TreeId, Space> spaces, Map<TreeId, Tally> tallies) {
+    Step step = begin();
+    List<Fill> fills = new ArrayList<>();
+    spaces.forEach((tree, to) -> {
+      Spaces absent = shape.complete(tree);
+      Space counted = writer.newRecordSpace();
+      writer.setTally(counted, Objects.requireNonNull(tallies.get(tree)));
+      fills.add(
+          new Fill(tree, absent.entries(), Objects.requireNonNull(absent.changed()), to, counted));
+    });
+    step.edit(editor -> fills.forEach(editor::beginFill));
+    step.commit();
+    return fills;
+  }
+
+  /** Gives a few of the keys that were written earlier their present values there. */
+  public void fill(Fill fill, Iterator<Bytes> keys, BooleanSupplier goOn) {
+    carry(keys, goOn, key -> writer.pass(fill, key, writer.get(fill.from(), key)));
+  }
+
+  /**
+   * Makes the trees readable if each new space has just the entries that its tree has counted, and
+   * returns whether that is so.
+   */
+  public boolean endFills(List<Fill> fills) {
+    Step step = begin();
+    boolean equal =
+        fills.stream()
+            .allMatch(fill ->
+                shape.absent.contains(fill.tree())
+                    && writer.tally(fill.counted()).equals(writer.tally(fill.from())));
+    for (Fill fill : fills) {
+      writer.setTally(fill.to(), equal ? writer.tally(fill.counted()) : Tally.ZERO);
+      writer.setTally(fill.counted(), Tally.ZERO);
+    }
+    step.edit(editor -> {
+      fills.forEach(fill -> editor.endFill(fill, equal));
+      editor.reviewAll();
+    });
+    step.commit();
+    return equal;
+  }
+
+  public void emptyAbsent() {
+    edit(ShapeEditor::emptyAbsent);
   }
 
   public void complete(Build build, Effort effort) {

@@ -1,5 +1,6 @@
 package io.anabranch.store.tree;
 
+import io.anabranch.base.AbsentTable;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
@@ -19,6 +20,7 @@ import io.anabranch.store.rocks.Span;
 import io.anabranch.store.rocks.View;
 import io.anabranch.store.sst.LongScan;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads trees and meta keys, through one view or, on the loop, as they are now. */
@@ -50,7 +52,7 @@ public final class Reading implements Snapshot {
       Spaces spaces = shape.complete(id);
       return new StoredTree(
           spaces.form(),
-          new Live(spaces.entries(), spaces.slots()),
+          unlessAbsent(id, new Live(spaces.entries(), spaces.slots())),
           new Live(spaces.misfits()),
           new Live(spaces.claims()),
           spaces.slots());
@@ -58,10 +60,19 @@ public final class Reading implements Snapshot {
     Freeze.Held held = shape.held(id, at);
     return new StoredTree(
         held.form(),
-        new Past(held.entries(), held.slots()),
+        unlessAbsent(id, new Past(held.entries(), held.slots())),
         new Past(held.misfits(), null),
         new Past(held.claims(), null),
         held.slots());
+  }
+
+  private StoredTree.Part unlessAbsent(TreeId id, StoredTree.Part entries) {
+    return shape.absent.contains(id) ? new Absent(entries) : entries;
+  }
+
+  @Override
+  public Set<TreeId> absentTrees() {
+    return shape.absent;
   }
 
   @Override
@@ -174,6 +185,24 @@ public final class Reading implements Snapshot {
     @Override
     public Tally tally() {
       return frozen.tally();
+    }
+  }
+
+  /** Entries of which only the tally is known. */
+  private record Absent(StoredTree.Part written) implements StoredTree.Part {
+    @Override
+    public @Nullable Bytes get(Bytes key) {
+      throw AbsentTable.error("a table");
+    }
+
+    @Override
+    public RowCursor scan(KeyRange range, SpaceScan.Order order) {
+      throw AbsentTable.error("a table");
+    }
+
+    @Override
+    public Tally tally() {
+      return written.tally();
     }
   }
 

@@ -40,11 +40,15 @@ public final class Shape {
   final PMap<TreeId, Build> buildsByMember;
   final PSet<TreeId> unpurged;
   final PSet<TreeId> incomplete;
+  final PSet<TreeId> absent;
   final SpaceUses uses;
   final Outline outline;
 
-  /** Where the spaces that are being moved go. This alone is not stored. */
+  /** Where the spaces that are being moved go. This is not stored. */
   final PMap<Space, Space> moves;
+
+  /** The arrivals under way, by the absent tree's space. Nor is this stored. */
+  final PMap<Space, Fill> fills;
 
   Shape(ShapeDraft draft) {
     trees = draft.trees();
@@ -57,6 +61,13 @@ public final class Shape {
     uses = draft.uses();
     outline = draft.outline();
     moves = draft.moves();
+    absent = draft.absent();
+    fills = draft.fills();
+  }
+
+  /** Returns the trees that take writes, and cannot be read until their files have come. */
+  public Set<TreeId> absent() {
+    return absent;
   }
 
   /** A switch asks this of all its trees many times, so it spares the search for each record. */

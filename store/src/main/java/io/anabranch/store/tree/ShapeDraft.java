@@ -7,12 +7,15 @@ import io.anabranch.store.rocks.Keys;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.Writes;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
@@ -40,6 +43,8 @@ final class ShapeDraft {
   private PMap<TreeId, Build> buildsByMember = HashTreePMap.empty();
   private PSet<TreeId> unpurged = TreePSet.empty(Comparator.comparingLong(TreeId::value));
   private PSet<TreeId> incomplete = TreePSet.empty(Comparator.comparingLong(TreeId::value));
+  private PSet<TreeId> absent = TreePSet.empty(Comparator.comparingLong(TreeId::value));
+  private PMap<Space, Fill> fills = HashTreePMap.empty();
   private SpaceUses uses = SpaceUses.NONE;
   private PMap<Space, Space> moves = HashTreePMap.empty();
   private @Nullable Outline outline;
@@ -54,6 +59,8 @@ final class ShapeDraft {
     buildsByMember = shape.buildsByMember;
     unpurged = shape.unpurged;
     incomplete = shape.incomplete;
+    absent = shape.absent;
+    fills = shape.fills;
     uses = shape.uses;
     moves = shape.moves;
     outline = shape.outline;
@@ -87,6 +94,18 @@ final class ShapeDraft {
     return incomplete;
   }
 
+  PSet<TreeId> absent() {
+    return absent;
+  }
+
+  PMap<Space, Fill> fills() {
+    return fills;
+  }
+
+  void setFills(PMap<Space, Fill> next) {
+    fills = next;
+  }
+
   SpaceUses uses() {
     return uses;
   }
@@ -115,8 +134,23 @@ final class ShapeDraft {
     trees = put(trees, id, tree, changedTrees);
     Spaces spaces = tree == null ? null : tree.spaces();
     incomplete = tree != null && spaces == null ? incomplete.plus(id) : incomplete.minus(id);
+    absent = spaces != null && spaces.changed() != null ? absent.plus(id) : absent.minus(id);
     unpurged =
         spaces != null && spaces.unpurgedFrom() != null ? unpurged.plus(id) : unpurged.minus(id);
+  }
+
+  /** Gives an absent tree the space that has all its entries, in the freezes too. */
+  void arrive(TreeId id, Space whole, UnaryOperator<Frozen> refreeze) {
+    Tree tree = Objects.requireNonNull(trees.get(id));
+    Spaces spaces = Objects.requireNonNull(tree.spaces()).arrivedIn(whole);
+    putTree(id, new Tree(tree.definition(), spaces, tree.redefined()));
+    freezes.forEach((at, freeze) -> {
+      Map<TreeId, Freeze.Held> held = new HashMap<>(freeze.trees());
+      if (held.computeIfPresent(id, (_, old) -> old.withEntries(refreeze.apply(old.entries())))
+          != null) {
+        putFreeze(at, new Freeze(held));
+      }
+    });
   }
 
   void putFreeze(FreezeId id, @Nullable Freeze freeze) {

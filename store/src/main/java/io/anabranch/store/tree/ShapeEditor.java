@@ -1,5 +1,6 @@
 package io.anabranch.store.tree;
 
+import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.model.row.Slots;
@@ -104,6 +105,11 @@ final class ShapeEditor {
         .filter(id -> !forest.freezes().containsKey(id))
         .forEach(id -> draft.putFreeze(id, null));
     forest.freezes().forEach(this::freeze);
+    for (TreeId id : Sets.difference(old.absent(), forest.trees().keySet())) {
+      if (forest.freezes().values().stream().anyMatch(held -> held.contains(id))) {
+        throw new IllegalArgumentException(id + " cannot be left to a freeze while it is absent");
+      }
+    }
   }
 
   private void define(TreeId id, TreeDef definition, Forest forest, Staging staging) {
@@ -205,7 +211,8 @@ final class ShapeEditor {
         writer.newTreeSpace(),
         writer.newTreeSpace(),
         spaces.slots(),
-        spaces.unpurgedFrom());
+        spaces.unpurgedFrom(),
+        spaces.changed());
   }
 
   void setMoves(List<Move> moves) {
@@ -219,6 +226,26 @@ final class ShapeEditor {
         old.complete(move.tree()).map(space -> space.equals(move.from()) ? move.to() : space);
     draft.putTree(move.tree(), new Tree(tree.definition(), spaces, tree.redefined()));
     draft.setMoves(draft.moves().minus(move.from()));
+  }
+
+  void beginFill(Fill fill) {
+    draft.setFills(draft.fills().plus(fill.from(), fill));
+  }
+
+  void endFill(Fill fill, boolean arrived) {
+    draft.setFills(draft.fills().minus(fill.from()));
+    if (arrived) {
+      draft.arrive(
+          fill.tree(), fill.to(), held -> new Frozen(fill.to(), held.images(), held.tally()));
+    }
+  }
+
+  void emptyAbsent() {
+    for (TreeId id : old.absent()) {
+      Space empty = writer.newTreeSpace();
+      draft.arrive(id, empty, _ -> frozen(empty));
+    }
+    reviewAll();
   }
 
   void purged(TreeId id, @Nullable Bytes to) {
@@ -461,7 +488,8 @@ final class ShapeEditor {
   }
 
   private boolean sourceIsReadable(TreeDef.Derived definition) {
-    return definition.at() != null || tree(definition.source()).spaces() != null;
+    return !draft.absent().contains(definition.source())
+        && (definition.at() != null || tree(definition.source()).spaces() != null);
   }
 
   private boolean sourceIsEmpty(TreeDef.Derived definition) {

@@ -33,9 +33,17 @@ final class SpaceUses {
     private static final Use NOTHING = new Use(List.of(), List.of());
 
     static Use of(@Nullable Tree tree) {
-      return tree == null || tree.spaces() == null
-          ? NOTHING
-          : new Use(tree.spaces().all(), List.of());
+      Spaces spaces = tree == null ? null : tree.spaces();
+      if (spaces == null) {
+        return NOTHING;
+      }
+      if (spaces.changed() == null) {
+        return new Use(spaces.all(), List.of());
+      }
+      // As a second user, the wait for the files keeps moves and purges away.
+      return new Use(
+          Stream.concat(spaces.all().stream(), Stream.of(spaces.entries())).toList(),
+          List.of(new Frozen(spaces.entries(), spaces.changed(), Tally.ZERO)));
     }
 
     static Use of(@Nullable Freeze freeze) {

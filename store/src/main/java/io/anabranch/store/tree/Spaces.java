@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     value is empty for the row that shows, and otherwise the row that would show next.
  * @param slots where the columns are, or null if the rows are stored in the tree's layout
  * @param unpurgedFrom the key from which on rows may hold dropped values, or null if none does
+ * @param changed null unless the tree is absent. It then lists the keys that were written, and the
+ *     entries are only theirs.
  */
 public record Spaces(
     Form form,
@@ -30,7 +32,18 @@ public record Spaces(
     Space misfits,
     Space claims,
     @Nullable Slots slots,
-    @Nullable Bytes unpurgedFrom) {
+    @Nullable Bytes unpurgedFrom,
+    @Nullable Space changed) {
+  public Spaces(
+      Form form,
+      Space entries,
+      Space misfits,
+      Space claims,
+      @Nullable Slots slots,
+      @Nullable Bytes unpurgedFrom) {
+    this(form, entries, misfits, claims, slots, unpurgedFrom, null);
+  }
+
   /** What the entries are. It outlasts a change of the tree's definition. */
   public enum Form {
     /** Rows under their source's keys. */
@@ -57,12 +70,28 @@ public record Spaces(
   }
 
   public List<Space> all() {
-    return List.of(entries, misfits, claims);
+    return changed == null
+        ? List.of(entries, misfits, claims)
+        : List.of(entries, misfits, claims, changed);
+  }
+
+  public Spaces absent(Space changedKeys) {
+    return new Spaces(form, entries, misfits, claims, slots, unpurgedFrom, changedKeys);
+  }
+
+  Spaces arrivedIn(Space whole) {
+    return new Spaces(form, whole, misfits, claims, slots, unpurgedFrom);
   }
 
   public Spaces map(UnaryOperator<Space> move) {
     return new Spaces(
-        form, move.apply(entries), move.apply(misfits), move.apply(claims), slots, unpurgedFrom);
+        form,
+        move.apply(entries),
+        move.apply(misfits),
+        move.apply(claims),
+        slots,
+        unpurgedFrom,
+        changed == null ? null : move.apply(changed));
   }
 
   /** Returns the same stored rows, which had one layout, under another. */
@@ -75,7 +104,8 @@ public record Spaces(
         misfits,
         claims,
         next.equals(Slots.of(layout)) ? null : next,
-        next.dropped() > present.dropped() ? Bytes.EMPTY : unpurgedFrom);
+        next.dropped() > present.dropped() ? Bytes.EMPTY : unpurgedFrom,
+        changed);
   }
 
   /** Records that no row before a key, or for null no row at all, holds a dropped value. */

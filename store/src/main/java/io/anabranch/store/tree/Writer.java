@@ -104,6 +104,16 @@ abstract class Writer {
     if (twin != null) {
       writes.set(twin, key, after);
     }
+    Fill fill = shape.fills.isEmpty() ? null : shape.fills.get(space);
+    if (fill != null) {
+      pass(fill, key, after);
+    }
+  }
+
+  /** Gives a key its value in the files that have come, which may be older or newer than that. */
+  void pass(Fill fill, Bytes key, @Nullable Bytes value) {
+    count(fill.counted(), key, get(fill.to(), key), value);
+    writes.set(fill.to(), key, value);
   }
 
   static int length(@Nullable Bytes value) {

@@ -1,0 +1,32 @@
+# A first branch answers before its large tables have come
+
+## The problem
+
+A first branch was silent until every shard had all of its files: 34 s on twelve shards of 3 GB, and by arithmetic an hour at 190 GB. Most work needs a few tables.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Keep the log, and replay it for each table when its files land | Not built. Each table has a position of its own until it catches up, every hold and swap must know that, and arrivals become commands of the log |
+| Read absent rows from production | Not built. It is a second read path, and developers' scans land on production |
+| RocksDB's ingest behind | Not built. As we read it, it takes only files that do not overlap and have no sequence numbers |
+| **An absent tree takes writes blind, and is joined with its files later** | Taken |
+
+The change log has each row before and after. That is all that an index, a freeze and a tally need, so the mirror is adopted with only the records and the small families, and P is one number as before.
+The store refuses every read of such a tree, so no path above it can show one as empty. Shards and gateways turn that refusal into a wait, and the wait into demand. An arrival is local, like a build.
+
+The join copies the present value of each key that was written. So it gives the same tree from **any** checkpoint between the seed's position and the mirror's. We had planned to make two lenders checkpoint at one logged position, and that is not needed.
+A lost or slow lender now costs the table under way, where it cost the seed. The tally that the log has kept must equal that of the joined files, or they are thrown away.
+
+A replica that is stalled on a table which nobody can give counts its mirror as [lost](one-copy.md), and the old way back applies. A pause and a branch of the past still wait for a majority to have everything.
+A swap of production's passes once its own tables are there, or the first merge would stop every branch for the rest of the hour.
+
+## What went wrong
+
+- A follower that lacked tables went on applying the log while it fetched a snapshot. Each snapshot was thus too old when it came, and it fetched them without end. The simulation found that. Such a replica now stands still.
+- A `REPEATABLE READ` snapshot that lacks a table never gets it. Such a transaction waits for all tables, which is right and slow.
+
+## Two lenders at once: not built
+
+Different tables could now come from different lenders, but the cycle waits for one table. Splitting that by key still needs [a clip](copies.md). On twelve shards the receiver's worker had 0.5 to 1.0 cores and used 0.7, so a second lender would have met that limit first.

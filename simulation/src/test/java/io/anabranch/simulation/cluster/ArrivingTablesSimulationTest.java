@@ -1,0 +1,166 @@
+package io.anabranch.simulation.cluster;
+
+import io.anabranch.branching.production.LogRetention;
+import io.anabranch.net.NodeKind;
+import io.anabranch.simulation.Seeds;
+import io.anabranch.simulation.World;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A branch is read, written, altered and merged while its large tables come slowly. Receivers and
+ * lenders crash or lose their disks at each step.
+ */
+class ArrivingTablesSimulationTest {
+  private static final int SEEDS = 6;
+  private static final Set<String> STEPS =
+      Set.of(
+          "seed.part-begun",
+          "seed.part-copied",
+          "store.arriving",
+          "seed.part-arrived",
+          "seed.lender-replaced");
+
+  @Test
+  void aBranchIsRightWhicheverTablesHaveCome() {
+    Seeds.runInForks(SEEDS, Scenario.class, "seed.part-arrived", "seed.lender-replaced", "merge");
+  }
+
+  private static final class Scenario implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      try (var cluster = new Cluster(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
+        world.run(
+            Duration.ofMinutes(5),
+            director -> {
+              var client = new Client(world, cluster, director);
+              var ledger = new Ledger(world);
+              var application = new Application(world, client, ledger, director, Exposure.ALL);
+              var developer = new Developer(world, client, ledger, application, director);
+              var mishaps = new Mishaps(world, cluster);
+              developer.createTables();
+              var archives = new Archives(world, client);
+              application.start();
+              developer.workThrough(() -> {
+                archives.change();
+                mishaps.strike(mishaps.receiver);
+                archives.change();
+              });
+              archives.change();
+              application.stop();
+              developer.audit();
+              archives.audit();
+            });
+      }
+    }
+  }
+
+  /** Tables that are large enough to come by themselves, and that no statement asks for. */
+  private static final class Archives {
+    private static final List<String> TABLES = List.of("letters", "receipts", "scans");
+    private static final int ROWS = 200;
+
+    private final World world;
+    private final Client client;
+
+    Archives(World world, Client client) {
+      this.world = world;
+      this.client = client;
+      for (String table : TABLES) {
+        run(
+            "CREATE TABLE IF NOT EXISTS %s (id int PRIMARY KEY, n int, words text, UNIQUE (id, n))"
+                .formatted(table));
+        run(
+            IntStream.range(0, ROWS)
+                .mapToObj(id -> "(%d, 0, '%s')".formatted(id, words()))
+                .collect(
+                    Collectors.joining(
+                        ", ", "INSERT INTO " + table + " VALUES ", " ON CONFLICT DO NOTHING")));
+      }
+    }
+
+    private String words() {
+      byte[] bytes = new byte[400];
+      world.random().nextBytes(bytes);
+      return Base64.getEncoder().encodeToString(bytes);
+    }
+
+    void change() {
+      for (String table : TABLES) {
+        run(
+            "UPDATE %s SET n = n + 1 WHERE id %% 7 = %d"
+                .formatted(table, world.random().nextInt(7)));
+        run("DELETE FROM %s WHERE id %% 31 = %d".formatted(table, world.random().nextInt(31)));
+      }
+    }
+
+    void audit() {
+      for (String table : TABLES) {
+        String all = "SELECT * FROM " + table + " ORDER BY id";
+        world.check(
+            client
+                .insist(Developer.CHANGED, sql -> sql.run(all))
+                .equals(client.insist(Ledger.PRODUCTION, sql -> sql.run(all))),
+            "a table that came late has every change",
+            table);
+      }
+    }
+
+    private void run(String text) {
+      client.insist(Ledger.PRODUCTION, sql -> sql.run(text));
+    }
+  }
+
+  private static final class Mishaps {
+    private final World world;
+    private final Cluster cluster;
+    private Machine receiver;
+    private int left;
+    private boolean diskLost;
+
+    Mishaps(World world, Cluster cluster) {
+      this.world = world;
+      this.cluster = cluster;
+      left = world.random().nextInt(4);
+      cluster.machines().forEach(machine -> machine.onFailpoint(this::atStep));
+    }
+
+    private void atStep(Machine machine, String step) {
+      if (step.equals("seed.staged") && receiver == null) {
+        receiver = machine;
+      } else if (step.equals("seed.given-up")) {
+        world.count(step);
+      } else if (STEPS.contains(step)) {
+        world.count(step);
+        if (step.equals("seed.part-begun")) {
+          machine.process().sleep(world.between(Duration.ofMillis(100), Duration.ofSeconds(3)));
+        }
+        if (left > 0 && world.chance(0.15)) {
+          left--;
+          strike(machine);
+        }
+      }
+    }
+
+    void strike(Machine victim) {
+      boolean lenders = world.chance(0.5);
+      if (lenders) {
+        cluster.machines().stream()
+            .filter(machine -> machine.kind == NodeKind.PRODUCTION_SHARD)
+            .forEach(machine -> machine.process().crash());
+      }
+      if (!diskLost && world.chance(0.25)) {
+        diskLost = true;
+        victim.loseDisk();
+      } else if (!lenders || world.chance(0.3)) {
+        victim.process().crash();
+      }
+    }
+  }
+}
