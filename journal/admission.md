@@ -34,6 +34,29 @@ These are single runs, and on that machine the capacity itself varies by a third
 **Transactions missed the goal** of 90% served within 300 ms. In the second run we looked at the cores: the gateway's two were full, at about 9,000 transactions a second with the refused ones, and the client's own queue never emptied.
 Nothing sheds for a saturated gateway. Whether the goal holds with a larger one is not measured.
 
+## Transactions again
+
+We meant to have the gateway shed for itself, and profiled it first. Three other causes showed:
+
+- **The saturated leader handed over**, since its own load made it look slow. Its successor was excused for 10 s, and refused nothing: 101 to 2,740 were served a second, at a p99 of 4 to 7 s.
+  A follower now hears its leader's limit, and a successor starts from it. Forbidding the handover would keep a shard on a machine that really is sick.
+- **The compiler took 24% of the gateway.** Our reading is that the first errors threw away the code of every method that they passed. Refusals are now rehearsed, and unused handlers are compiled too. It then took 4 to 9%, but in an overload that was not the process's first.
+- **The limit counted steps**, so a transaction of three waited three times as long: a steady p99 of 364 to 463 ms. The limit is now divided by the steps of each, up to four.
+
+One run with all three, on four busy cores, with no handover in it. The capacity with 200 connections was 1,810, in seconds that ranged from 965 to 2,941:
+
+| seconds | served a second | p99, ms |
+| --- | --- | --- |
+| 1 to 7 | 781 to 3,048 | 415 to 4,140 |
+| 8 to 12 | 2,728 to 3,752 | 110 to 168 |
+| the two after the end | all | 95, 54 |
+
+So the goal is met once the clients' own queue has drained, and **missed** until then.
+
+The gateway still sheds nothing for itself. A refused transaction cost it very roughly a quarter of a served one. Offered three times its own capacity, it could then serve only a third of it, so it needs more gateways and not refusals.
+
+With `-Dseed=3`, which the suite does not run, the scenario of slow followers refused 2,175 rows. That is not traced.
+
 ## What the simulation found
 
 Its shards do a few hundred writes a second, for 1,400 clients. Refusing was not enough.

@@ -34,7 +34,29 @@ Reads in place save packets too, which we had not expected: their answers now le
 
 The leader's lazy sync, from [an earlier round](fewer-steps-in-a-write.md), is gone: it needed both followers at once.
 
-## The compiler's flags stay
+## With and without, on eight cores
+
+Single rows on one shard of three replicas, on 8 cores of a 32-core AMD EPYC virtual machine. Three more such clusters shared its disk. The ranges cover three alternating runs, without [batches](../docs/replication.md#batches) and with their first version,
+which did not yet send at 16 waiting entries. *All* includes the gateway and three catalog nodes. The mix is 72% updates, 20% reads and 8% transactions.
+
+| for each operation | leader's packets | without | leader, µs | without | all, µs | without | mean, ms | without |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **3 ms between replicas** | | | | | | | | |
+| The mix, 912 a second | 2.5-2.6 | 7.4-7.7 | 305-369 | 402-463 | 1,001-1,046 | 1,267-1,463 | 9.6-9.9 | 6.2-7.1 |
+| Updates, 912 a second | 2.3-2.4 | 7.0-7.3 | 280-310 | 387-483 | 862-960 | 1,261-1,501 | 7.4-7.7 | 5.0-5.5 |
+| Updates, 100 a second | 6.9-7.2 | 8.5-8.9 | 1,029-1,210 | 1,089-1,497 | 3,740-3,935 | 3,545-5,138 | 5.4-5.7 | 5.3-5.8 |
+| **Loopback** | | | | | | | | |
+| Updates, 750 a second | 4.3-4.7 | 7.1-7.2 | 462-624 | 441-524 | 1,293-1,479 | 1,346-1,604 | 1.7-2.1 | 1.5-1.9 |
+| Reads, 750 a second | 4.4 | 6.1-6.2 | 217-247 | 315-386 | 730-806 | 916-1,052 | 0.8-0.9 | 0.9-1.1 |
+| Updates, 64 clients | 0.7-0.9 | 1.1-1.3 | 80-102 | 91-125 | 193-245 | 263-315 | 5.0-6.3 | 4.7-5.6 |
+| Reads, 64 clients | 1.1-1.4 | 1.4 | 31-48 | 34-42 | 82-106 | 88-106 | 1.7-2.1 | 1.6-1.9 |
+
+The mix meets its target of 2.6 packets, and **misses** that of 750 µs in all. With the busier follower stopped for 200 ms in every second, the slowest update took 17-22 ms, against 10-14 without batches.
+A killed leader held updates for 371-483 ms, against 385-470.
+
+## The compiler's flags
+
+Speculation [came back later](prompt-or-thrifty.md).
 
 A shard's JVM [does not speculate and inlines little](jvm-pauses-and-cold-starts.md#the-compiler), which one earlier run had put at a fifth of a leader's time. Six runs of each, side by side on loopback, half of them with batches:
 
