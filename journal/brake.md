@@ -28,3 +28,20 @@ The allowance had 17 constants, three tails of latencies, a timer that woke 100 
 
 Blame is gone. A node whose work is not the cause learns so by resting, which costs it some seconds. The floor no longer rises with what a host takes: builds have left the budget, and for lending that rule did harm.
 
+## What was measured
+
+`scripts/tight-peak` ran one shard of a million rows at 730 updates a second, with 3 ms between replicas. Both clusters and the load shared four cores of a busy machine, so these are rough. `a609fccd` and `09c198ae` ran in turn, and every sum was right.
+The brake and the two new rules for the lead were not timed apart.
+
+| Hidden cap on each production node | Code | Idle p50; p99, ms | Branch + merge, s | Merge's p99; slowest, ms | Over 300 ms | New leaders in the merge |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | before | 11; 19 | 6.7 + 12.4 | 188; 282 | 0 | 0 |
+| | after | 11; 20 | 9.4 + 18.5 | 48; 75 | 0 | 0 |
+| 0.6 cores | before | 43; 107 | 9.2 + 17.6 | 179; 220 | 0 | 1 |
+| | after | 38; 105 | 10.4 + 19.8 | 441; 519 | **689** | 2 |
+| | before | 35; 89 | 6.8 + 12.8 | 123; 156 | 0 | 1 |
+| | after | 28; 73 | 7.5 + 16.4 | 272; 356 | **15** | 1 |
+
+On full cores, one pair traded half as much time again for a quarter of the p99. **Under the cap the new code was worse in both pairs**, and that is not traced. Those leaders were overloaded before the cycle began.
+An earlier trace under a cap of 0.5 showed what no pace reaches: the node's compiler took up to 0.2 cores, most on a new leader, and compactions their least, 0.04. A cap also gives delays of over 50 ms, so the lead still moved.
+The script needs a longer warm-up, and twelve cores, before it can judge a design.
