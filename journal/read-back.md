@@ -37,3 +37,36 @@ A profile is flat now: LZ4 25%, the kernel 16%, hashes about 12%, and no other s
 
 A whole cycle of three replicas ran on four cores that other work had filled, with 2.5 million rows, which are 2 processor-seconds a build. Production's builds took 25 to 36 s: 0.7 to 3.3 for the first flush, 0.15 to ingest,
 0.4 to catch up and under 0.01 to verify. In the rest the worker starved, and the node built at its budget's floor. So on a full machine pacing decides, and not the cost of a row.
+
+## Fewer passes in a sort
+
+Three changes came next. A task's memory goes to the trees that sort, an extra pass merges only the runs that are too many, and a pass opens 128 runs where it opened 64.
+The same benchmark had 8 MB a task. These are second builds, on a machine whose speed drifted by a tenth.
+
+| Seconds; ns a row | Five indexes | A new key |
+| --- | --- | --- |
+| Before | 8.6; 3,092 | 6.4; 2,831 |
+| The first two, a quarter of an hour later | 7.8; 3,253 | 6.3; 2,882 |
+| Before, again | 10.4; 3,492 | 7.1; 3,090 |
+| All three, right after that | 8.3; 3,240 | 5.8; 2,730 |
+
+So the first two alone showed no gain, and all three about a tenth. We had expected a quarter.
+
+## On a quiet machine
+
+[The manual's runs](../docs/performance.md#builds-in-040) alternated with `ba5d3aa8`, from before all this. The later commit also has a new way of pacing, so the difference is not only the builder's.
+
+| | `ba5d3aa8` | `09c198ae` |
+| --- | --- | --- |
+| One replica: alter; merge, s | 6.0, 5.1, 4.1; 5.3, 5.5, 4.0 | 5.3, 4.4, 4.4; 4.5, 3.9, 4.1 |
+| Three: branch | 11.2, 10.8, 10.3 | 6.4, 7.5, 6.1 |
+| Three: alter; merge | 9.1, 7.9, 6.2; 12.1, 12.8, 9.1 | **17.0, 9.4, 11.3**; 12.5, 10.5, 13.6 |
+| The standard change, µs a row | 1.57, 1.31, 1.17 | 1.31, 1.26, 1.14 |
+| A new key | 4.66, 4.34, 3.51 | 3.43, 3.36, 3.31 |
+| Five indexes | 4.96, 4.72, 3.73 | 3.80, 4.11, 3.72 |
+| The untuned table | 9.3, 10.1, 8.5 | **11.0, 10.7, 12.8** |
+
+Of the builder's gains only the new key's lies outside the earlier range. The alter with three replicas became slower, and its workers used 2.2 to 3.6 µs a row against 1.3 to 1.8. We take that for the other replicas' copies and builds,
+which nobody waits for, on the same cores. It was not traced, and nor was the untuned table, which is the widest gap. Both come next.
+
+An alter still has only the old way around a slow branch machine: the other replicas copy the seed, build, and take the lead.
