@@ -23,3 +23,7 @@ A diff drops a view and creates it again only where PostgreSQL would refuse one 
 
 **Checked.** The scripted and the generated queries that are compared with PostgreSQL also run through a view. Random edits of views, foreign keys, tables and enums on two sides must give PostgreSQL's SQLSTATEs,
 and the printed schema and the merge's script must give its views' rows there.
+52 of the 53 views of Lago's schema were created; the other lacked its table.
+
+**A gateway ran out of heap** after eight minutes of sqllogictest, whose files create and drop thousands of views. Each kept plan holds the schema that it was made on. Versions share their tables, but did not share their views:
+the gateway that survived had 681 schemas, 641 tables and 48,428 views. Views are now shared too. The plans' budget still does not count the old schemas' own lists.

@@ -1,5 +1,6 @@
 package io.anabranch.model.schema;
 
+import io.anabranch.base.Shared;
 import com.google.common.collect.Streams;
 import io.anabranch.base.WireTag;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keys the primary keys by which it groups while it reads other columns of their tables
  */
-@WireTag(0x71e301)
+@Shared @WireTag(0x71e301)
 public record View(
     long id,
     @Nullable String namespace,

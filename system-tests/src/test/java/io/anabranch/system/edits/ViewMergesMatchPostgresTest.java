@@ -1,5 +1,8 @@
 package io.anabranch.system.edits;
 
+import io.anabranch.base.Wire;
+import org.junit.jupiter.api.Test;
+import io.anabranch.model.schema.Definition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMap;
@@ -132,7 +135,14 @@ class ViewMergesMatchPostgresTest {
     }
   }
 
-  private void assertScriptAgrees(
+  /** Each kept plan holds its version of the schema, so a gateway may hold thousands. */
+@Test void versionsOfASchemaShareTheirViews() {
+ var tracked = new TrackedSchema(); tracked.apply(BASE);
+ List<Definition> received = Stream.of(1, 2).map(version -> Wire.decode(Schema.class, Wire.encode(Schema.class, tracked.schema().withVersion(version))).definitions().getFirst()).toList();
+ assertThat(received.getFirst()).isSameAs(received.getLast());
+}
+
+private void assertScriptAgrees(
       MergeResult result, TrackedSchema production, TrackedSchema branch) {
     history.add("-- the merge");
     Schema merged = result.forProduction().applyTo(production.schema());
