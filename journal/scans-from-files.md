@@ -14,6 +14,22 @@ Processor time of all production nodes, in µs a row, with four clients on a bus
 A restart lay between the first two rows, so the first may have had more rows in memory. Of what is left, 40% is reading blocks, 10% splitting rows and 17% the filter.
 Unpacking alone is 9%, so the floor is about a tenth of today's cost. The next step would be to evaluate a block at a time, without copying it twice.
 
+## A loop over each chunk, and a copy that nobody wanted
+
+The same scan later, on restarted nodes with every row in files. Four clients, three runs each, in turn with PostgreSQL on eight cores that others used too. The versions did not alternate.
+
+| step | µs a row | times PostgreSQL's | of PostgreSQL's rate |
+| --- | --- | --- | --- |
+| before | 0.23, 0.23, 0.23 | 1.8, 1.6, 1.7 | 0.45, 0.47, 0.44 |
+| the store hands a chunk's rows to the filter in one loop, and not one by one through five layers | 0.23, 0.22, 0.22 | 1.5, 1.6, 1.5 | 0.54, 0.47, 0.51 |
+| no copy of each matching row | 0.23, 0.23, 0.17 | 1.9, 1.8, 1.2 | 0.29, 0.31, 0.55 |
+| a lone condition has no loop around it | 0.16, 0.17, 0.18 | 1.2, 1.2, 1.3 | 0.61, 0.41, 0.34 |
+
+The copy was for a test that only the search for a parent's children uses; every other scan passed one that is always true. The first profile had it all along, as 4% in `Bytes.wrap`.
+The last two steps cannot be told apart in this noise. Together the three save about a quarter of the processor time. The rates mostly show the neighbours: with eight clients they were 0.24 and 0.28.
+
+Before the last two steps, unpacking blocks was 11% of the profile, splitting them into entries 21%, the filter 20%, and the idle nodes' own work 18%. Entries are still copied twice, and expressions still go a row at a time.
+
 ## Rows that are still in memory
 
 | option | verdict |

@@ -289,7 +289,15 @@ public final class SystemFunctions {
         1,
         call -> ViewCatalogs.definition(call, relationOid(call)));
     // There are no triggers.
-    define("pg_get_ruledef", TEXT, List.of(BIGINT, BOOLEAN), 1, _ -> { throw SqlException.unsupported("printing a view's rule"); }); define("pg_get_triggerdef", TEXT, List.of(BIGINT, BOOLEAN), 1, _ -> null);
+    define(
+        "pg_get_ruledef",
+        TEXT,
+        List.of(BIGINT, BOOLEAN),
+        1,
+        _ -> {
+          throw SqlException.unsupported("printing a view's rule");
+        });
+    define("pg_get_triggerdef", TEXT, List.of(BIGINT, BOOLEAN), 1, _ -> null);
     define(
         "pg_get_indexdef",
         TEXT,

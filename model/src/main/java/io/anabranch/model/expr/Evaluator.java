@@ -31,14 +31,16 @@ public final class Evaluator {
         Exprs.conjuncts(condition).stream().map(compiler::compile).toArray(Node[]::new);
     return new Evaluator(
         layout,
-        frame -> {
-          for (Node each : conditions) {
-            if (!Boolean.TRUE.equals(each.value(frame))) {
-              return false;
-            }
-          }
-          return true;
-        });
+        conditions.length == 1
+            ? conditions[0]
+            : frame -> {
+              for (Node each : conditions) {
+                if (!Boolean.TRUE.equals(each.value(frame))) {
+                  return false;
+                }
+              }
+              return true;
+            });
   }
 
   /** Evaluates, once, an expression that reads no column. */

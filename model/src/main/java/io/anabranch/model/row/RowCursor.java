@@ -10,15 +10,26 @@ public interface RowCursor extends AutoCloseable {
 
   Bytes value();
 
-  /** Takes a value where it lies. */
+  /** Takes one value after another, where it lies. */
   interface Reader {
-    void read(byte[] array, int from, int length);
+    /**
+     * Takes bytes that hold until the next step, and returns whether it wants another value now.
+     */
+    boolean read(byte[] array, int from, int length);
   }
 
-  /** Shows the value, without a copy if it can. The bytes hold until the next step. */
-  default void showValue(Reader reader) {
-    Bytes value = value();
-    reader.read(value.array(), 0, value.length());
+  /**
+   * Steps on and shows each value for as long as the reader wants. Returns false if the values ran
+   * out.
+   */
+  default boolean showNext(Reader reader) {
+    while (next()) {
+      Bytes value = value();
+      if (!reader.read(value.array(), 0, value.length())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @Override

@@ -1,7 +1,7 @@
 package io.anabranch.model.schema;
 
-import io.anabranch.base.Shared;
 import com.google.common.collect.Streams;
+import io.anabranch.base.Shared;
 import io.anabranch.base.WireTag;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keys the primary keys by which it groups while it reads other columns of their tables
  */
-@Shared @WireTag(0x71e301)
+@Shared
+@WireTag(0x71e301)
 public record View(
     long id,
     @Nullable String namespace,

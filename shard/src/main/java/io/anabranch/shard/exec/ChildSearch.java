@@ -136,7 +136,7 @@ final class ChildSearch implements AutoCloseable {
             (Compiler.OnTable)
                 step.transactions.compiler().compile(database, schema, plan.encoded()),
             step.transaction,
-            row -> values.contains(offLoop.wantedBy(row)));
+            row -> values.contains(offLoop.wantedBy(row.copy())));
   }
 
   Link link() {

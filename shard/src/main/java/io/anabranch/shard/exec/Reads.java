@@ -2,6 +2,7 @@ package io.anabranch.shard.exec;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.row.RowView;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
@@ -107,7 +108,7 @@ public final class Reads {
       Statement statement,
       Compiler.OnTable compiled,
       @Nullable ShardTransaction transaction,
-      Predicate<Bytes> wanted) {
+      Predicate<RowView> wanted) {
     StagedWrites staged = transaction == null ? null : transaction.staging().writes();
     return scans.open(
         statement.database(),

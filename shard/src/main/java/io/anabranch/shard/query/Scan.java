@@ -1,6 +1,5 @@
 package io.anabranch.shard.query;
 
-import io.anabranch.base.Bytes;
 import io.anabranch.base.Heap;
 import io.anabranch.base.LargeWork;
 import io.anabranch.base.SqlException;
@@ -8,6 +7,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.expr.Steps;
 import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.row.RowView;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Begun;
 import io.anabranch.protocol.sql.Operation;
@@ -50,7 +50,7 @@ public final class Scan implements Pass {
   private final MemoryAccount memory = new MemoryAccount();
   private final Sink sink;
   private final boolean filters;
-  private Predicate<Frame> wanted = _ -> true;
+  private Predicate<RowView> wanted = _ -> true;
   private boolean ended;
   private boolean planCounted;
   private long heldPageBytes;
@@ -71,8 +71,8 @@ public final class Scan implements Pass {
   }
 
   /** Narrows the scan, before its first slice, to the rows that also pass a test. */
-  public void keepOnly(Predicate<Bytes> test) {
-    wanted = row -> test.test(row.view().copy());
+  public void keepOnly(Predicate<RowView> test) {
+    wanted = test;
   }
 
   @Override
@@ -117,22 +117,40 @@ public final class Scan implements Pass {
       plan.scanOpened();
       planCounted = true;
     }
-    long start = nanos.getAsLong();
     scanned = 0;
-    RowCursor.Reader reader = this::moveTo;
-    for (int count = 1; !ended && scanned < mostBytes && !sink.full(); count++) {
-      if ((count % ROWS_PER_CLOCK_READ == 0 || (count > 1 && frame.wasCostly()))
-          && nanos.getAsLong() - start > mostNanos) {
-        break;
-      }
-      if (!rows.next(reader)) {
-        ended = true;
-      } else {
-        ended = (!filters || plan.matches(frame)) && wanted.test(frame) && !sink.add(frame);
-        frame.makeRoomForRow(0);
-      }
+    if (!ended && !sink.full() && !rows.showNext(new SliceReader(nanos, mostBytes, mostNanos))) {
+      ended = true;
     }
     frame.view().release();
+  }
+
+  /** Filters the rows of one slice into the sink. */
+  private final class SliceReader implements RowCursor.Reader {
+    private final LongSupplier nanos;
+    private final int mostBytes;
+    private final long deadline;
+    private int count;
+
+    SliceReader(LongSupplier nanos, int mostBytes, long mostNanos) {
+      this.nanos = nanos;
+      this.mostBytes = mostBytes;
+      this.deadline = nanos.getAsLong() + mostNanos;
+    }
+
+    @Override
+    public boolean read(byte[] row, int from, int length) {
+      scanned += ROW_COST_BYTES + length;
+      LargeWork.expect(length);
+      frame.row(row, from, length);
+      ended = (!filters || plan.matches(frame)) && wanted.test(frame.view()) && !sink.add(frame);
+      frame.makeRoomForRow(0);
+      return !ended && scanned < mostBytes && !sink.full() && !isLate();
+    }
+
+    private boolean isLate() {
+      return (++count % ROWS_PER_CLOCK_READ == 0 || frame.wasCostly())
+          && nanos.getAsLong() - deadline > 0;
+    }
   }
 
   private Slice take() {
@@ -144,12 +162,6 @@ public final class Scan implements Pass {
       holdInstead(bytes);
     }
     return new Slice(results, more);
-  }
-
-  private void moveTo(byte[] row, int from, int length) {
-    scanned += ROW_COST_BYTES + length;
-    LargeWork.expect(length);
-    frame.row(row, from, length);
   }
 
   /** An open scan's latest page stays in memory until the next is asked for. */

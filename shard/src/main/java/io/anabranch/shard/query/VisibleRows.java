@@ -34,23 +34,23 @@ final class VisibleRows implements AutoCloseable {
     this.source = plan.source();
     this.codec = plan.codec();
     this.own = own;
-    this.hasWritten = !own.written().isEmpty();
+    this.hasWritten = !own.written().isEmpty() || !own.rows().isEmpty();
     this.keys = (source.reverse() ? arguments.keys().reversed() : arguments.keys()).iterator();
     this.ranges =
         (source.reverse() ? arguments.ranges().reversed() : arguments.ranges()).iterator();
   }
 
-  /** Shows the next row, which holds until the next call, or returns false after the last. */
-  boolean next(RowCursor.Reader reader) {
+  /** Shows the next rows for as long as the reader wants. Returns false if the rows ran out. */
+  boolean showNext(RowCursor.Reader reader) {
     while (committed == null && keys.hasNext()) {
       Bytes key = keys.next();
       Bytes row = own.written().contains(key) ? own.rows().get(key) : table.get(key);
-      if (row != null) {
-        reader.read(row.array(), 0, row.length());
+      if (row != null && !reader.read(row.array(), 0, row.length())) {
         return true;
       }
     }
-    while (committed == null || !nextInRange(committed, reader)) {
+    while (committed == null
+        || !(hasWritten ? showWithOwn(committed, reader) : committed.showNext(reader))) {
       if (!ranges.hasNext()) {
         return false;
       }
@@ -81,7 +81,16 @@ final class VisibleRows implements AutoCloseable {
     ownAhead = ownInRange.hasNext() ? ownInRange.next() : null;
   }
 
-  private boolean nextInRange(RowCursor cursor, RowCursor.Reader reader) {
+  private boolean showWithOwn(RowCursor cursor, RowCursor.Reader reader) {
+    for (Bytes row = nextWithOwn(cursor); row != null; row = nextWithOwn(cursor)) {
+      if (!reader.read(row.array(), 0, row.length())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private @Nullable Bytes nextWithOwn(RowCursor cursor) {
     if (mustAdvance) {
       committedAhead = advance(cursor);
       mustAdvance = false;
@@ -90,21 +99,16 @@ final class VisibleRows implements AutoCloseable {
     if (mine != null
         && (!committedAhead || (mine.getKey().compareTo(cursor.key()) < 0) != source.reverse())) {
       ownAhead = ownInRange.hasNext() ? ownInRange.next() : null;
-      reader.read(mine.getValue().array(), 0, mine.getValue().length());
-      return true;
+      return mine.getValue();
     }
-    if (committedAhead) {
-      cursor.showValue(reader);
-      mustAdvance = true;
-    }
-    return committedAhead;
+    mustAdvance = committedAhead;
+    return committedAhead ? cursor.value() : null;
   }
 
   private boolean advance(RowCursor cursor) {
     while (cursor.next()) {
-      if (!hasWritten
-          || !own.written()
-              .contains(source.index() == null ? cursor.key() : codec.key(cursor.value()))) {
+      if (!own.written()
+          .contains(source.index() == null ? cursor.key() : codec.key(cursor.value()))) {
         return true;
       }
     }

@@ -3,6 +3,7 @@ package io.anabranch.store.sst;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Caching;
 import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCursor;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Keys;
@@ -71,6 +72,24 @@ final class LayeredScan implements Scan {
   @Override
   public boolean next() {
     return at < clear ? takeFromFile() : refill();
+  }
+
+  @Override
+  public boolean showReady(RowCursor.Reader reader) {
+    Chunk entries = chunk;
+    byte[] data = entries.data();
+    int end = clear;
+    int next = at;
+    boolean more = true;
+    for (; more && next < end; next++) {
+      int from = entries.split(next);
+      more = reader.read(data, from, entries.start(next + 1) - from);
+    }
+    if (next > at) {
+      at = next - 1;
+      takeFromFile();
+    }
+    return more;
   }
 
   /** Once there is no next entry, returns the key from which another scan must go on, if any. */

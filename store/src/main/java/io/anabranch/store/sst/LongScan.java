@@ -2,6 +2,7 @@ package io.anabranch.store.sst;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCursor;
 import io.anabranch.store.rocks.Keys;
 import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
@@ -58,6 +59,11 @@ public final class LongScan implements Scan {
     }
     left = Long.MAX_VALUE;
     return false;
+  }
+
+  @Override
+  public boolean showReady(RowCursor.Reader reader) {
+    return direct == null || direct.showReady(reader);
   }
 
   boolean readsFiles() {

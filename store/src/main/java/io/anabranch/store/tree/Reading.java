@@ -219,13 +219,8 @@ public final class Reading implements Snapshot {
     }
 
     @Override
-    public void showValue(Reader reader) {
-      if (codec == null) {
-        Span stored = scan.value();
-        reader.read(stored.array(), stored.from(), stored.length());
-      } else {
-        RowCursor.super.showValue(reader);
-      }
+    public boolean showNext(Reader reader) {
+      return codec == null ? scan.showNext(reader) : RowCursor.super.showNext(reader);
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Caching;
 import io.anabranch.model.row.KeyRange;
+import io.anabranch.model.row.RowCursor;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Chunk;
 import io.anabranch.store.rocks.Compactions;
@@ -315,6 +316,32 @@ class TablesTest {
       }
     }
     assertThat(direct).isGreaterThan(all / 3);
+  }
+
+  @Test
+  void aLongScanShowsEachValueOnceWhereverItsReaderStops() {
+    RandomGenerator random = new SplittableRandom(1);
+    for (int round = 0; round < 6; round++) {
+      changeNumbered(random, 20_000, 0);
+      rocks.families().flush();
+      changeNumbered(random, 5 << (2 * round), 1);
+      try (View view = rocks.view();
+          Scan expected = view.scan(space);
+          var actual = new LongScan(view, space, KeyRange.ALL)) {
+        RowCursor.Reader reader =
+            (array, from, length) -> {
+              assertThat(
+                      expected.next()
+                          && new Span().set(array, from, length).compareTo(expected.value()) == 0)
+                  .isTrue();
+              return random.nextInt(200) > 0;
+            };
+        while (actual.showNext(reader)) {
+          assertThat(actual.key()).isEqualByComparingTo(expected.key());
+        }
+        assertThat(expected.next()).isFalse();
+      }
+    }
   }
 
   @Test

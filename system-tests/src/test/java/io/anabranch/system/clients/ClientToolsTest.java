@@ -79,12 +79,14 @@ class ClientToolsTest {
         .contains("(2, [3, None], 'wet', ['wet', 'dry'])");
   }
 
-  @Test void psqlDescribesAView() throws Exception {
- cluster.execute(TestCluster.PRODUCTION, "CREATE VIEW described AS SELECT 7 AS seven");
- assertThat(Program.psql(production, "-c", "\\dv", "-c", "\\d+ described").succeeded()).containsSubsequence(" described ", "View definition:", "SELECT 7 AS seven");
-}
+  @Test
+  void psqlDescribesAView() throws Exception {
+    cluster.execute(TestCluster.PRODUCTION, "CREATE VIEW described AS SELECT 7 AS seven");
+    assertThat(Program.psql(production, "-c", "\\dv", "-c", "\\d+ described").succeeded())
+        .containsSubsequence(" described ", "View definition:", "SELECT 7 AS seven");
+  }
 
-@Test
+  @Test
   void psqlDescribesWhereATableLives() throws Exception {
     cluster.execute(
         TestCluster.PRODUCTION,

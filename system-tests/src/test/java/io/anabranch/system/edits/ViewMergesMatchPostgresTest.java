@@ -1,16 +1,15 @@
 package io.anabranch.system.edits;
 
-import io.anabranch.base.Wire;
-import org.junit.jupiter.api.Test;
-import io.anabranch.model.schema.Definition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.Wire;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.merge.ThreeWayMerge;
+import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.sql.print.SqlPrinter;
@@ -23,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -136,13 +136,23 @@ class ViewMergesMatchPostgresTest {
   }
 
   /** Each kept plan holds its version of the schema, so a gateway may hold thousands. */
-@Test void versionsOfASchemaShareTheirViews() {
- var tracked = new TrackedSchema(); tracked.apply(BASE);
- List<Definition> received = Stream.of(1, 2).map(version -> Wire.decode(Schema.class, Wire.encode(Schema.class, tracked.schema().withVersion(version))).definitions().getFirst()).toList();
- assertThat(received.getFirst()).isSameAs(received.getLast());
-}
+  @Test
+  void versionsOfASchemaShareTheirViews() {
+    var tracked = new TrackedSchema();
+    tracked.apply(BASE);
+    List<Definition> received =
+        Stream.of(1, 2)
+            .map(version ->
+                Wire.decode(
+                        Schema.class,
+                        Wire.encode(Schema.class, tracked.schema().withVersion(version)))
+                    .definitions()
+                    .getFirst())
+            .toList();
+    assertThat(received.getFirst()).isSameAs(received.getLast());
+  }
 
-private void assertScriptAgrees(
+  private void assertScriptAgrees(
       MergeResult result, TrackedSchema production, TrackedSchema branch) {
     history.add("-- the merge");
     Schema merged = result.forProduction().applyTo(production.schema());
