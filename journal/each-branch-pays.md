@@ -41,3 +41,17 @@ A branch with `regexp_replace` stayed within its budget and gave its neighbour a
 | Parsing and changing jsonb | 13 to 150 |
 
 What `Steps` counts is part of the stored format, so the price is weighted beside it: 2 ns a step, or 20 for a tree with slow work. jsonb may still be priced several times too low.
+
+## What a neighbour sees
+
+One shard of one replica on busy cores, one run of 11 s each. The neighbour reads and writes one key 50 times a second, timed from when each was due. Dropping the costly branch took 0.4 to 0.5 s in every case, as for an idle one.
+
+| The other branch has | Longest lag, ms | p99 of reads, ms | p99 of writes, ms |
+| --- | --- | --- | --- |
+| No edit, before and after the rest | 93, 78 | 6.9, 4.9 | 10.7, 6.9 |
+| That generated column | 154 | 8.1 | 13.0 |
+| 60 indexes under 5,000 updated rows a second | 146 | 8.7 | 14.1 |
+| 60 indexes, and updates its whole table without pause | 117 | 15.2 | 17.1 |
+| A costly index, and inserts without pause | 209 | 84 | 84 |
+
+Lag stays far below a second. The aim of a p99 within twice is about met for the feed, and missed for own writes. The last row probably shows the rows that are allowed before the first rest, in a short run; a longer one was not made.
