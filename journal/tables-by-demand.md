@@ -22,6 +22,14 @@ A lost or slow lender now costs the table under way, where it cost the seed. The
 A replica that is stalled on a table which nobody can give counts its mirror as [lost](one-copy.md), and the old way back applies. A pause and a branch of the past still wait for a majority to have everything.
 A swap of production's passes once its own tables are there, or the first merge would stop every branch for the rest of the hour.
 
+## What we measured
+
+One crowded run, on four cores of a busy machine: one shard of one replica, 800,000 rows in `charges` and 4 million in all, 300 writes/s. A small table answered after 2.2 s and `charges` after 3.5, and every row was right.
+The standard cycle was not timed against the code before, so what the parts cost it is not known.
+
+Before this change, a cold first branch of 336 MB took 6.1 s there: 0.5 for the checkpoints, 4.3 for the copy at about 70 MB/s, and 1.2 for the import and the cut. That steady rate looked like the budget's grant of the time.
+The builder's rehearsal ran beside it, and its worker took 3.4 of the 17.7 processor-seconds. That is the likely reason why a first branch has been slower since there is a worker. It was not tried without.
+
 ## What went wrong
 
 - A follower that lacked tables went on applying the log while it fetched a snapshot. Each snapshot was thus too old when it came, and it fetched them without end. The simulation found that. Such a replica now stands still.

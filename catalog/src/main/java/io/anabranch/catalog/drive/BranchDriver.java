@@ -180,6 +180,7 @@ final class BranchDriver {
       mirrors = keepMirrors(keep);
       showCopy(mirrors, forecast);
     } while (!mirrors.stream().allMatch(MirrorReport::seeded));
+    leader.board().forecast(task, Optional.empty());
   }
 
   private void showCopy(List<MirrorReport> mirrors, Forecast forecast) {
