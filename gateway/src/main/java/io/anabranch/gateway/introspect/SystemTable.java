@@ -1,5 +1,8 @@
 package io.anabranch.gateway.introspect;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.anabranch.query.run.SearchableRelation;
 import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.bind.ResultColumn;
@@ -18,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A system catalog or view, whose rows are made from objects of the present schema, a function for
  * each column.
  */
-public final class SystemTable<T> implements Relation {
+public final class SystemTable<T> implements SearchableRelation {
   private final Source<T> objects;
   private final List<ResultColumn> columns = new ArrayList<>();
   private final List<Function<T, @Nullable Object>> values = new ArrayList<>();
@@ -127,6 +130,21 @@ public final class SystemTable<T> implements Relation {
                             () ->
                                 objects.read().apply(execution).stream().map(this::row).toList())))
             .rows());
+  }
+
+  @Override
+  public RowSource having(Execution execution, int column, long value) {
+    record ByValue(ListMultimap<Object, List<Object>> rows) {}
+    ByValue index =
+        execution.once(
+            List.of(this, column),
+            ByValue.class,
+            () -> {
+              var made = new ByValue(ArrayListMultimap.create());
+              open(execution).drain(row -> made.rows().put(row.get(column), row));
+              return made;
+            });
+    return RowSource.of(index.rows().get(value));
   }
 
   private List<Object> row(T object) {

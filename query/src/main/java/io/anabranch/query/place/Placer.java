@@ -120,7 +120,10 @@ public final class Placer {
             });
       }
       case Node.Filter filter ->
-          over(filter, "Filter", input -> input.filter(Formula.all(filter.conditions())));
+          {
+        Step input = Searches.under(filter, slots).orElseGet(() -> place(filter.input()));
+        yield input.under("Filter", new Input(input, filter.input().columns()).filter(Formula.all(filter.conditions())));
+      }
       case Node.Project(Node input, var outputs) ->
           Definition.values(outputs).equals(input.columns())
               ? place(input)
