@@ -75,9 +75,24 @@ The restore was furthest off, for two reasons, which the replica's log tells apa
 | Fetch eight files at once on a node, and not one for each shard | 0.95 to 1.18 s | 0.71 to 0.83 s |
 | Do not check every block again at both stagings. The sender has, and each piece has a checksum | 1.45 to 1.65 s | 0.33 to 0.39 s |
 
-The fetch now beats `cp`. The rest is staging the trees twice, and half a second for the command and the catalog's stages. We expect those not to grow with the data, but have not run a larger restore, nor timed S3.
+The fetch now beats `cp`. The rest is staging the trees twice, and half a second for the command and the catalog's stages. We expect those not to grow with the data, but have not run a larger restore.
 
 The other two figures are from 8 cores of a machine with two to four times as much work as cores, so they are low.
 
 - **Replay**, aiming at 100,000 changes/s on a shard: 1M changes took 4.9, 5.4 and 5.7 s, or 175,000 to 205,000 a second. They were 40,000 commits of 20 changes, and one large delete. A cold process made only 56,000 a second over 30,000 changes in commits of two.
 - **Against PostgreSQL**, aiming at twice its speed: with 1M accounts, in one run, copying a `pg_basebackup` and starting it took 0.62 s, and our restore 2.4 s. That restore is a plain copy of 395 MB against our 280, so even at the disk's speed we would gain only 1.4 times. Twice needs smaller files.
+
+### Past the page cache, and S3
+
+These are from 8 shared cores of a machine with twice as much work as cores. Two shards of one replica restored 839 MB. The builds ran alternately, and every result's sums were checked.
+
+| | through the cache | past it |
+| --- | --- | --- |
+| `restore` from a folder | 2.74, 2.71, 2.76 s | 2.18, 2.01, 1.91 s |
+| the shard nodes' processor time | 11.4, 9.6, 8.8 s | 5.3, 5.7, 5.2 s |
+| `restore` from SeaweedFS on loopback, once | 5.2 s | 4.7 s |
+
+`cp` and a sync took 0.72 to 0.98 s, so the restore had 43% of its speed, and the aim is still missed. About 1 s is outside the fetch. The cost of the change is that the first queries find a cold cache.
+Sending the base took 11.2 s to the folder and 15.8 s to S3. PostgreSQL was not timed again.
+
+Over ten minutes at 1,000 commits/s, with three replicas, the writes at risk were those of 1.9 s at the median and 3.0 s at most.

@@ -55,12 +55,16 @@ A first version of the test for sweeps' turns, after moments delayed them, check
 
 ## Speed
 
-The aim was a branch of ten minutes ago within 10 s, at peak load. We have not run ten minutes of it.
+The aim was a branch of ten minutes ago within 10 s, at peak load.
 
 | | |
 | --- | --- |
 | 5 s of writes, about 46,000 changes on two shards, in [the backups' runs](backups.md#speed) | 0.73 to 0.84 s for the whole command |
 | 800,000 changes on one shard of one replica, half of them with an index, on an overloaded machine | 3.4 to 5.8 s |
+| Ten minutes at 1,000 commits/s, which is 600,000 changes on each of two shards of three replicas. All nodes shared 8 cores with other work, and the writes had stopped | 6.2 and 8.7 s |
+| The same beside the writes, which left those cores no room | 24 and 36 s |
+
+So the aim was missed under load there, and has not been tried on machines with room. Without writes the six replicas took 35 s of processor time: 8.5 s in their loops, 9.6 s in the collector and 5.5 s in RocksDB's flushes and compactions.
 
 The branch shard's loop is the limit, and a profile showed a third of its time in sorting each batch. The leader now sorts the changes on its own thread. For the 800,000 that took the loop from 2.86, 2.95 and 2.99 s of processor time to 2.20, 2.21 and 2.38 s.
 

@@ -35,4 +35,5 @@ The gateway does not trust the task's timing. Each shard says at which cut it st
 
 - A branch's counters know nothing of production's, so a dump of a fresh branch would have restarted each sequence at 1. There the sequence also reads the column's highest value.
 - A first dump revoked the rights on PostgreSQL's schema `public`, since ours listed none, and named an owner that PostgreSQL lacked. pg_dump leaves out an owner whose name is empty.
+- With 185 tables, reading the indexes took 6.0 s of a dump's 6.9 s, since subqueries passed over all of `pg_attribute` for each index. A catalog now finds rows by a number, and the dump took 3.4 s, or 8.5 s on nodes that had just started. Each is one run on a busy machine.
 - A snapshot lived an hour. It now lives a day, since a replica that is short of disk drops it anyway.
