@@ -124,6 +124,21 @@ class DumpTest {
   }
 
   @Test
+  void aDumpComesBackFromPostgresWithItsPlacement() throws Exception {
+    URI copy = newDatabase();
+    run(copy, dump(production, "-N", BANK));
+    try (TestCluster other = TestCluster.start(2, 1)) {
+      URI back = other.url(TestCluster.PRODUCTION);
+      Program.psql(back, "--dbname=" + back, "-v", "ON_ERROR_STOP=1", "-c", "SET anabranch.loading = on", "-f", dump(copy)).succeeded();
+      assertThat(rows(back)).isEqualTo(rows(copy));
+      URI again = newDatabase();
+      run(again, dump(back));
+      assertThat(schema(again)).contains("anabranch_single_shard").isEqualTo(schema(copy));
+      assertCountersGoOn(back);
+    }
+  }
+
+  @Test
   void manyJobsAreRefused() throws Exception {
     Program.Ended ended = tool(production, "pg_dump", "-Fd", "-j2", "-f", "jobs").await();
     assertThat(ended.exitCode()).isEqualTo(1);
