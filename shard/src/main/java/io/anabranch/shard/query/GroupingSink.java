@@ -113,7 +113,7 @@ final class GroupingSink implements Sink {
     return aggregate.distinct()
         || type.isText()
         || type.kind() == Type.Kind.BYTEA
-        || type.kind() == Type.Kind.JSONB
+        || type.isJson()
         || type.isArray();
   }
 
