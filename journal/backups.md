@@ -92,7 +92,8 @@ These are from 8 shared cores of a machine with twice as much work as cores. Two
 | the shard nodes' processor time | 11.4, 9.6, 8.8 s | 5.3, 5.7, 5.2 s |
 | `restore` from SeaweedFS on loopback, once | 5.2 s | 4.7 s |
 
-`cp` and a sync took 0.72 to 0.98 s, so the restore had 43% of its speed, and the aim is still missed. About 1 s is outside the fetch. The cost of the change is that the first queries find a cold cache.
+`cp` and a sync took 0.72 to 0.98 s, so the restore had 43% of its speed, and the aim is still missed. About 1 s is outside the fetch. The first queries then find a cold cache.
+Writing past the cache was reverted. Each file is fetched on a new thread, and `DirectFile` keeps 292 KB outside the heap for each thread until the collector finds it, so a large restore could outgrow a node's memory. We read that in the code, and did not measure it. It needs threads that last.
 Sending the base took 11.2 s to the folder and 15.8 s to S3. PostgreSQL was not timed again.
 
 Over ten minutes at 1,000 commits/s, with three replicas, the writes at risk were those of 1.9 s at the median and 3.0 s at most.

@@ -37,3 +37,8 @@ The gateway does not trust the task's timing. Each shard says at which cut it st
 - A first dump revoked the rights on PostgreSQL's schema `public`, since ours listed none, and named an owner that PostgreSQL lacked. pg_dump leaves out an owner whose name is empty.
 - With 185 tables, reading the indexes took 6.0 s of a dump's 6.9 s, since subqueries passed over all of `pg_attribute` for each index. A catalog now finds rows by a number, and the dump took 3.4 s, or 8.5 s on nodes that had just started. Each is one run on a busy machine.
 - A snapshot lived an hour. It now lives a day, since a replica that is short of disk drops it anyway.
+
+## Faults
+
+A second reader killed the catalog's leader, a branch shard's, production's and the gateway, each 20 to 70 ms into the snapshot of a live branch, beside commits on both shards. Each snapshot that was given held whole transactions.
+The feed went on at once, or after the 20 s where the gateway died. Three dumps at once, and a lock among them, held too. These were single runs by hand. Two caveats turned out to be [wrong dumps](bugs/branch-dump-lacked-rows-and-repeated-numbers.md).

@@ -17,3 +17,6 @@ so the record outlives a leader exactly as the snapshot does. At 729 writes a se
 
 A statement that is alone at this level also takes a snapshot if it writes. Running it as at READ COMMITTED would save two rounds, but would follow changed rows, which the level forbids.
 `TRUNCATE` is a delete here, so in a snapshot it would leave later rows that PostgreSQL removes. It is refused in a block.
+
+A second reader ran 153 pairs of a commit and a later write beside PostgreSQL, and writes across a branch's reset. None lost an update. Two things differ: a locking cursor fails at `DECLARE` and not at `FETCH`,
+and an insert of a key that was deleted since hides the snapshot's row, so that a later update cannot meet it.

@@ -1,5 +1,6 @@
 package io.anabranch.catalog;
 
+import io.anabranch.protocol.ShardRequests;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.Problem;
 import io.anabranch.base.Loop;
@@ -168,6 +169,10 @@ public final class Catalog implements AutoCloseable {
         DdlRequests.PauseBriefly.class,
         Set.of(NodeKind.BRANCH_GATEWAY),
         (office, gateway, request) -> office.pauseBriefly(gateway, request));
+    catalog.serve(
+        DdlRequests.ReadProductionCounter.class,
+        Set.of(NodeKind.BRANCH_GATEWAY),
+        (_, _, request) -> catalog.production.ask(ShardRequests.Lease.SHARD, new ShardRequests.ReadCounter(DatabaseId.PRODUCTION, request.counterId())));
     catalog.serve(
         DdlRequests.CancelDdl.class,
         GATEWAYS,

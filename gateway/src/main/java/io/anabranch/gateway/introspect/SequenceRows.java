@@ -1,6 +1,7 @@
 package io.anabranch.gateway.introspect;
 
 import com.google.common.math.LongMath;
+import io.anabranch.gateway.session.DumpCounters;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.session.Counter;
@@ -74,7 +75,7 @@ public final class SequenceRows {
         found.counted() == null
             ? Counter.of(DatabaseId.PRODUCTION, found.sequence(), call.catalog().schema())
             : Counter.of(DatabaseId.PRODUCTION, found.counted());
-    long next = call.session().database().counter(counter.id());
+    long next = DumpCounters.next(call.session(), counter);
     if (next <= counter.floor()) {
       return null;
     }

@@ -1,5 +1,6 @@
 package io.anabranch.protocol.control;
 
+import io.anabranch.protocol.ShardRequests;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
@@ -58,6 +59,9 @@ public final class DdlRequests {
    */
   public record PauseBriefly(String id, DatabaseId database, String user)
       implements Request<Boolean> {}
+
+  /** Asks where the next lease of production's counter would start, for the dump of a branch. */
+  public record ReadProductionCounter(long counterId) implements Request<ShardRequests.Leased> {}
 
   /**
    * Asks the change to stop. RunDdl then fails with 57014, unless the change was already decided.

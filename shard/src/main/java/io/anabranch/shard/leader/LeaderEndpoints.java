@@ -153,7 +153,7 @@ public final class LeaderEndpoints {
     serveAtOnce(StatementRequests.ReadSeen.class, gateways, (leader, _) -> leader.cuts.seen());
     serve(
         ShardRequests.ReadCounter.class,
-        gateways,
+        Sets.union(gateways, Set.of(NodeKind.CATALOG)),
         (leader, request) -> leader.counters.read(request));
     serve(ShardRequests.Lease.class, gateways, (leader, request) -> leader.counters.lease(request));
     read(

@@ -139,6 +139,41 @@ class DumpTest {
   }
 
   @Test
+  void aBranchGivesASequenceThatPassesWhatProductionPutInText() throws Exception {
+    String insert = "INSERT INTO bank.invoices DEFAULT VALUES";
+    cluster.execute(
+        TestCluster.PRODUCTION,
+        "CREATE SEQUENCE bank.invoice_numbers",
+        "CREATE TABLE bank.invoices (n text PRIMARY KEY DEFAULT 'INV-' || nextval('bank.invoice_numbers'))",
+        insert);
+    cluster.ok("branch", "create", "invoiced");
+    URI copy = newDatabase();
+    run(copy, dump(cluster.url("invoiced"), "-n", BANK));
+    cluster.ok("branch", "drop", "invoiced");
+    try (Connection connection = TestCluster.connect(copy)) {
+      Sql.execute(connection, insert);
+    }
+    assertThat(rows(copy).get("bank.invoices")).hasSize(2).contains("INV-1");
+  }
+
+  @Test
+  void aTableWithMisfitsIsNotDumpedWithoutThem() throws Exception {
+    cluster.execute(TestCluster.PRODUCTION, "CREATE TABLE bank.codes (k int PRIMARY KEY, v text)");
+    cluster.ok("branch", "create", "misfit");
+    cluster.execute("misfit", "ALTER TABLE bank.codes ALTER v TYPE int USING v::int");
+    cluster.execute(TestCluster.PRODUCTION, "INSERT INTO bank.codes VALUES (1, '1'), (2, 'two')");
+    cluster.ok("branch", "wait", "misfit");
+    URI branch = cluster.url("misfit");
+    for (String option : List.of("--format=plain", "--inserts")) {
+      Program.Ended ended = tool(branch, "pg_dump", option, "-t", "bank.codes").await();
+      assertThat(ended.exitCode()).isEqualTo(1);
+      assertThat(ended.output()).contains("anabranch branch misfits misfit");
+    }
+    run(newDatabase(), dump(branch, "-n", BANK, "--exclude-table-data=bank.codes"));
+    cluster.ok("branch", "drop", "misfit");
+  }
+
+  @Test
   void manyJobsAreRefused() throws Exception {
     Program.Ended ended = tool(production, "pg_dump", "-Fd", "-j2", "-f", "jobs").await();
     assertThat(ended.exitCode()).isEqualTo(1);
