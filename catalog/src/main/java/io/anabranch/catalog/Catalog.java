@@ -1,6 +1,5 @@
 package io.anabranch.catalog;
 
-import io.anabranch.protocol.ShardRequests;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.Problem;
 import io.anabranch.base.Loop;
@@ -37,6 +36,7 @@ import io.anabranch.net.Transport;
 import io.anabranch.net.layout.KnownLayout;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
+import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.raft.Raft;
 import io.anabranch.raft.RaftConfig;
@@ -172,7 +172,10 @@ public final class Catalog implements AutoCloseable {
     catalog.serve(
         DdlRequests.ReadProductionCounter.class,
         Set.of(NodeKind.BRANCH_GATEWAY),
-        (_, _, request) -> catalog.production.ask(ShardRequests.Lease.SHARD, new ShardRequests.ReadCounter(DatabaseId.PRODUCTION, request.counterId())));
+        (_, _, request) ->
+            catalog.production.ask(
+                ShardRequests.Lease.SHARD,
+                new ShardRequests.ReadCounter(DatabaseId.PRODUCTION, request.counterId())));
     catalog.serve(
         DdlRequests.CancelDdl.class,
         GATEWAYS,

@@ -1,10 +1,5 @@
 package io.anabranch.branching.backup;
 
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileChannel;
-import java.nio.ByteBuffer;
-import io.anabranch.base.DirectFile;
-import io.anabranch.base.Caching;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BaseFiles;
 import io.anabranch.backup.archive.Blob;
@@ -49,21 +44,10 @@ record BaseFetch(Archive archive, int shard, Path folder, Runnable heed) {
     }
     Path part = folder.resolveSibling(file.entry().name() + ".part");
     try {
-      Files.write(part, new byte[1]);
-      try (var cached = FileChannel.open(part, StandardOpenOption.WRITE);
-          var direct = Caching.of(0, part) == Caching.CACHED ? null : DirectFile.open(part, StandardOpenOption.WRITE)) {
-        cached.truncate(0);
-        long offset = 0;
+      try (OutputStream out = Files.newOutputStream(part)) {
         for (Blob piece : file.pieces()) {
           heed.run();
-          ByteBuffer bytes = ByteBuffer.wrap(archive.blob(Names.bases(shard), piece).array());
-          if (direct != null && (offset | bytes.limit()) % DirectFile.PAGE_BYTES == 0) {
-            direct.write(bytes, offset);
-          }
-          while (bytes.hasRemaining()) {
-            cached.write(bytes, offset + bytes.position());
-          }
-          offset += bytes.limit();
+          out.write(archive.blob(Names.bases(shard), piece).array());
         }
       }
       DurableFiles.sync(part);

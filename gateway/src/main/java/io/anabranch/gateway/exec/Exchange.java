@@ -97,12 +97,18 @@ public final class Exchange implements Execution.Host {
     askedShards = true;
     if (result.misfits() && !warnedOf.contains(table.id())) {
       warnedOf = Sets.union(warnedOf, Set.of(table.id())).immutableCopy();
-      String message = "table \"" + table.name() + "\" has production rows that do not fit this branch's schema (misfits)";
+      String message =
+          "table \""
+              + table.name()
+              + "\" has production rows that do not fit this branch's schema (misfits)";
       String hint = "Run `anabranch branch misfits " + session.databaseName() + "` to list them.";
       // pg_dump shows no warning.
       if (session.settings().areOfDump()) {
-        throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, message,
-            "A dump would lack them, or fail to load. --exclude-table-data leaves out the table's rows.", hint);
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            message,
+            "A dump would lack them, or fail to load. --exclude-table-data leaves out the table's rows.",
+            hint);
       }
       session.warn(new SqlException(SqlState.WARNING, message, null, hint));
     }

@@ -1,10 +1,10 @@
 package io.anabranch.gateway.introspect;
 
 import com.google.common.math.LongMath;
-import io.anabranch.gateway.session.DumpCounters;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.session.Counter;
+import io.anabranch.gateway.session.DumpCounters;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Sequence;

@@ -2,13 +2,12 @@ package io.anabranch.gateway.introspect;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import io.anabranch.query.run.SearchableRelation;
 import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.bind.ResultColumn;
 import io.anabranch.query.run.Execution;
-import io.anabranch.query.run.Relation;
 import io.anabranch.query.run.RowSource;
+import io.anabranch.query.run.SearchableRelation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

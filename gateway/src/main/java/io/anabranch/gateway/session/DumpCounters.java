@@ -15,7 +15,9 @@ public final class DumpCounters {
   /** Returns the first position that no row can hold. */
   public static long next(Session session, Counter counter) {
     long own = session.database().counter(counter.id());
-    if (!counter.isSequence() || !session.settings().areOfDump() || session.databaseId().equals(DatabaseId.PRODUCTION)) {
+    if (!counter.isSequence()
+        || !session.settings().areOfDump()
+        || session.databaseId().equals(DatabaseId.PRODUCTION)) {
       return own;
     }
     var request = new DdlRequests.ReadProductionCounter(counter.id());
@@ -23,9 +25,13 @@ public final class DumpCounters {
       return Math.max(own, session.services().schemaChanges().ask(request, true).first());
     } catch (SqlException e) {
       throw e.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN
-          ? new SqlException(SqlState.CANNOT_CONNECT_NOW,
-              "sequence \"" + counter.name() + "\" cannot be dumped while production or the catalog does not answer",
-              null, "Leave out its value with --exclude-table-data, and set it yourself.")
+          ? new SqlException(
+              SqlState.CANNOT_CONNECT_NOW,
+              "sequence \""
+                  + counter.name()
+                  + "\" cannot be dumped while production or the catalog does not answer",
+              null,
+              "Leave out its value with --exclude-table-data, and set it yourself.")
           : e;
     }
   }

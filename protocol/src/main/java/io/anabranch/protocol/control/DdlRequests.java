@@ -1,6 +1,5 @@
 package io.anabranch.protocol.control;
 
-import io.anabranch.protocol.ShardRequests;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
@@ -9,6 +8,7 @@ import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.ShardRequests;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -119,10 +119,11 @@ public final class Placer {
               return rows.open(execution);
             });
       }
-      case Node.Filter filter ->
-          {
+      case Node.Filter filter -> {
         Step input = Searches.under(filter, slots).orElseGet(() -> place(filter.input()));
-        yield input.under("Filter", new Input(input, filter.input().columns()).filter(Formula.all(filter.conditions())));
+        yield input.under(
+            "Filter",
+            new Input(input, filter.input().columns()).filter(Formula.all(filter.conditions())));
       }
       case Node.Project(Node input, var outputs) ->
           Definition.values(outputs).equals(input.columns())

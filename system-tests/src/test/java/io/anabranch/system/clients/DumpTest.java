@@ -129,7 +129,16 @@ class DumpTest {
     run(copy, dump(production, "-N", BANK));
     try (TestCluster other = TestCluster.start(2, 1)) {
       URI back = other.url(TestCluster.PRODUCTION);
-      Program.psql(back, "--dbname=" + back, "-v", "ON_ERROR_STOP=1", "-c", "SET anabranch.loading = on", "-f", dump(copy)).succeeded();
+      Program.psql(
+              back,
+              "--dbname=" + back,
+              "-v",
+              "ON_ERROR_STOP=1",
+              "-c",
+              "SET anabranch.loading = on",
+              "-f",
+              dump(copy))
+          .succeeded();
       assertThat(rows(back)).isEqualTo(rows(copy));
       URI again = newDatabase();
       run(again, dump(back));
