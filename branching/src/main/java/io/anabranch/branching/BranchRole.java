@@ -141,6 +141,11 @@ public final class BranchRole implements ShardRole {
   }
 
   @Override
+  public boolean mayLackTables() {
+    return data().seedInParts() != null;
+  }
+
+  @Override
   public boolean awaitsFirstCopy() {
     return awaitsFirstCopy;
   }

@@ -104,6 +104,22 @@ class AbsentTreesTest {
   }
 
   @Test
+  void writesGoOnAfterAFullDiskKeptAnArrivalFromEnding() throws IOException {
+    Failpoints.listen(point -> {
+      if (point.equals("store.joined")) {
+        throw new StoreException(StoreException.Kind.DISK_FULL, "no space left", null);
+      }
+    });
+    assertThatThrownBy(() -> bring("first")).hasMessageContaining("no space left");
+    Failpoints.listen(null);
+    Replica.until(mirror.store::settled);
+
+    write(500, lender, mirror);
+    assertThat(bring("first")).isTrue();
+    check();
+  }
+
+  @Test
   void laterFilesServeAsWell() throws IOException {
     write(500, lender, mirror);
     parts = export("second");

@@ -152,6 +152,31 @@ class ArrivingTablesTest {
   }
 
   @Test
+  void aLeaderThatLacksAWrittenTableDoesNotCallItFreeOfMisfits() throws Exception {
+    Failpoint held;
+    try (var _ = cluster.freezeAt("seed.filling").andAllOthers()) {
+      cluster.ok("branch", "create", "own");
+      cluster.execute(
+          "own", "DELETE FROM larger WHERE id = -1", "UPDATE larger SET n = 7 WHERE id = -2");
+      await().atMost(Duration.ofMinutes(1)).until(() -> toCome("own").isEmpty());
+      held = cluster.freezeAt(BEGUN).andAllOthers();
+    }
+    try (held) {
+      held.awaitReached();
+      cluster.kill(cluster.leader("branch", 0));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(() ->
+              assertThat(cluster.run("branch", "misfits", "own").output())
+                  .contains("larger", "is still being copied"));
+      assertThat(cluster.ok("branch", "status", "own").get("counting").asBoolean()).isTrue();
+    }
+    assertThat(cluster.query("own", "SELECT id, n FROM larger WHERE id IN (-1, -2)"))
+        .containsExactly("-2|7");
+    cluster.up();
+  }
+
+  @Test
   void aBranchOfThePastWaitsForEveryTable() throws Exception {
     String sum = "SELECT count(*), sum(n) FROM large";
     List<String> then = cluster.query(PRODUCTION, sum);

@@ -241,6 +241,12 @@ public record Branch(
     return base == null || base.isAbsent(store) ? null : new Clashes(this, table, base, store);
   }
 
+  /** Returns whether it wrote to a table, under an earlier leader, that has yet to come here. */
+  boolean hasUnknownClashes(Table table, StoreReader store) {
+    BaseTable base = base().tables().get(table.id());
+    return base != null && base.isAbsent(store) && overlay.entries(table.id(), store) > 0;
+  }
+
   /** Returns each table's misfits, given its rows that share a unique value with an own row. */
   public List<TableMisfits> misfits(
       StoreReader store, Function<Table, TableMisfits.Others> clashes) {

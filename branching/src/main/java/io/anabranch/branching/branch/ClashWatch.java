@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
+import io.anabranch.base.AbsentTable;
 import java.util.function.Supplier;
 
 /**
@@ -87,6 +88,9 @@ public final class ClashWatch {
 
   /** Counts a table's clashes as they are in a snapshot, and gives the first. Not for the loop. */
   public TableMisfits.Others search(Branch branch, Table table, StoreReader snapshot, int limit) {
+    if (branch.hasUnknownClashes(table, snapshot)) {
+      throw AbsentTable.error("table \"" + table.name() + "\"");
+    }
     Clashes clashes = branch.clashes(table, snapshot);
     return clashes == null || clashes.ownValues() == 0
         ? TableMisfits.Others.NONE
@@ -119,6 +123,9 @@ public final class ClashWatch {
         branch.misfits(
             snapshot,
             table -> {
+              if (branch.hasUnknownClashes(table, snapshot)) {
+                trails.set(true);
+              }
               Clashes clashes = branch.clashes(table, snapshot);
               if (clashes == null || clashes.ownValues() == 0) {
                 return TableMisfits.Others.NONE;

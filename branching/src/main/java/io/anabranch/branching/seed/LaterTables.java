@@ -65,6 +65,7 @@ final class LaterTables {
   /** The mirror's position, or -1 until this replica has applied the adoption. */
   private volatile long position = -1;
 
+  private volatile long feedBuiltAtNanos;
   private volatile boolean stopped;
 
   LaterTables(MirrorState.Seed seed, Loan first, ShardHost host, Demand demand) {
@@ -74,12 +75,18 @@ final class LaterTables {
     store = host.store();
     scheduler = host.scheduler();
     loan = first;
+    feedBuiltAtNanos = scheduler.nanos();
     absentAtAdoption = Set.copyOf(first.laterTrees().values());
   }
 
   /** Any thread. */
   void mirrorIsAt(long applied) {
     position = applied;
+  }
+
+  /** Notes that the feed waits for a build, which ends without any further table. Any thread. */
+  void feedIsBuilding() {
+    feedBuiltAtNanos = scheduler.nanos();
   }
 
   /** Any thread. */
@@ -211,7 +218,7 @@ final class LaterTables {
       if (position != seen || position < 0) {
         seen = position;
         seenAtNanos = scheduler.nanos();
-      } else if (scheduler.nanos() - seenAtNanos > FEED_PATIENCE.toNanos()) {
+      } else if (Math.min(scheduler.nanos() - seenAtNanos, scheduler.nanos() - feedBuiltAtNanos) > FEED_PATIENCE.toNanos()) {
         throw new MismatchException("the feed does not reach position " + needed);
       }
     }

@@ -235,7 +235,16 @@ public final class SeedCopier implements AutoCloseable {
     return NEVER;
   }
 
-  Set<TreeId> awaitedBy(LogEvent.Swapped swap) {
+  /** Returns whether the feed, which stands at a swap, has the tables that this changes. */
+  boolean hasTablesOf(LogEvent.Swapped swap) {
+    boolean has = awaitedBy(swap).isEmpty();
+    if (has && copy != null) {
+      copy.later().feedIsBuilding();
+    }
+    return has;
+  }
+
+  private Set<TreeId> awaitedBy(LogEvent.Swapped swap) {
     return await(
         data.get().tables().findPending(swap.switchId()).stream()
             .flatMap(pending -> pending.change().tables().stream())

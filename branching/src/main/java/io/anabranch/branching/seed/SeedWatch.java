@@ -97,7 +97,7 @@ public final class SeedWatch {
    */
   public boolean allows(LogEvent.Swapped swap) {
     if (copier.lacksTables()) {
-      return copier.awaitedBy(swap).isEmpty();
+      return copier.hasTablesOf(swap);
     }
     hurry();
     return data.get().isSecured();

@@ -30,6 +30,7 @@ import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,11 +80,8 @@ public final class Access {
             && (path.probe() == null || !path.probe().key().contains(shardKeys.getFirst().expr())));
   }
 
-  /** Returns the table's primary key, and the index if it goes by one. */
-  List<IndexId> indexIds() {
-    return index == null
-        ? List.of(table.primaryKey().id())
-        : List.of(table.primaryKey().id(), index.id());
+  Optional<IndexId> indexId() {
+    return Optional.ofNullable(index).map(Index::id);
   }
 
   public Operation.Source source(UnaryOperator<Expr> renumber) {

@@ -6,6 +6,8 @@ import io.anabranch.query.run.Execution;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import io.anabranch.protocol.client.ReadTrees;
+import io.anabranch.model.schema.TableId;
 import java.util.TreeSet;
 
 /**
@@ -18,9 +20,11 @@ public record ReadSet(long schemaVersion, List<Access> reads, boolean locks) {
   ReadPoint choose(Execution execution) {
     var needed = new TreeSet<Integer>();
     boolean mayReadAny = false;
+    var tables = new HashSet<TableId>();
     var indexes = new HashSet<IndexId>();
     for (Access read : reads) {
-      indexes.addAll(read.indexIds());
+      tables.add(read.tableId());
+      read.indexId().ifPresent(indexes::add);
       Set<Integer> shards = read.shardsKnownAtStart(execution);
       if (shards == null) {
         mayReadAny = true;
@@ -31,6 +35,6 @@ public record ReadSet(long schemaVersion, List<Access> reads, boolean locks) {
     return Exchange.of(execution)
         .session()
         .isolation()
-        .readPoint(schemaVersion, needed, mayReadAny, indexes, locks);
+        .readPoint(schemaVersion, needed, mayReadAny, new ReadTrees(tables, indexes), locks);
   }
 }

@@ -2,12 +2,12 @@ package io.anabranch.gateway.session;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.ShardSession.Snapshot;
 import java.util.Set;
+import io.anabranch.protocol.client.ReadTrees;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,11 +56,11 @@ public final class Isolation {
       long schemaVersion,
       Set<Integer> needed,
       boolean mayReadAny,
-      Set<IndexId> indexes,
+      ReadTrees trees,
       boolean locks) {
     return locks
-        ? shards.pointToLockAt(schemaVersion, needed, mayReadAny, indexes)
-        : shards.readPoint(schemaVersion, needed, mayReadAny, indexes);
+        ? shards.pointToLockAt(schemaVersion, needed, mayReadAny, trees)
+        : shards.readPoint(schemaVersion, needed, mayReadAny, trees);
   }
 
   /** Makes sure that no later read as of the point can find another schema. */

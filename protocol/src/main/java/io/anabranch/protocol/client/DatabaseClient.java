@@ -12,6 +12,8 @@ import io.anabranch.protocol.sql.Reply.Page;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Production or one branch, with the newest schema that any of its shards has shown. */
@@ -19,6 +21,7 @@ public final class DatabaseClient {
   private final ClusterClient cluster;
   private final DatabaseId id;
   private final SortedSet<Integer> shards;
+  private final Set<Integer> wholeShards = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Schema schema;
 
   DatabaseClient(ClusterClient cluster, DatabaseId id) {
@@ -81,6 +84,15 @@ public final class DatabaseClient {
       case Reply.Running _, Reply.Forgotten _, Reply.Withheld _ ->
           throw new IllegalStateException("the statement has not finished: " + reply);
     };
+  }
+
+  /** Returns whether a shard is known to have every table, whichever replica leads it. */
+  boolean isWhole(int shard) {
+    return wholeShards.contains(shard);
+  }
+
+  void learnWhole(int shard) {
+    wholeShards.add(shard);
   }
 
   synchronized Schema learn(Schema shown) {

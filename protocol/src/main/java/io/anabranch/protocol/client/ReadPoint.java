@@ -114,6 +114,11 @@ public final class ReadPoint implements AutoCloseable {
     return this;
   }
 
+  /** Returns whether a needed shard may have tables still to come. */
+  boolean mayLackTables(int shard) {
+    return Objects.requireNonNull(confirmations.get(shard)).resultNow().mayLackTables();
+  }
+
   long stamp() {
     return stamp;
   }

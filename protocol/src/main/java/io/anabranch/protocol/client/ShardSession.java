@@ -2,7 +2,6 @@ package io.anabranch.protocol.client;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.CallException;
 import io.anabranch.protocol.DatabaseId;
@@ -39,6 +38,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,34 +140,42 @@ public final class ShardSession {
    * @param mayReadAny whether what it reads first may lead it to any other
    */
   public ReadPoint readPoint(long schemaVersion, Set<Integer> needed, boolean mayReadAny) {
-    return readPoint(schemaVersion, needed, mayReadAny, Set.of());
+    return readPoint(schemaVersion, needed, mayReadAny, ReadTrees.NONE);
   }
 
   /**
-   * Returns such a point, at which the given indexes can be read. A branch may still be building
-   * one, and that must come out before the statement gives its first row.
+   * Returns such a point, at which the given trees can be read. A branch may still be copying or
+   * building one, and that must come out before the statement gives its first row.
    */
   public ReadPoint readPoint(
-      long schemaVersion, Set<Integer> needed, boolean mayReadAny, Set<IndexId> indexes) {
-    if ((mayReadAny ? database.shards().size() : needed.size()) != 1
-        || !(indexes.isEmpty() || database.id().equals(DatabaseId.PRODUCTION))) {
-      return pointToLockAt(schemaVersion, needed, mayReadAny, indexes);
+      long schemaVersion, Set<Integer> needed, boolean mayReadAny, ReadTrees trees) {
+    Set<Integer> possible = mayReadAny ? database.shards() : needed;
+    boolean onBranch = !database.id().equals(DatabaseId.PRODUCTION);
+    if (possible.size() != 1 || (onBranch && !trees.indexes().isEmpty())) {
+      return pointToLockAt(schemaVersion, needed, mayReadAny, trees);
+    }
+    int shard = possible.iterator().next();
+    if (onBranch && !trees.tables().isEmpty() && !database.isWhole(shard)) {
+      ReadPoint point = pointToLockAt(schemaVersion, possible, false, trees);
+      if (!point.mayLackTables(shard)) {
+        database.learnWhole(shard);
+      }
+      return point;
     }
     earlierWriters.await();
-    return ReadPoint.ofOneShard(
-        this, mayReadAny ? database.shards().first() : needed.iterator().next());
+    return ReadPoint.ofOneShard(this, shard);
   }
 
   /** Returns such a point, as of which a statement may also find the rows that it locks. */
   public ReadPoint pointToLockAt(
-      long schemaVersion, Set<Integer> needed, boolean mayReadAny, Set<IndexId> indexes) {
+      long schemaVersion, Set<Integer> needed, boolean mayReadAny, ReadTrees trees) {
     earlierWriters.await();
     return ReadPoint.ofShards(
             this,
             needed,
             mayReadAny ? database.shards() : needed,
-            _ -> new ReadStamp(database.id(), schemaVersion, null, indexes))
-        .requireFinished(indexes::contains);
+            _ -> new ReadStamp(database.id(), schemaVersion, null, trees.tables()))
+        .requireFinished(trees.indexes()::contains);
   }
 
   /** Makes sure that no later read as of the point can find another schema. */
@@ -179,18 +188,18 @@ public final class ShardSession {
     for (int tries = 1; ; tries++) {
       cancellation.check();
       Schema schema = database.schema();
-      Set<IndexId> keys =
+      Set<TableId> tables =
           database.id().equals(DatabaseId.PRODUCTION)
               ? Set.of()
               : schema.tables().stream()
-                  .map(table -> table.primaryKey().id())
+                  .map(Table::id)
                   .collect(Collectors.toSet());
       ReadPoint point =
           ReadPoint.ofShards(
                   this,
                   database.shards(),
                   database.shards(),
-                  _ -> new ReadStamp(database.id(), schema.version(), null, keys))
+                  _ -> new ReadStamp(database.id(), schema.version(), null, tables))
               .requireFinished(_ -> true);
       try {
         point.requireSchema(database, schema.version());

@@ -11,6 +11,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import java.util.List;
 import java.util.Set;
+import io.anabranch.model.schema.TableId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,11 +57,10 @@ public final class StampRequests {
    * Asks for the lowest stamp at which a read misses nothing that anyone has been shown.
    *
    * @param only the one read that will follow, or null if any of the database may be read
-   * @param reads the indexes that will be read on a branch, with the primary key of each table. It
-   *     fails if such a table has yet to arrive.
+   * @param reads the tables that will be read. It fails if one has yet to arrive.
    */
   public record ReadStamp(
-      DatabaseId database, long schemaVersion, @Nullable Statement only, Set<IndexId> reads)
+      DatabaseId database, long schemaVersion, @Nullable Statement only, Set<TableId> reads)
       implements Request<Stamp> {
 
     public ReadStamp(DatabaseId database, long schemaVersion, @Nullable Statement only) {
@@ -68,12 +68,12 @@ public final class StampRequests {
     }
   }
 
-  /** A shard's confirmed stamp, and the indexes that a read at it may find unfinished. */
-  public record Stamp(long value, Set<IndexId> unfinishedIndexes) {
-    public Stamp(long value) {
-      this(value, Set.of());
-    }
-  }
+  /**
+   * A shard's confirmed stamp, and the indexes that a read at it may find unfinished.
+   *
+   * @param mayLackTables once false, no later leader of the shard lacks a table of this database
+   */
+  public record Stamp(long value, Set<IndexId> unfinishedIndexes, boolean mayLackTables) {}
 
   /** Makes every later commit on the shard come after the stamp, as a read at it would. */
   public record Fence(DatabaseId database, long stamp, long schemaVersion)

@@ -55,7 +55,12 @@ public final class PastQueries {
         .thenCompose(_ -> preparedEnded(request))
         .thenApply(_ -> {
           requireArrived(request);
-          return new Stamp(term.stamps().current(), unfinishedIndexes(request));
+          boolean mayLackTables = term.shard().role().mayLackTables();
+          if (mayLackTables) {
+            // A table may have come since the newest version, and word of that is still queued.
+            term.shard().versions().storeChanged();
+          }
+          return new Stamp(term.stamps().current(), unfinishedIndexes(request), mayLackTables);
         });
   }
 
@@ -63,7 +68,7 @@ public final class PastQueries {
     if (!term.shard().store().absentTrees().isEmpty()) {
       Database database = term.database(request.database());
       database.schema().tables().stream()
-          .filter(table -> request.reads().contains(table.primaryKey().id()))
+          .filter(table -> request.reads().contains(table.id()))
           .forEach(table -> database.requireArrived(table.id()));
     }
   }

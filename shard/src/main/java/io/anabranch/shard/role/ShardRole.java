@@ -126,6 +126,11 @@ public interface ShardRole extends AutoCloseable {
     return true;
   }
 
+  /** Returns whether a replica that has applied this far may have tables still to come. */
+  default boolean mayLackTables() {
+    return false;
+  }
+
   /** Returns whether this replica could answer nobody until it has copied its data. Any thread. */
   default boolean awaitsFirstCopy() {
     return false;

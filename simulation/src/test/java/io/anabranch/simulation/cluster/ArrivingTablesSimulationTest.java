@@ -11,6 +11,12 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import io.anabranch.api.Endpoint;
+import io.anabranch.api.Messages;
+import io.anabranch.net.NodeId;
+import java.util.HashSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -30,6 +36,100 @@ class ArrivingTablesSimulationTest {
   @Test
   void aBranchIsRightWhicheverTablesHaveCome() {
     Seeds.runInForks(SEEDS, Scenario.class, "seed.part-arrived", "seed.lender-replaced", "merge");
+  }
+
+  @Test
+  void aRivalThatSendsEverythingDuringItsTrialBecomesTheSeed() {
+    Seeds.runInForks(2, SilentLender.class, "seed.trial");
+  }
+
+  @Test
+  void aLongBuildAtASwapDoesNotCostTheMirrorWhenTheLenderIsLost() {
+    Seeds.runInForks(2, LongBuild.class, "seed.lender-replaced", "long build");
+  }
+
+  private static final class SilentLender implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      try (var cluster = new Cluster(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
+        var lender = new AtomicReference<Machine>();
+        var silenced = new AtomicBoolean();
+        for (Machine each : cluster.machines()) {
+          each.onFailpoint((machine, step) -> {
+            if (step.equals("seed.checkpointed")) {
+              lender.set(machine);
+            } else if (step.equals("seed.begun") && !silenced.getAndSet(true)) {
+              NodeId silent = lender.get().id;
+              cluster.network.delay(
+                  (from, to) -> from.equals(silent) && to.name().startsWith("b"),
+                  Duration.ofSeconds(10));
+            } else if (step.equals("seed.trial")) {
+              world.count(step);
+            }
+          });
+        }
+        world.run(
+            Duration.ofMinutes(2),
+            director -> {
+              var client = new Client(world, cluster, director);
+              var archives = new Archives(world, client);
+              createBranch(client);
+              archives.audit();
+            });
+      }
+    }
+  }
+
+  /** The next checkpoint lies past a swap, at which the feed stands for minutes. */
+  private static final class LongBuild implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      try (var cluster = new Cluster(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
+        Set<String> held = new HashSet<>();
+        for (Machine each : cluster.machines()) {
+          each.onFailpoint((machine, step) -> {
+            world.check(!step.equals("seed.given-up"), "a sound mirror is kept", machine.id);
+            if (step.equals("seed.lender-replaced")) {
+              world.count(step);
+            }
+            while (machine.kind == NodeKind.BRANCH_SHARD && held.contains(step)) {
+              world.count(step.equals("build.started") ? "long build" : step);
+              machine.process().sleep(Duration.ofSeconds(1));
+            }
+          });
+        }
+        world.run(
+            Duration.ofMinutes(5),
+            director -> {
+              var client = new Client(world, cluster, director);
+              var archives = new Archives(world, client);
+              held.add("seed.part-begun");
+              createBranch(client);
+              archives.run("CREATE TABLE tags (id int PRIMARY KEY, n int)");
+              archives.run("INSERT INTO tags SELECT i, i FROM generate_series(1, 300) i");
+              client.finish(
+                  client.call(Endpoint.CREATE, "index", new Messages.CreateBranch(false, null)));
+              held.add("build.started");
+              client.insist("index", sql -> sql.run("CREATE INDEX ON tags (n)"));
+              client.call(Endpoint.MERGE_REQUEST, "index", new Messages.RequestMerge(true, false));
+              client.call(Endpoint.MERGE_APPROVE, "index", new Messages.Approve(null));
+              client.call(Endpoint.MERGE_APPLY, "index", new Messages.Apply(false));
+              director.sleep(Duration.ofSeconds(10));
+              cluster.machines().stream()
+                  .filter(machine -> machine.kind == NodeKind.PRODUCTION_SHARD)
+                  .forEach(machine -> machine.process().crash());
+              held.remove("seed.part-begun");
+              director.sleep(Duration.ofSeconds(150));
+              held.clear();
+              archives.audit();
+            });
+      }
+    }
+  }
+
+  private static void createBranch(Client client) {
+    client.finish(
+        client.call(Endpoint.CREATE, Developer.CHANGED, new Messages.CreateBranch(false, null)));
   }
 
   private static final class Scenario implements Consumer<World> {

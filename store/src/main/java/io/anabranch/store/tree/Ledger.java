@@ -35,6 +35,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import io.anabranch.base.Failpoints;
 import org.jspecify.annotations.Nullable;
 
 /** The store's committed state, and the only way to change it: one step at a time, on the loop. */
@@ -322,6 +323,7 @@ public final class Ledger {
    * returns whether that is so.
    */
   public boolean endFills(List<Fill> fills) {
+    Failpoints.reach("store.joined");
     Step step = begin();
     boolean equal =
         fills.stream()

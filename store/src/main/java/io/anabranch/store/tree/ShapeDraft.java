@@ -102,8 +102,9 @@ final class ShapeDraft {
     return fills;
   }
 
-  void setFills(PMap<Space, Fill> next) {
-    fills = next;
+  void putFill(Space from, @Nullable Fill fill) {
+    replace(SpaceUses.Use.of(fills.get(from)), SpaceUses.Use.of(fill));
+    fills = fill == null ? fills.minus(from) : fills.plus(from, fill);
   }
 
   SpaceUses uses() {

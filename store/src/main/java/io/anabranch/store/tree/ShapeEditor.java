@@ -229,11 +229,11 @@ final class ShapeEditor {
   }
 
   void beginFill(Fill fill) {
-    draft.setFills(draft.fills().plus(fill.from(), fill));
+    draft.putFill(fill.from(), fill);
   }
 
   void endFill(Fill fill, boolean arrived) {
-    draft.setFills(draft.fills().minus(fill.from()));
+    draft.putFill(fill.from(), null);
     if (arrived) {
       draft.arrive(
           fill.tree(), fill.to(), held -> new Frozen(fill.to(), held.images(), held.tally()));

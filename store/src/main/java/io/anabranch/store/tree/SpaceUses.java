@@ -46,6 +46,11 @@ final class SpaceUses {
           List.of(new Frozen(spaces.entries(), spaces.changed(), Tally.ZERO)));
     }
 
+    /** A full disk can keep a fill from ending, and writes then still go to its files. */
+    static Use of(@Nullable Fill fill) {
+      return fill == null ? NOTHING : new Use(List.of(fill.to(), fill.counted()), List.of());
+    }
+
     static Use of(@Nullable Freeze freeze) {
       if (freeze == null) {
         return NOTHING;
