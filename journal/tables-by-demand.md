@@ -35,6 +35,20 @@ The builder's rehearsal ran beside it, and its worker took 3.4 of the 17.7 proce
 - A follower that lacked tables went on applying the log while it fetched a snapshot. Each snapshot was thus too old when it came, and it fetched them without end. The simulation found that. Such a replica now stands still.
 - A `REPEATABLE READ` snapshot that lacks a table never gets it. Such a transaction waits for all tables, which is right and slow.
 
+## What a second reader found
+
+No wrong answer. These were fixed:
+
+- A full disk at a join's last step left the join in the shape, and its family to the sweeper. Every later write to the table failed with "column family 4 is missing". A join now counts as a user of its spaces.
+- A later checkpoint may lie past a swap. If the mirror built for that swap for over a minute, two sound checkpoints counted as mismatches, and the whole mirror was given up. The patience no longer runs while the feed builds.
+- A new leader that lacked a table with own writes reported no clashes in it. It now says that it does not know.
+- Each statement with several reads of one branch shard asked for a stamp first, even on a whole mirror. Once a seed is secured no leader can lack a table, so a gateway remembers that. It was not timed.
+
+These held, on one shard of three replicas: 19 kinds of reads, writes, `COPY` and DDL and a dump of the schema that waited for 75 s, over rows that the feed had changed meanwhile; a `TRUNCATE` with the loss of every lender; dropping the last branch in a join; and a restart of the branch shard.
+
+Open: with a second branch that had written to the rewritten table, `merge apply` returned only when the copy had ended, though production swapped at once. That was not traced.
+By reading, a trial measures only the rival's largest piece, so a rival that sends it within half a second may seem slow.
+
 ## Two lenders at once: not built
 
 Different tables could now come from different lenders, but the cycle waits for one table. Splitting that by key still needs [a clip](copies.md). On twelve shards the receiver's worker had 0.5 to 1.0 cores and used 0.7, so a second lender would have met that limit first.

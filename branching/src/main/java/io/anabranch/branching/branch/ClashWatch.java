@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.base.AbsentTable;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.branching.read.TableMisfits;
@@ -17,7 +18,6 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
-import io.anabranch.base.AbsentTable;
 import java.util.function.Supplier;
 
 /**

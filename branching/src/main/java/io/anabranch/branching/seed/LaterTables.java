@@ -218,7 +218,8 @@ final class LaterTables {
       if (position != seen || position < 0) {
         seen = position;
         seenAtNanos = scheduler.nanos();
-      } else if (Math.min(scheduler.nanos() - seenAtNanos, scheduler.nanos() - feedBuiltAtNanos) > FEED_PATIENCE.toNanos()) {
+      } else if (Math.min(scheduler.nanos() - seenAtNanos, scheduler.nanos() - feedBuiltAtNanos)
+          > FEED_PATIENCE.toNanos()) {
         throw new MismatchException("the feed does not reach position " + needed);
       }
     }

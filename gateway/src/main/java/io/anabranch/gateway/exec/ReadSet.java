@@ -1,13 +1,13 @@
 package io.anabranch.gateway.exec;
 
 import io.anabranch.model.schema.IndexId;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.client.ReadPoint;
+import io.anabranch.protocol.client.ReadTrees;
 import io.anabranch.query.run.Execution;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import io.anabranch.protocol.client.ReadTrees;
-import io.anabranch.model.schema.TableId;
 import java.util.TreeSet;
 
 /**

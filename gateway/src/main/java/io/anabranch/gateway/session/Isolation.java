@@ -4,10 +4,10 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.client.ReadPoint;
+import io.anabranch.protocol.client.ReadTrees;
 import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.ShardSession.Snapshot;
 import java.util.Set;
-import io.anabranch.protocol.client.ReadTrees;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,11 +53,7 @@ public final class Isolation {
 
   /** Returns a point for the several reads of one statement, which the caller must close. */
   public ReadPoint readPoint(
-      long schemaVersion,
-      Set<Integer> needed,
-      boolean mayReadAny,
-      ReadTrees trees,
-      boolean locks) {
+      long schemaVersion, Set<Integer> needed, boolean mayReadAny, ReadTrees trees, boolean locks) {
     return locks
         ? shards.pointToLockAt(schemaVersion, needed, mayReadAny, trees)
         : shards.readPoint(schemaVersion, needed, mayReadAny, trees);

@@ -9,11 +9,11 @@ import io.anabranch.protocol.ShardRequests.Lease;
 import io.anabranch.protocol.ShardRequests.ReadSchema;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.Reply.Page;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Production or one branch, with the newest schema that any of its shards has shown. */

@@ -3,6 +3,8 @@ package io.anabranch.protocol.client;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.net.CallException;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
@@ -38,8 +40,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import io.anabranch.model.schema.Table;
-import io.anabranch.model.schema.TableId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -191,9 +191,7 @@ public final class ShardSession {
       Set<TableId> tables =
           database.id().equals(DatabaseId.PRODUCTION)
               ? Set.of()
-              : schema.tables().stream()
-                  .map(Table::id)
-                  .collect(Collectors.toSet());
+              : schema.tables().stream().map(Table::id).collect(Collectors.toSet());
       ReadPoint point =
           ReadPoint.ofShards(
                   this,

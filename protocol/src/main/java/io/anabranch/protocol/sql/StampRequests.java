@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Request;
@@ -11,7 +12,6 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import java.util.List;
 import java.util.Set;
-import io.anabranch.model.schema.TableId;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,22 +1,22 @@
 package io.anabranch.simulation.cluster;
 
+import io.anabranch.api.Endpoint;
+import io.anabranch.api.Messages;
 import io.anabranch.branching.production.LogRetention;
+import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.simulation.Seeds;
 import io.anabranch.simulation.World;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import io.anabranch.api.Endpoint;
-import io.anabranch.api.Messages;
-import io.anabranch.net.NodeId;
-import java.util.HashSet;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /**

@@ -1,6 +1,7 @@
 package io.anabranch.store.tree;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Failpoints;
 import io.anabranch.base.Wire;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.Batch;
@@ -35,7 +36,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
-import io.anabranch.base.Failpoints;
 import org.jspecify.annotations.Nullable;
 
 /** The store's committed state, and the only way to change it: one step at a time, on the loop. */
