@@ -55,3 +55,12 @@ One shard of one replica on busy cores, one run of 11 s each. The neighbour read
 | A costly index, and inserts without pause | 209 | 84 | 84 |
 
 Lag stays far below a second. The aim of a p99 within twice is about met for the feed, and missed for own writes. The last row probably shows the rows that are allowed before the first rest, in a short run; a longer one was not made.
+
+## What a second reading found
+
+These come from reading the code. None was timed.
+
+- **Production paid for the pricing of own rows.** Each write computed the entries of its text-expression indexes again, for the old row and the new. Only branches do so now, and production's commits are sized as in 0.3.0.
+- **A bulk load goes around that pricing.** `Load` sizes its pieces by trees and bytes, and makes their entries off the loop. Whether their drain can then stall a neighbour was not tried.
+- **The stories were narrowed after a failure.** The earlier, exact P is right, but letting branches catch up first leaves merges and reverts beside a shed branch untested. The model should keep production's rows by position, and judge each shard at the P that it reports.
+- `LongKeys` keeps its reflection. In RocksDB 11.8.1 the constructors of the options and of their builder are private, and the setters by name are protected.

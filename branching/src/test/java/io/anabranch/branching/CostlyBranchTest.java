@@ -133,9 +133,12 @@ class CostlyBranchTest {
     pair.until(() -> pair.feeding(costly) == BranchRequests.Feeding.NEEDS_REBASE);
 
     // On a slow machine it may have caught up before the swap.
+    assertThat(pair.position(costly)).isIn(before, pair.position(other));
     assertThat(pair.rowsByIndex(costly, "h0"))
-        .hasSize(pair.position(costly) == before ? 1 : ROWS + 1)
-        .contains("0,1");
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.rangeClosed(0, pair.position(costly) == before ? 0 : ROWS)
+                .mapToObj(k -> k + "," + (k == 0 ? 1 : COSTLY))
+                .toList());
     assertThat(report(costly).shedBecause()).isNull();
     assertThat(pair.ddl(costly, "DROP INDEX h0, h1, h2")).isEmpty();
     pair.rebase(costly);

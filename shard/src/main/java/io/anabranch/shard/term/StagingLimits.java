@@ -2,8 +2,8 @@ package io.anabranch.shard.term;
 
 /**
  * How much work one log entry may hold. A row costs one for each tree that it is written to, and
- * one more for each 256 bytes and each 2 µs of its indexes' expressions; a lock costs one. A unit
- * takes a microsecond or two to apply.
+ * one more for each 256 bytes and, on a branch, each 2 µs of its indexes' expressions; a lock costs
+ * one. A unit takes a microsecond or two to apply.
  *
  * @param commitCost a transaction that costs more is staged
  * @param sliceCost the size of each later piece that is staged, and of each slice that is drained,

@@ -9,6 +9,7 @@ import io.anabranch.model.row.RowChange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.query.TableRules.UniqueValue;
 import io.anabranch.shard.query.Violations;
@@ -319,7 +320,11 @@ public final class TableAccess {
   private void put(
       Bytes key, @Nullable Bytes before, @Nullable Bytes after, @Nullable Bytes source) {
     Bytes known = source != null ? source : committed.table().sourceOf(false);
-    long nanos = rules.nanosOfEntries(key, before) + rules.nanosOfEntries(key, after);
+    // Pricing computes the entries once more, which only a branch owes to its neighbours.
+    long nanos =
+        transaction.database().equals(DatabaseId.PRODUCTION)
+            ? 0
+            : rules.nanosOfEntries(key, before) + rules.nanosOfEntries(key, after);
     int computing = (int) Math.min(nanos / StagingLimits.NANOS_PER_UNIT, Short.MAX_VALUE);
     transaction.staging().computing().accept(computing);
     transaction
