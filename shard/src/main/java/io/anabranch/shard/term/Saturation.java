@@ -17,8 +17,11 @@ final class Saturation {
   /** A saturated shard accepts so much work. It takes twice as much to count as saturated. */
   private static final Duration ACCEPTED_WAIT = Duration.ofMillis(100);
 
-  /** What a lone write would wait too, as for a slow disk, is no queue. */
-  private static final int DELAYS_OF_A_WRITE = 2;
+  /**
+   * What any write waits for a slow disk is no queue: a sync that frees the follower's window, the
+   * one that is then under way, and its own.
+   */
+  private static final int DELAYS_OF_A_WRITE = 3;
 
   private static final int MOST_STEPS_COUNTED = 4;
   private static final int STANDING_LOOKS = 20;

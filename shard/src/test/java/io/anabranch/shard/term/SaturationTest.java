@@ -56,6 +56,12 @@ class SaturationTest {
   }
 
   @Test
+  void writesBehindAFollowersFullWindowMayWaitForOverFourSyncs() {
+    assertUnlimited(
+        _ -> new Saturation.Look(Term.TICK, 1100, 125, false, Duration.ofMillis(200), false));
+  }
+
+  @Test
   void anExcusedBacklogDoesNotCount() {
     assertUnlimited(i -> new Saturation.Look(Term.TICK, 2000, 250, false, Duration.ZERO, i < 90));
   }
