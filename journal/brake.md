@@ -45,3 +45,11 @@ The brake and the two new rules for the lead were not timed apart.
 On full cores, one pair traded half as much time again for a quarter of the p99. **Under the cap the new code was worse in both pairs**, and that is not traced. Those leaders were overloaded before the cycle began.
 An earlier trace under a cap of 0.5 showed what no pace reaches: the node's compiler took up to 0.2 cores, most on a new leader, and compactions their least, 0.04. A cap also gives delays of over 50 ms, so the lead still moved.
 The script needs a longer warm-up, and twelve cores, before it can judge a design.
+
+## What a second reader found
+
+On twelve shards at the peak, two cycles had 0 and 48 writes over 300 ms in branch, alter and merge, so the brake stays. More came just after a swap and around handovers, and the latter are not traced.
+
+**The lead came back late.** In a loaded run of the tests, the preferred replica did not lead within two minutes. We guessed at the rule for starved machines, but no handover of that shard showed one.
+The replica had warmed up for 91 s, and the lead came 35 s later. It needed 10 s without one tick at which it looked slower than the leader, which a warm-up and a noisy machine both prevent.
+One that has stayed sound through its warm-up now needs half a second.

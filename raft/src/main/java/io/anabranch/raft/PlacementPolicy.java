@@ -101,6 +101,9 @@ final class PlacementPolicy {
   private long commitAtLastTick;
   private int workAtLastTick;
 
+  /** For how long the preferred replica has warmed up since it was last unsound. */
+  private int warmingTicks;
+
   /** A follower that has not applied this far has not heard of the leader's newest work. */
   private long workKnownAt;
 
@@ -135,12 +138,13 @@ final class PlacementPolicy {
     }
     workAtLastTick = leader.condition().unfinishedWork();
     judgeLoad(view);
+    watchWarmUp(view);
     Reason due = null;
     for (Reason reason : Reason.values()) {
       boolean holds = view.followers().stream().anyMatch(peer -> favours(reason, leader, peer));
       int held = reason.count(heldTicks.getOrDefault(reason, 0), holds, leader);
       heldTicks.put(reason, held);
-      if (due == null && held >= reason.steadyTicks && isDue(reason, view)) {
+      if (due == null && held >= steadyTicks(reason) && isDue(reason, view)) {
         due = reason;
       }
     }
@@ -198,6 +202,22 @@ final class PlacementPolicy {
     restTicks = nextRestTicks;
     nextRestTicks = Math.min(2 * nextRestTicks, Ticks.AFTER_MANY_FAILED_HANDOVERS);
     heldTicks.remove(Reason.BAD_DISK);
+  }
+
+  private void watchWarmUp(View view) {
+    warmingTicks =
+        view.followers().stream()
+            .filter(peer -> peer.id().equals(preferred) && isSound(view.leader(), peer))
+            .mapToInt(peer -> warmingTicks + (peer.condition().cold() ? 1 : 0))
+            .findAny()
+            .orElse(0);
+  }
+
+  /** A warm-up makes its replica look slow, and has already shown whether it stays up. */
+  private int steadyTicks(Reason reason) {
+    return reason == Reason.BALANCE && warmingTicks >= Ticks.PREFERRED_STEADY
+        ? Ticks.PREFERRED_STEADY_ONCE_WARM
+        : reason.steadyTicks;
   }
 
   private void judgeLoad(View view) {

@@ -67,6 +67,9 @@ final class Ticks {
 
   static final int PREFERRED_STEADY = 10 * SECOND;
 
+  /** The wait for one that has been sound for that long while it warmed up. */
+  static final int PREFERRED_STEADY_ONCE_WARM = SECOND / 2;
+
   /** The wait for the preferred replica while each moment of a leader's work would be wasted. */
   static final int PREFERRED_STEADY_AT_WORK = SECOND / 2;
 

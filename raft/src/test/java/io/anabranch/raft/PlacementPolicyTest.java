@@ -187,6 +187,18 @@ class PlacementPolicyTest {
   }
 
   @Test
+  void aReplicaThatStayedSoundThroughItsWarmUpLeadsOnceItIsQuick() {
+    preferred.cold = true;
+    preferred.delayMillis = 30;
+    assertThat(nextMove()).isEmpty();
+    preferred.cold = false;
+    assertThat(nextMove()).isEmpty();
+    preferred.delayMillis = 2;
+    assertThat(nextMove())
+        .hasValue(new Move(Reason.BALANCE, PREFERRED, Ticks.PREFERRED_STEADY_ONCE_WARM));
+  }
+
+  @Test
   void briefTroubleMovesNothing() {
     preferred.cold = true;
     for (int tick = 0; tick < FOR_EVER; tick++) {
