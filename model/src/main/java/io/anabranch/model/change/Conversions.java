@@ -156,7 +156,7 @@ public final class Conversions {
   }
 
   /** Returns whether a cast, where it succeeds, neither rounds nor cuts more than spaces. */
-  private static boolean keepsMostValues(Type from, Type to, boolean explicit) {
+  static boolean keepsMostValues(Type from, Type to, boolean explicit) {
     if (from.isArray() && to.isArray()) {
       return keepsMostValues(from.scalar(), to.scalar(), explicit);
     }

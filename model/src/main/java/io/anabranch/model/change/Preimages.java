@@ -2,6 +2,8 @@ package io.anabranch.model.change;
 
 import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
+import io.anabranch.model.expr.Environment;
+import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
@@ -24,6 +26,10 @@ import java.util.stream.Stream;
  * again. Through an update it counts only if no other value leads there too.
  */
 public final class Preimages {
+  /** Functions that give NULL only for NULL. */
+  private static final Set<String> TOTAL =
+      Set.of("+", "-", "*", "/", "%", "||", "abs", "round", "lower", "upper", "btrim", "ltrim", "rtrim", "replace");
+
   private Preimages() {}
 
   /**
@@ -69,7 +75,7 @@ public final class Preimages {
     Expr value = Updates.opened(update.value(), row);
     Expr passedBy = new Expr.Not(isTrue(condition));
     Optional<Expr> solved =
-        Exprs.columns(value).equals(Set.of(own))
+        Exprs.columns(value).equals(Set.of(own)) && !roundsTogether(value, now.type())
             ? solve(value, now, old, UnaryOperator.identity())
             : Optional.empty();
     Expr source = solved.orElse(Exprs.constant(now.type(), null));
@@ -84,7 +90,9 @@ public final class Preimages {
         .filter(part -> !Exprs.columns(part).contains(own))
         .forEach(part -> mayBeMadeOfOthers.add(isTrue(part)));
     mayBeMadeOfOthers.add(
-        Exprs.columns(value).contains(own) ? new Expr.Not(new Expr.IsNull(now)) : same(value, now));
+        !Exprs.columns(value).contains(own)
+            ? same(value, now)
+            : makesNoNull(value, own) ? new Expr.Not(new Expr.IsNull(now)) : Exprs.TRUE);
 
     Expr single =
         new Expr.Case(
@@ -107,6 +115,42 @@ public final class Preimages {
         Exprs.TRUE,
         Updates.closed(back, places),
         List.of());
+  }
+
+  /** Returns whether a cast may give neighboring values of a column the same result. */
+  private static boolean roundsTogether(Expr value, Type column) {
+    return Exprs.walk(value)
+        .anyMatch(node ->
+            node instanceof Expr.Cast cast
+                && !Exprs.columns(cast).isEmpty()
+                && !Conversions.keepsMostValues(cast.operand().type(), cast.type(), cast.explicit())
+                && (!cast.type().equals(column) || Exprs.walk(cast).anyMatch(Preimages::mayShrink)));
+  }
+
+  private static boolean mayShrink(Expr node) {
+    return node instanceof Expr.Call call
+        && (call.function().equals("/")
+            || (call.function().equals("*") && call.arguments().stream().noneMatch(Preimages::isAtLeastOne)));
+  }
+
+  private static boolean isAtLeastOne(Expr factor) {
+    return Conversions.isConstant(factor)
+        && Evaluator.constant(factor, List.of(), Environment.DEFAULT) instanceof Number number
+        && Math.abs(number.doubleValue()) >= 1;
+  }
+
+  /** Returns whether a value is surely NULL only where the column is. */
+  private static boolean makesNoNull(Expr value, ColumnId column) {
+    return Exprs.walk(value)
+        .allMatch(node ->
+            switch (node) {
+              case Expr.ColumnRef reference -> reference.column().equals(column);
+              case Expr.Constant constant -> constant.value() != null;
+              case Expr.Cast cast -> !cast.operand().type().isJson();
+              case Expr.Call call -> TOTAL.contains(call.function());
+              case Expr.Pinned _, Expr.Bounded _ -> true;
+              default -> false;
+            });
   }
 
   private static Expr isTrue(Expr condition) {
