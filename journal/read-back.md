@@ -67,6 +67,25 @@ So the first two alone showed no gain, and all three about a tenth. We had expec
 | The untuned table | 9.3, 10.1, 8.5 | **11.0, 10.7, 12.8** |
 
 Of the builder's gains only the new key's lies outside the earlier range. The alter with three replicas became slower, and its workers used 2.2 to 3.6 µs a row against 1.3 to 1.8. We take that for the other replicas' copies and builds,
-which nobody waits for, on the same cores. It was not traced, and nor was the untuned table, which is the widest gap. Both come next.
+which nobody waits for, on the same cores. It was not traced, and nor was the untuned table, which is the widest gap.
 
 An alter still has only the old way around a slow branch machine: the other replicas copy the seed, build, and take the lead.
+
+## Tracing the slower alter
+
+The same script ran on `6b8813a2` with three switches, and noted each process's time and each step of the budget. Three clusters ran at once on 8 cores each, on another machine, whose host was busy in all but the last round.
+
+| Three replicas, seconds | Alter | Merge |
+| --- | --- | --- |
+| As it is | 32.1, 27.5, 21.7 | 33.4, 41.3, 26.8 |
+| No brake | 25.8, 33.7, 14.6 | 36.3, 32.8, 25.3 |
+| Work that nobody awaits drops to its floor at once on a full machine | 24.3, 29.4, 33.5 | 34.9, 41.8, 18.2 |
+| Both | 19.9, 24.2, 14.5 | 30.9, 44.3, 28.2 |
+
+The guess that the new pacing lets lesser work crowd out the alter was not borne out, and no switch was kept. The pace stayed at 1.00. Only 2 to 7% of the cores were idle: during the alter production's processes used about 3.3 of them,
+and each branch node about one, of which its budget saw under half in most runs. So in all runs but one workers starved, and the nodes built near their floors.
+
+The alter now includes the rest of the first seed, which `branch create` no longer waits for. That does not explain the merge, which took two to three times as long as at `09c198ae`. Two changes since are suspects, and neither was tried:
+shards' compilers speculate again (`eeac765d`), and they outrank the worker; and replication is not batched beside idle processors (`af53a2f0`).
+
+The third switch took out the accounting of slow rows in `Pipeline`. The untuned table cost 13.7, 12.7 and 16.0 µs a row with it, and 13.4, 13.2 and 12.8 without. So that is not its cause either, which is still unknown.
