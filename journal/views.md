@@ -26,4 +26,4 @@ and the printed schema and the merge's script must give its views' rows there.
 52 of the 53 views of Lago's schema were created; the other lacked its table.
 
 **A gateway ran out of heap** after eight minutes of sqllogictest, whose files create and drop thousands of views. Each kept plan holds the schema that it was made on. Versions share their tables, but did not share their views:
-the gateway that survived had 681 schemas, 641 tables and 48,428 views. Views are now shared too. The plans' budget still does not count the old schemas' own lists.
+the gateway that survived had 681 schemas, 641 tables and 48,428 views. Views are now shared too. Sharing leaves each version's own lists, comments and altered tables, which no weight counts. So a database's plans are dropped as soon as one is kept on a newer schema: they would have been made again anyway. `KeptPlanTest` checks that; the run of sqllogictest was not repeated.

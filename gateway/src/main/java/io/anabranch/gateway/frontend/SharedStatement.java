@@ -135,7 +135,7 @@ final class SharedStatement {
     Planned known = planned.get();
     if (known == null || known.schemaVersion() < schema.version()) {
       known = make(schema, Map.of(), session);
-      planned.set(known, known.heapBytes());
+      planned.set(known, known.heapBytes(), session.databaseId(), schema.version());
     }
     return serves(known, schema, session) ? known : make(schema, Map.of(), session);
   }
@@ -161,7 +161,7 @@ final class SharedStatement {
     }
     Planned plan = make(schema, capacities, session);
     if (shared && capacities.values().stream().allMatch(capacity -> capacity <= LONGEST_KEPT)) {
-      sized.set(new Sized(capacities, plan), plan.heapBytes());
+      sized.set(new Sized(capacities, plan), plan.heapBytes(), session.databaseId(), schema.version());
     }
     return plan;
   }
