@@ -16,8 +16,10 @@ import io.anabranch.shard.role.ShardHost;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.Store;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -35,6 +37,8 @@ record MomentServer(ShardHost host, Supplier<ProductionData> data, LogRetention 
   private static final int NOTES_PER_SEARCH = 64;
 
   private static final int MOST_EXPIRED = 10_000;
+  private static final int MOST_COMPARED = 64;
+  private static final Duration CLOCKS_APART = Duration.ofSeconds(10);
 
   /** Keeps one moment, and forgets those of some times. */
   record Note(Moment moment, List<Instant> expired) {
@@ -53,11 +57,21 @@ record MomentServer(ShardHost host, Supplier<ProductionData> data, LogRetention 
     handlers.serveAsLeader(
         MomentRequests.Find.class,
         CATALOG,
-        find ->
-            until(find.time(), 1)
-                .thenApply(
-                    found -> new MomentRequests.Found(found.isEmpty() ? null : found.getFirst())));
+        find -> until(find.time(), MOST_COMPARED).thenApply(MomentServer::latest));
     handlers.serveAsLeader(MomentRequests.Trace.class, CATALOG, trace -> trace(trace.moment()));
+  }
+
+  /**
+   * A later leader of the catalog may have a slower clock, and so give a later moment an earlier
+   * time.
+   */
+  private static MomentRequests.Found latest(List<Moment> newestFirst) {
+    return new MomentRequests.Found(
+        newestFirst.stream()
+            .filter(
+                moment -> moment.time().plus(CLOCKS_APART).isAfter(newestFirst.getFirst().time()))
+            .max(Comparator.comparingLong(Moment::stamp))
+            .orElse(null));
   }
 
   /** The newest of the old moments stays, since nothing may have been written for long after it. */

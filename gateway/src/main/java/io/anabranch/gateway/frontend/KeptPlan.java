@@ -10,8 +10,9 @@ import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a plan until newer ones need its room, or its database has one on a newer schema. A short statement can have a large plan, so the
- * plans of all cached and prepared statements share one budget. Any thread may use it.
+ * Holds a plan until newer ones need its room, or its database has one on a newer schema. A short
+ * statement can have a large plan, so the plans of all cached and prepared statements share one
+ * budget. Any thread may use it.
  */
 final class KeptPlan<T> {
   private static final Cache<KeptPlan<?>, Integer> ALL =

@@ -161,7 +161,8 @@ final class SharedStatement {
     }
     Planned plan = make(schema, capacities, session);
     if (shared && capacities.values().stream().allMatch(capacity -> capacity <= LONGEST_KEPT)) {
-      sized.set(new Sized(capacities, plan), plan.heapBytes(), session.databaseId(), schema.version());
+      sized.set(
+          new Sized(capacities, plan), plan.heapBytes(), session.databaseId(), schema.version());
     }
     return plan;
   }

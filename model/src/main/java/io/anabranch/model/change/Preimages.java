@@ -28,7 +28,9 @@ import java.util.stream.Stream;
 public final class Preimages {
   /** Functions that give NULL only for NULL. */
   private static final Set<String> TOTAL =
-      Set.of("+", "-", "*", "/", "%", "||", "abs", "round", "lower", "upper", "btrim", "ltrim", "rtrim", "replace");
+      Set.of(
+          "+", "-", "*", "/", "%", "||", "abs", "round", "lower", "upper", "btrim", "ltrim",
+          "rtrim", "replace");
 
   private Preimages() {}
 
@@ -124,13 +126,15 @@ public final class Preimages {
             node instanceof Expr.Cast cast
                 && !Exprs.columns(cast).isEmpty()
                 && !Conversions.keepsMostValues(cast.operand().type(), cast.type(), cast.explicit())
-                && (!cast.type().equals(column) || Exprs.walk(cast).anyMatch(Preimages::mayShrink)));
+                && (!cast.type().equals(column)
+                    || Exprs.walk(cast).anyMatch(Preimages::mayShrink)));
   }
 
   private static boolean mayShrink(Expr node) {
     return node instanceof Expr.Call call
         && (call.function().equals("/")
-            || (call.function().equals("*") && call.arguments().stream().noneMatch(Preimages::isAtLeastOne)));
+            || (call.function().equals("*")
+                && call.arguments().stream().noneMatch(Preimages::isAtLeastOne)));
   }
 
   private static boolean isAtLeastOne(Expr factor) {
