@@ -24,3 +24,19 @@ The second swap had none, so a first swap presumably takes paths that the gatewa
 
 **The second question**, written before the next run. Since then seeds come table by table, and shards' compilers speculate as the gateways' do, which could bring that same stall to leaders.
 One machine with spare cores shows neither cost. Is the first cycle at the peak any worse at `9b0079db`, and how soon does a branch first answer?
+
+One cycle ran, on other hosts, after 150 s of warm-up. All 381,230,470 rows were right, and no request failed.
+
+| phase | seconds | write p99, ms | against idle | slowest, ms | over 300 ms |
+| --- | --- | --- | --- | --- | --- |
+| idle | 60 | 39 | | 176 | 0 |
+| branch | 44 | 42 | 1.07 | 163 | 0 |
+| alter | 33 | 44 | 1.12 | 172 | 0 |
+| merge | 47 | 55 | 1.41 | 246 | 0 |
+| swap | 1 | 183 | 4.7 | 449 | 5 |
+| just after | 11 | 142 | 3.6 | 553 | 47 |
+| until settled | 95 | 55 | 1.40 | 251 | 0 |
+
+The cycle took 125 s against a goal of 120, and settled in 230. A small table answered after 8.2 s, against 5.
+What remains over 300 ms lies at the first swap, and at a change of leader seven seconds later. The merge spent its last 15 s on the final 3% of the rows.
+One run on other hosts cannot say whether speculation or the new seeds cost anything here. On 8 full cores, [builds](worker.md) got much slower between these two commits, which is not traced.
