@@ -151,6 +151,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [earlier-fault-runs](earlier-fault-runs.md) | Its runs on earlier code |
 | [baseline](baseline.md) | The commit that later versions are measured against |
 | [earlier-measurements](earlier-measurements.md) | Runs on one machine, by commit |
+| [measurements-of-features](measurements-of-features.md) | Small merges, reverts, backfills, failovers and large tables, each as it was built |
 | [first-run-on-many-machines](first-run-on-many-machines.md) | What 64 machines showed |
 | [forty-eight-shards](forty-eight-shards.md) | What 48 shards and 1.5 billion rows showed |
 | [twelve-shards](twelve-shards.md) | The shorter cycle on twelve shards |

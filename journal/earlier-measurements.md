@@ -238,5 +238,5 @@ One run of each, at `1f47bb2` and at `dcad9af`, on 4 shards of 3 replicas with n
 | `anabranch --version`, s | 0.23 | 0.25 |
 
 The command line's target is 300 ms. It is met here, and [**missed** over TLS](command-line-start-up.md), where setting
-up the connection takes the time. [Storage](../docs/storage.md#a-table-larger-than-memory) has a table of ten and twenty times its memory:
+up the connection takes the time. [Storage](measurements-of-features.md#a-table-larger-than-memory) has a table of ten and twenty times its memory:
 the time followed the rows, and the memory stayed flat.

@@ -31,7 +31,7 @@ These were weighed on paper, and only the last of each group was built.
 
 ## Measured
 
-[The docs](../docs/in-place.md#measured) have the figures: 0.5 to 0.7 s and no disk for each of the four edits, of which starting the command line and the
+[The records](measurements-of-features.md#merges-without-a-copy) have the figures: 0.5 to 0.7 s and no disk for each of the four edits, of which starting the command line and the
 branch's own switch are a part. The earlier code was not run again on that machine. Reading costs one more walk over a row's fields: a scan took 3% more processor with added
 columns, and 8% with a dropped one too, in medians of five noisy pairs. The builder's code for a table of one layout is unchanged, and was not timed again.
 

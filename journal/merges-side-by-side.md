@@ -66,7 +66,7 @@ One run, with 2 million rows on 2 shards of 3 replicas and 300 writes/s, on 8 sh
 | Dropping an index | 0.3 | 0.12 |
 
 We had taken the branch's copy for the same work as production's. But a branch builds every index again, and production keeps those that the change does not touch. The branch's time is now scaled by that share, and
-[later runs](#on-a-quiet-machine) put that estimate within a factor of 1.25, though two of [three more](../docs/merging.md#measured-times) missed 1.5.
+[later runs](#on-a-quiet-machine) put that estimate within a factor of 1.25, though two of [three more](measurements-of-features.md#small-merges-and-estimates) missed 1.5.
 
 ## Direct DDL
 
@@ -87,7 +87,7 @@ Those statements took 75 to 200 ms in all. Afterwards, 160 statements on a new c
 
 ## On a quiet machine
 
-Three runs of `9fec602f` had 8 cores to themselves, with 3 million rows. They used the script and load that [Merging](../docs/merging.md#measured-times) describes, with six small merges beside a rebuild. Release 0.1.0 has no such script, so there is no figure from before.
+Three runs of `9fec602f` had 8 cores to themselves, with 3 million rows. They used the script and load that [Merging](measurements-of-features.md#small-merges-and-estimates) describes, with six small merges beside a rebuild. Release 0.1.0 has no such script, so there is no figure from before.
 
 | | Busy, one run each | Quiet | Target |
 | --- | --- | --- | --- |

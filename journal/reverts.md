@@ -29,7 +29,7 @@ The exception is handing over a tree with the wrong content, which the simulatio
 
 Narrowing in place made most of the difference. The standard change's revert drops a generated column and narrows an integer, so it needs no old
 rows at all: keeping it costs 9% more disk, where a rewrite costs 29% and doubles the store's 16 µs a write.
-[The manual](../docs/reverting.md#what-it-costs) has the figures. A revert's floor is the switch itself. It took 0.6-0.8 s at the command line, of which
+[The record](measurements-of-features.md#reverts) has the figures. A revert's floor is the switch itself. It took 0.6-0.8 s at the command line, of which
 0.3 s is the command's start, and held a write for at most 10 ms.
 
 ## Branches
@@ -67,6 +67,6 @@ own mapping. The mirror keeps no trees for a revert, which keeps them off the br
 Six runs at 3,000 writes/s had a p99 of 1.3, 1.9 and 3.2 times idle after the standard change, a dropped column and a rewrite: medians of 7.2, 10.5 and 17 ms against 5.4, with single runs up to 116.
 It was still 9.3 with nothing kept, after the last revert. Reverts took 0.49 to 0.81 s there, and held no write for over 14 ms. No run had `--keep 0`.
 
-[The control](../docs/reverting.md#what-it-costs), at 300 writes/s, clears keeping of a dropped column and of the standard change: both arms read alike. The four clusters that shared a disk were slow together after the standard change,
+[The control](measurements-of-features.md#reverts), at 300 writes/s, clears keeping of a dropped column and of the standard change: both arms read alike. The four clusters that shared a disk were slow together after the standard change,
 and in the one pair that ran beside lighter work neither was. We suspect the deletion of old files, and did not trace it. A kept rewrite may cost something, at 9.0 to 21 ms against 6.7 to 9.2, as its second write of each row
 would explain. Three runs cannot tell, and the control was not repeated at 3,000 writes/s.

@@ -34,7 +34,7 @@ In a handover, the old leader's last moment and the new one's first are 2 to 12 
 | The successor had no connections with the other leaders. A class-loading log, on a saturated machine, showed 115 ms of silence after its first call | Followers connect before the handover. Keeping all 144 nodes of a cluster connected would cost pings for ever. [That was the wrong saving](handshakes-at-failover.md) |
 | The same log showed the commit across shards being linked | The [rehearsal](jvm-pauses-and-cold-starts.md) has two shards, and repeats statements for up to 1 s so that they are compiled |
 
-We measured the four changes together, one run before and one after, with the method in [replication](../docs/replication.md#outages).
+We measured the four changes together, one run before and one after, with the method in [replication](measurements-of-features.md#outages).
 
 | longest write, ms | before | after |
 | --- | --- | --- |

@@ -74,7 +74,7 @@ A stacked branch conflicts if it updates or drops a column that its merged paren
 
 ## Speed
 
-The goal of ten times PostgreSQL's batches is missed; [the manual](../docs/backfills.md#measured-times) has the pairs, from a busy machine. I had expected the builder's millions of rows a second.
+The goal of ten times PostgreSQL's batches is missed; [the record](measurements-of-features.md#backfills) has the pairs, from a busy machine. I had expected the builder's millions of rows a second.
 On 8 cores of a quiet machine, with a second cluster on other cores and the same disk, `9280fa9b` merged 8 million rows in 7.2, 7.4 and 8.1 s. The branch took 4.0 to 4.5 s more, and the statement, request and approval 4.4 to 5.1 s.
 PostgreSQL's half of that comparison ran past its time limit and gave no figure.
 

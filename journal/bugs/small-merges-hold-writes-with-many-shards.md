@@ -43,7 +43,7 @@ We did not try to lower the priority of branch nodes that share a machine with p
 
 ## Measured
 
-The command in [merging](../../docs/merging.md#measured-times), in this order, on 8 cores of a machine whose other cores and disk were busy.
+The command in [merging](../measurements-of-features.md#small-merges-and-estimates), in this order, on 8 cores of a machine whose other cores and disk were busy.
 
 | Code | Slowest write before the merges, ms | Beside them, ms | Their median write, ms | A merge, s |
 | --- | --- | --- | --- | --- |
