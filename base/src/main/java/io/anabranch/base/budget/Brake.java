@@ -23,6 +23,12 @@ final class Brake {
   /** A queue that drains at rest must not pass for usual, so the limit rises only this far. */
   private static final long LARGEST_LIMIT_NANOS = Duration.ofMillis(50).toNanos();
 
+  /**
+   * Slowness that outlasts a long rest is usual too, as when the near replica is lost and the work
+   * is to replace it. But not above this, since twice as much would hold writes.
+   */
+  private static final long SLOWEST_LEARNED_AT_REST_NANOS = Duration.ofMillis(150).toNanos();
+
   /** A leader brakes first. If that helps, its followers lose no time. */
   private static final int SLACKS_OF_A_FOLLOWER = 3;
 
@@ -62,7 +68,7 @@ final class Brake {
       if (working ? isResting() : seen.undisturbed()) {
         usualMean.learn(mean);
       }
-      if (!working && seen.undisturbed()) {
+      if (working ? isResting() && mean < SLOWEST_LEARNED_AT_REST_NANOS : seen.undisturbed()) {
         withoutWork.learn(mean);
       }
     } else if (++silentSteps >= STEPS_A_REPORT_HOLDS) {
@@ -70,6 +76,9 @@ final class Brake {
     }
     double recovery = slowReports == 0 && !saturated ? RECOVERY_A_STEP : 0;
     pace = Math.clamp(pace() * cut + recovery, leastPace(), 1);
+    if (restedSteps >= LONGEST_REST_STEPS) {
+      withoutWork.keepOnly(LONGEST_REST_STEPS);
+    }
   }
 
   /** Returns the share of its speed that work may keep. Any thread. */

@@ -38,6 +38,9 @@ final class Shares {
   /** Meanwhile, and at any pace, they get this, so that a copy is not taken for dead. */
   private static final double WHILE_DEFERRED = 0.02;
 
+  /** A wait cannot be taken back when the pace recovers, so a low pace adds at most this to it. */
+  private static final long LONGEST_BRAKING_NANOS = Duration.ofSeconds(1).toNanos();
+
   private static final double UNBOUNDED = 1024;
 
   private static final class Share {
@@ -81,10 +84,16 @@ final class Shares {
   long spend(Priority priority, long workNanos, long now) {
     Share share = of(priority);
     share.spentNanos.addAndGet(workNanos);
-    long price = (long) (workNanos / share.granted);
+    double granted = share.granted;
+    long price = (long) (workNanos / granted);
+    long leastPrice = (long) (workNanos / Math.max(granted, share.deferred ? 0 : floor(priority)));
     long earliest = now - CREDIT_NANOS;
-    return share.paidAt.updateAndGet(paidAt -> (paidAt - earliest < 0 ? earliest : paidAt) + price)
-        - now;
+    long due =
+        share.paidAt.updateAndGet(paidAt -> {
+          long from = paidAt - earliest < 0 ? earliest : paidAt;
+          return from + Math.max(leastPrice, Math.min(price, now + LONGEST_BRAKING_NANOS - from));
+        });
+    return due - now;
   }
 
   /** Counts work that keeps to its share by itself. */

@@ -27,8 +27,22 @@ final class Usual {
   void learn(long stepNanos) {
     steps.add(stepNanos);
     if (++learned % STEPS_BETWEEN_ESTIMATES == 0) {
-      nanos = (long) Quantiles.percentiles().index(percentile).compute(steps);
+      estimate();
     }
+  }
+
+  /** Forgets all but the latest steps. */
+  void keepOnly(int latest) {
+    if (steps.size() > latest) {
+      while (steps.size() > latest) {
+        steps.remove();
+      }
+      estimate();
+    }
+  }
+
+  private void estimate() {
+    nanos = (long) Quantiles.percentiles().index(percentile).compute(steps);
   }
 
   /**

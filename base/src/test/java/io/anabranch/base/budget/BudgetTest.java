@@ -319,6 +319,26 @@ class BudgetTest {
   }
 
   @Test
+  void aCopyGoesOnWhenCommitsAreSlowForLackOfTheNearReplica() {
+    chanceOfWaiting = _ -> 0;
+    usualP99();
+    var copy = new Work(budget, AWAITED, 8);
+    slowdownElsewhere = 70;
+    run(25);
+    assertThat(copy.processorsOver(30)).isGreaterThan(6);
+  }
+
+  @Test
+  void whatIsPaidDuringAShortRestDoesNotHoldWorkLongAfterIt() {
+    budget.giveWay();
+    time.run(Duration.ofMillis(200));
+    assertThat(budget.spend(AWAITED, Cost.CHECK, 128 * MIB)).isLessThan(Duration.ofSeconds(2));
+    for (int piece = 0; piece < 96; piece++) {
+      assertThat(budget.spend(AWAITED, Cost.LEND, MIB)).isLessThan(Duration.ofSeconds(3));
+    }
+  }
+
+  @Test
   void commitsThatHaveAlwaysBeenSlowHoldNothingBack() {
     slowdownElsewhere = 100;
     usualP99();
