@@ -77,3 +77,22 @@ INSERT INTO numbered DEFAULT VALUES RETURNING *;
 SELECT currval('former_id_seq'), lastval();
 DISCARD SEQUENCES;
 SELECT lastval();
+
+-- setval takes no value for itself, and keeps the step.
+CREATE SEQUENCE tens INCREMENT 10;
+SELECT setval('tens', 3, false), setval('tens', 3, false), setval('tens', 1000, NULL);
+SELECT nextval('tens'), nextval('tens');
+ALTER SEQUENCE tens INCREMENT 5;
+SELECT setval('tens', 5003, false);
+ALTER SEQUENCE tens INCREMENT 10;
+SELECT nextval('tens');
+
+-- The end of bigint holds less than a block, and no value comes twice there.
+CREATE SEQUENCE ending START 9223372036854775804;
+SELECT nextval('ending') FROM generate_series(1, 3);
+BEGIN;
+CREATE SEQUENCE ended;
+SELECT setval('ended', 9223372036854775807);
+\set VERBOSITY sqlstate
+SELECT nextval('ended');
+ROLLBACK;

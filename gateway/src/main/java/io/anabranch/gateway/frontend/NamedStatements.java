@@ -5,6 +5,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Typing;
+import io.anabranch.model.schema.Domain;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
@@ -91,6 +92,9 @@ record NamedStatements(Session session, NamedObjects objects) {
   }
 
   private @Nullable Type declaredType(TypeName name) {
+    if (session.work().visibleSchema().find(Domain.class, name.name()).isPresent()) {
+      throw SqlException.unsupported("a parameter of a domain");
+    }
     return !name.array() && CATALOG_TYPES.containsKey(name.name())
         ? CATALOG_TYPES.get(name.name())
         : SentParameters.declaredType(

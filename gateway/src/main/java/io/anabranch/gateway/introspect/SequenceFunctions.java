@@ -3,6 +3,7 @@ package io.anabranch.gateway.introspect;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.session.Counter;
+import io.anabranch.gateway.session.Migration;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
@@ -14,6 +15,7 @@ import io.anabranch.sql.syntax.RelationName;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The functions that draw from a sequence or move it on, be it named or a column's. */
 final class SequenceFunctions {
@@ -31,8 +33,12 @@ final class SequenceFunctions {
     return call.session().draws().current(counter(call), name(call).name());
   }
 
-  static long set(SystemFunction.Call call) {
+  static @Nullable Long set(SystemFunction.Call call) {
+    if (call.arguments().contains(null)) {
+      return null;
+    }
     call.session().work().requireWritable("setval()");
+    Migration.refuseSetval(call.session());
     call.session().draws().skipTo(counter(call), call.number(1), !call.arguments().contains(false));
     return call.number(1);
   }

@@ -125,6 +125,11 @@ public record Counter(
               : "the counter of column \"%s\" has reached the end of type %s"
                   .formatted(name, range.type()));
     }
+    if (position > Long.MAX_VALUE - stride) {
+      // No position follows it, so the value would be given again.
+      throw new SqlException(
+          SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED, "the counter has reached its maximum value");
+    }
     return origin + position * unit;
   }
 

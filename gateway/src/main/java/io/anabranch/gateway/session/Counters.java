@@ -2,6 +2,8 @@ package io.anabranch.gateway.session;
 
 import com.google.common.cache.CacheBuilder;
 import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.ClusterClient;
 import java.time.Duration;
@@ -48,9 +50,12 @@ public final class Counters {
    */
   void skipTo(DatabaseId database, Counter counter, long position) {
     if (position > counter.floor()) {
-      cluster.database(database).lease(counter.id(), position - counter.stride(), counter.stride());
+      cluster.database(database).lease(counter.id(), position, 0);
     }
-    blocks.remove(new Key(database, counter));
+    // An earlier definition may come back, and must not find its block.
+    blocks
+        .keySet()
+        .removeIf(key -> key.counter().id() == counter.id() && key.database().equals(database));
   }
 
   private long nextPosition(Key key, Cancellation cancellation) {
@@ -81,20 +86,28 @@ public final class Counters {
             busy
                 ? Math.min(4 * block.size, LARGEST_BLOCK)
                 : Math.max(block.size / 2, SMALLEST_BLOCK));
+    return scheduler.spawnVirtual("counter-lease", () -> fill(key, block, size));
+  }
+
+  private long fill(Key key, Block block, long size) {
     long positions = size * key.counter().stride();
-    return scheduler.spawnVirtual(
-        "counter-lease",
-        () -> {
-          long first =
-              cluster.database(key.database()).lease(key.counter().id(), floorOf(key), positions);
-          synchronized (block) {
-            block.next = first;
-            block.end = first + positions;
-            block.size = size;
-            block.leasedAtNanos = scheduler.nanos();
-          }
-          return first;
-        });
+    long first;
+    try {
+      first = cluster.database(key.database()).lease(key.counter().id(), floorOf(key), positions);
+    } catch (SqlException e) {
+      // Near the end of bigint, a smaller block may still fit.
+      if (size > 1 && e.state() == SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED) {
+        return fill(key, block, size / 2);
+      }
+      throw e;
+    }
+    synchronized (block) {
+      block.next = first;
+      block.end = first + positions;
+      block.size = size;
+      block.leasedAtNanos = scheduler.nanos();
+    }
+    return first;
   }
 
   /**

@@ -1,6 +1,8 @@
 package io.anabranch.gateway.session;
 
 import com.google.common.base.Splitter;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TablePurpose;
 import io.anabranch.protocol.DatabaseId;
@@ -37,6 +39,18 @@ public final class Migration {
     }
     refuseWrites(statement, session);
     return false;
+  }
+
+  /** No merge would carry it, so production would give the values that it was meant to skip. */
+  public static void refuseSetval(Session session) {
+    if (isOn(session)) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "setval() is not supported in a migration",
+          "A merge does not carry what setval did on the branch.",
+          UpdateRules.ON_PRODUCTION
+              + " For a sequence that CREATE SEQUENCE made, ALTER SEQUENCE ... RESTART WITH is merged.");
+    }
   }
 
   private static void refuseWrites(Statement statement, Session session) {

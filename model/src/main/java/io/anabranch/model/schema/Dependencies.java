@@ -1,6 +1,7 @@
 package io.anabranch.model.schema;
 
 import com.google.common.collect.Streams;
+import java.util.Collection;
 import java.util.stream.Stream;
 
 /** Finds what an object lacks in a schema that was put together from several changes. */
@@ -15,6 +16,7 @@ public final class Dependencies {
     return Streams.concat(
         ofViews(schema, Stream.of(sources).map(Views::new).toArray(Views[]::new)),
         ownerless(schema),
+        uncheckedCasts(schema),
         schema.tables().stream()
             .flatMap(table ->
                 table.columns().stream()
@@ -23,6 +25,26 @@ public final class Dependencies {
                             .map(reason ->
                                 new Broken(
                                     "column " + table.name() + "." + column.name(), reason)))));
+  }
+
+  /** Returns the views that cast to a domain with checks, which no query can. */
+  public static Stream<View> castsTo(Domain domain, Collection<Definition> definitions) {
+    return domain.checks().isEmpty()
+        ? Stream.empty()
+        : definitions.stream()
+            .filter(View.class::isInstance)
+            .map(View.class::cast)
+            .filter(view -> view.text().contains(new ViewPart.NamedType(domain.id())));
+  }
+
+  private static Stream<Broken> uncheckedCasts(Schema schema) {
+    return schema.all(Domain.class).stream()
+        .flatMap(domain ->
+            castsTo(domain, schema.definitions())
+                .map(view ->
+                    new Broken(
+                        "view " + view.name(),
+                        "casts to the domain " + domain.name() + ", which would have checks")));
   }
 
   private static Stream<String> lacks(Column column, Schema schema) {

@@ -17,11 +17,11 @@ import java.util.Map;
 
 /** The counters of sequences and of serial and identity columns, each named by its id. */
 record CounterApplier(ShardState state) {
-  /** Returns the first of a run of values that nobody else gets. */
+  /** Returns the first of a run of values that nobody else gets. An empty run just moves on. */
   long lease(Batch batch, ShardRequests.Lease lease) {
     CounterKey key = state.counterKey(lease.database(), lease.counterId());
     long first = Math.max(lease.floor(), state.counter(key));
-    if (lease.count() <= 0 || first > Long.MAX_VALUE - lease.count()) {
+    if (lease.count() < 0 || first > Long.MAX_VALUE - lease.count()) {
       return Applier.EXHAUSTED;
     }
     state.counters().put(batch, key, first + lease.count());

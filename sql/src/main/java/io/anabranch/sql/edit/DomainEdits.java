@@ -7,6 +7,7 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Dependencies;
 import io.anabranch.model.schema.Domain;
 import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.sql.bind.Binder;
@@ -126,6 +127,9 @@ record DomainEdits(SchemaDraft schema) {
             .findAny()
             .isPresent()) {
       throw SqlException.unsupported("a domain that uses an enum or a sequence");
+    }
+    if (Dependencies.castsTo(domain, schema.definitions().values()).findAny().isPresent()) {
+      throw SqlException.unsupported("a check on a domain that a view casts to");
     }
     schema.put(domain);
     forEachUser(

@@ -128,6 +128,9 @@ final class EnumEdits {
   }
 
   private Optional<EnumType> find(RelationName name) {
+    if (name.isPublic() && schema.types().findDomain(name.name()).isPresent()) {
+      throw SqlException.unsupported("TYPE in place of DOMAIN");
+    }
     return name.isPublic() ? schema.types().findType(name.name()) : Optional.empty();
   }
 

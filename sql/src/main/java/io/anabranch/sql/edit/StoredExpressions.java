@@ -36,7 +36,7 @@ final class StoredExpressions {
   StoredExpressions(TableDraft table, SchemaDraft schema) {
     this.table = table;
     this.environment = schema.context().environment();
-    this.enums = schema.types();
+    this.enums = schema.types().forStoredCasts();
     this.ofDefault = new DefaultScope(schema);
   }
 

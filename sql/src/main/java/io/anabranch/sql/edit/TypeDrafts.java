@@ -40,6 +40,20 @@ final class TypeDrafts implements Binder.Enums {
         .findFirst();
   }
 
+  /** A stored cast would keep only the base type, and so miss the checks that a domain gains. */
+  Binder.Enums forStoredCasts() {
+    return name -> {
+      if (findDomain(name).isPresent()) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "a cast to a domain in a stored expression is not supported",
+            null,
+            "Give the domain to a column, and cast to its base type.");
+      }
+      return findType(name);
+    };
+  }
+
   void add(EnumType type) {
     byName.put(type.name(), type);
   }

@@ -79,6 +79,43 @@ class DefinitionsTest {
   }
 
   @Test
+  void aMigrationCannotSetASequenceThatItsMergeWouldStartAfresh() throws SQLException {
+    String branch = t.branch("set", "CREATE SEQUENCE @_ids");
+    t.fails(
+        branch,
+        "SET LOCAL anabranch.migration = on; SELECT setval('@_ids', 500)",
+        "0A000",
+        "RESTART WITH");
+  }
+
+  @Test
+  void noStoredCastMissesADomainsLaterCheck() throws SQLException {
+    t.run(PRODUCTION, "CREATE DOMAIN @_d AS int", "CREATE VIEW @_v AS SELECT 1::@_d AS one");
+    for (String stored :
+        List.of(
+            "CREATE TABLE @ (k int CHECK (k::@_d IS NOT NULL))",
+            "CREATE TABLE @ (k int DEFAULT 0::@_d)",
+            "CREATE TABLE @ (k int, g int GENERATED ALWAYS AS (k::@_d) STORED)",
+            "CREATE TABLE @ (k int); CREATE INDEX ON @ ((k::@_d + 1))",
+            "CREATE DOMAIN @_e AS int CHECK (value::@_d < 9)")) {
+      t.fails(PRODUCTION, stored, "0A000", "a cast to a domain");
+    }
+    t.fails(PRODUCTION, "PREPARE q(@_d) AS SELECT 1", "0A000", "a parameter of a domain");
+    t.fails(PRODUCTION, "ALTER DOMAIN @_d ADD CHECK (value > 0)", "0A000", "a view casts");
+    t.fails(PRODUCTION, "DROP TYPE IF EXISTS @_d", "0A000", "in place of DOMAIN");
+    assertThat(t.read(PRODUCTION, "SELECT * FROM @_v")).containsExactly("1");
+  }
+
+  @Test
+  void aViewsCastConflictsWithTheOtherSidesCheck() throws SQLException {
+    t.run(PRODUCTION, "CREATE DOMAIN @_d AS int");
+    String branch = t.branch("view", "CREATE VIEW @_v AS SELECT '1'::@_d AS one");
+    t.run(PRODUCTION, "ALTER DOMAIN @_d ADD CHECK (value > 0)");
+
+    assertThat(cluster.run("merge", "request", branch).output()).contains("casts to the domain");
+  }
+
+  @Test
   void aRowThatBreaksADomainsNewCheckBlocksItsMerge() throws SQLException {
     t.run(
         PRODUCTION,
