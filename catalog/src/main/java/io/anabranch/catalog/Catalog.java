@@ -24,7 +24,7 @@ import io.anabranch.catalog.service.DdlService;
 import io.anabranch.catalog.service.Member;
 import io.anabranch.catalog.service.Nodes;
 import io.anabranch.catalog.state.CatalogReplica;
-import io.anabranch.catalog.state.Term;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
@@ -84,7 +84,7 @@ public final class Catalog implements AutoCloseable {
 
   /** What serves requests during one term. */
   private record Office(
-      Term term, ApiService.Leading api, DdlService ddl, StalenessCheck staleness) {
+      CatalogTerm term, ApiService.Leading api, DdlService ddl, StalenessCheck staleness) {
     /** A stale catalog still answers questions, so that production's data can be reached. */
     ApiCall.Answer answer(ApiCall call) {
       Optional<String> problem =
@@ -251,7 +251,7 @@ public final class Catalog implements AutoCloseable {
             }));
   }
 
-  private void lead(Term term) {
+  private void lead(CatalogTerm term) {
     var leader =
         new Leader(
             term,
@@ -305,7 +305,7 @@ public final class Catalog implements AutoCloseable {
   }
 
   /** Keeps a duty running for as long as the term lasts. */
-  private void during(Term term, String name, Runnable duty) {
+  private void during(CatalogTerm term, String name, Runnable duty) {
     scheduler
         .spawn(
             name,

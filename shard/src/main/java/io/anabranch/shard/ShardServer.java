@@ -18,7 +18,7 @@ import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.state.TreeProgress;
 import io.anabranch.shard.term.PeerRequests;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.store.Storage;
 import io.anabranch.store.TreeId;
 import java.io.IOException;
@@ -141,7 +141,7 @@ public final class ShardServer implements AutoCloseable {
     while (scheduler.await(
             CompletableFuture.supplyAsync(replica.cursors()::anyOpen, replica.loop()))
         && scheduler.nanos() - deadline < 0) {
-      scheduler.sleep(Term.TICK);
+      scheduler.sleep(ShardTerm.TICK);
     }
   }
 

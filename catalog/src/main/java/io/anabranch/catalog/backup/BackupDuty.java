@@ -14,8 +14,8 @@ import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.state.BackupState;
 import io.anabranch.catalog.state.BackupState.Stage;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Edit;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.net.Done;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -43,7 +43,7 @@ public final class BackupDuty {
       long id, BackupId backup, ReadBack progress, CompletableFuture<List<String>> problems) {}
 
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
 
   /** Keeps old files from being deleted while they are read back. */
   private final Lock deletions = new ReentrantLock();

@@ -6,12 +6,12 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.catalog.state.Bystander;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.HistoryId;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.SavedRecords;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.catalog.state.User;
 import io.anabranch.net.CallException;
 import io.micrometer.core.instrument.Counter;
@@ -40,12 +40,12 @@ final class CatalogHost implements BackupHost {
 
   private record Encoded(Snapshot snapshot, Bytes bytes) {}
 
-  private final Term term;
+  private final CatalogTerm term;
   private final long number;
   private final Counter gaps;
   private @Nullable Encoded last;
 
-  CatalogHost(Term term, long number, Counter gaps) {
+  CatalogHost(CatalogTerm term, long number, Counter gaps) {
     this.gaps = gaps;
     this.term = term;
     this.number = number;

@@ -20,12 +20,12 @@ import io.anabranch.base.Wire;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.UserPublisher;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Restore;
 import io.anabranch.catalog.state.SavedRecords;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.catalog.state.User;
 import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
@@ -57,7 +57,7 @@ public final class RestoreDriver {
   private static final int MOST_FAILURES = 30;
 
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
   private final Replicas replicas;
   private final User admin;
   private final Map<NodeId, String> silent = new ConcurrentHashMap<>();

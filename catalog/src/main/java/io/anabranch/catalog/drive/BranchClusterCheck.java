@@ -3,11 +3,11 @@ package io.anabranch.catalog.drive;
 import io.anabranch.catalog.state.Act;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.HistoryId;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.protocol.BranchRequests.BranchReport;
 import io.anabranch.protocol.BranchRequests.Inspect;
 import io.anabranch.protocol.BranchRequests.Rename;
@@ -33,7 +33,7 @@ final class BranchClusterCheck {
   private static final long HIGHEST_COUNT = 1L << 30;
 
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
 
   BranchClusterCheck(Leader leader) {
     this.leader = leader;

@@ -8,12 +8,12 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.BranchRequests.BranchReport;
 import io.anabranch.protocol.BranchRequests.Feeding;
@@ -38,7 +38,7 @@ final class BranchDriver {
   private static final int MAX_DOUBLINGS = 6;
 
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
   private final Shards shards;
   private final CutMaker cuts;
   private final Task task;

@@ -1,7 +1,7 @@
 package io.anabranch.catalog.drive;
 
 import io.anabranch.catalog.state.CatalogState;
-import io.anabranch.catalog.state.Term;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Turnstile;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  */
 final class CutGuard {
   private static final Duration RECHECK = Duration.ofSeconds(1);
-  private final Term term;
+  private final CatalogTerm term;
   private final Turnstile turnstile;
   private final Turnstile swaps;
 

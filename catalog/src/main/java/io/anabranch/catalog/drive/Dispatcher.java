@@ -3,10 +3,10 @@ package io.anabranch.catalog.drive;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlState;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Task;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
@@ -36,7 +36,7 @@ public final class Dispatcher {
   private static final int MOST_STARTS = 5;
 
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
   private final CutGuard guard;
   private final CutMaker cuts;
   private final Expiry expiry;

@@ -1,9 +1,9 @@
 package io.anabranch.catalog.drive;
 
 import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Merge;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,7 +17,7 @@ final class Expiry {
    */
   private static final Duration AFTER_A_MERGE = Duration.ofHours(1);
 
-  private final Term term;
+  private final CatalogTerm term;
   private final AgeCounter<DatabaseId> ages;
 
   Expiry(Leader leader) {

@@ -3,6 +3,7 @@ package io.anabranch.catalog.drive;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
@@ -11,7 +12,6 @@ import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.Task;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.KeptMerge;
 import io.anabranch.model.change.SchemaChange;
@@ -32,7 +32,7 @@ final class HeadStartDriver {
   private static final int SPARE_ROOM = 4;
 
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
   private final SwitchDriver driver;
   private final Task task;
   private final long mergeId;

@@ -1,9 +1,9 @@
 package io.anabranch.catalog.drive;
 
 import io.anabranch.base.Scheduler;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Task;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Topology;
 import io.anabranch.protocol.DatabaseId;
@@ -15,7 +15,7 @@ import java.util.Optional;
 
 /** What the drivers and the API share during one term. */
 public record Leader(
-    Term term,
+    CatalogTerm term,
     Scheduler scheduler,
     Topology topology,
     Map<NodeId, String> machines,

@@ -4,6 +4,7 @@ import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Problem;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
@@ -12,7 +13,6 @@ import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
@@ -31,7 +31,7 @@ final class MergeDriver implements SwitchDriver.Owner {
   private static final Duration PARKED_CHECK = Duration.ofSeconds(1);
 
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
   private final SwitchDriver driver;
   private final Task task;
   private final long mergeId;

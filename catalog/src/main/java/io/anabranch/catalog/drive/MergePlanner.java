@@ -74,7 +74,7 @@ public final class MergePlanner {
     requireRoom(leader, sizes, costs, room);
     double forecast =
         Math.max(
-            modelledSeconds(leader, sizes, costs), rehearsedSeconds(leader, branch, sizes, costs));
+            modelledSeconds(leader, sizes, costs), measuredSeconds(leader, branch, sizes, costs));
     // Starting a build, verifying it and comparing the replicas take about as long as the switches.
     double fixed = switchSeconds(state) * (costs.isEmpty() ? 1 : 2);
     return new Plan(
@@ -190,7 +190,7 @@ public final class MergePlanner {
    * Goes by the slowest shard that has timed the branch's own copy, if any has. Only that knows
    * what the change's expressions cost.
    */
-  private static double rehearsedSeconds(
+  private static double measuredSeconds(
       Leader leader, Branch branch, List<Sizes> sizes, Map<TableId, TableCost> costs) {
     double rows =
         sizes.stream()

@@ -4,6 +4,7 @@ import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlState;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
@@ -13,7 +14,6 @@ import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.model.change.Reversal;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.DatabaseId;
@@ -30,7 +30,7 @@ final class RevertDriver implements SwitchDriver.Owner {
   private static final Duration RECHECK = Duration.ofSeconds(1);
 
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
   private final SwitchDriver driver;
   private final Task task;
   private final Task.CloseWindow command;

@@ -7,6 +7,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.Bystander;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
@@ -15,7 +16,6 @@ import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.merge.RandomFills;
 import io.anabranch.model.change.SchemaChange;
@@ -61,7 +61,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
   private static final Duration RECHECK = Duration.ofMinutes(1);
 
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
   private final SwitchDriver driver;
   private final Task task;
   private final DatabaseId database;

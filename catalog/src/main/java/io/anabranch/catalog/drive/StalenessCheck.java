@@ -2,7 +2,7 @@ package io.anabranch.catalog.drive;
 
 import com.google.common.collect.Comparators;
 import io.anabranch.catalog.state.CatalogState;
-import io.anabranch.catalog.state.Term;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
@@ -39,7 +39,7 @@ public final class StalenessCheck {
   private static final Duration STRAY_PERIOD = Duration.ofSeconds(5);
 
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
   private final BranchClusterCheck branchCluster;
   private final CompletableFuture<Done> firstLook = new CompletableFuture<>();
   private final CompletableFuture<Done> firstLookAtBranches = new CompletableFuture<>();

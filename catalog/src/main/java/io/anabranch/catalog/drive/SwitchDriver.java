@@ -8,12 +8,12 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.ShardRequests.ReadCatalogMarks;
@@ -109,7 +109,7 @@ final class SwitchDriver {
   private static final Duration PAUSED_CHECK = Duration.ofSeconds(1);
 
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
   private final CutGuard cuts;
   private final Task task;
   private final DatabaseId database;

@@ -1,12 +1,12 @@
 package io.anabranch.catalog.drive;
 
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.ProductionQueue;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.Task;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
 
@@ -15,7 +15,7 @@ import java.time.Duration;
  * and the counted age must say so.
  */
 final class WindowExpiry {
-  private final Term term;
+  private final CatalogTerm term;
   private final AgeCounter<Long> ages;
 
   WindowExpiry(Leader leader) {

@@ -4,9 +4,9 @@ import com.google.common.collect.ImmutableMap;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
@@ -34,12 +34,12 @@ public final class Layouts {
   static final List<NodeKind> CLUSTERS = List.of(NodeKind.PRODUCTION_SHARD, NodeKind.BRANCH_SHARD);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  private final Term term;
+  private final CatalogTerm term;
   private final KnownLayout known;
   private final Transport transport;
   private final Scheduler scheduler;
 
-  public Layouts(Term term, KnownLayout known, Transport transport, Scheduler scheduler) {
+  public Layouts(CatalogTerm term, KnownLayout known, Transport transport, Scheduler scheduler) {
     this.term = term;
     this.known = known;
     this.transport = transport;

@@ -9,9 +9,9 @@ import io.anabranch.api.Role;
 import io.anabranch.api.Users;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.UserPublisher;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.catalog.state.User;
 import java.util.EnumSet;
 import java.util.List;
@@ -30,7 +30,7 @@ final class Accounts {
 
   private static final int MAX_USERS = 5_000;
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
 
   Accounts(Leader leader) {
     this.leader = leader;

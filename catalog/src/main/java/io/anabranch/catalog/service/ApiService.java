@@ -20,10 +20,10 @@ import io.anabranch.catalog.drive.Stopped;
 import io.anabranch.catalog.moves.Healer;
 import io.anabranch.catalog.moves.Layouts;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Redaction;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.catalog.state.User;
 import io.anabranch.net.CallException;
 import java.io.OutputStream;
@@ -53,7 +53,7 @@ public final class ApiService {
 
   /** The endpoints that only the leader answers, for one term. */
   public final class Leading {
-    private final Term term;
+    private final CatalogTerm term;
     private final Routes routes = new Routes();
     private final Upgrades upgrades;
     private final BackupCommands backups;

@@ -14,11 +14,11 @@ import io.anabranch.catalog.drive.Shards;
 import io.anabranch.catalog.state.Act;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Receipt;
 import io.anabranch.catalog.state.Task;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
@@ -32,7 +32,7 @@ import java.util.function.Consumer;
 final class BranchCommands {
   private static final Duration MAX_EXPIRY = Duration.ofDays(3650);
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
 
   BranchCommands(Leader leader) {
     this.leader = leader;

@@ -18,11 +18,11 @@ import io.anabranch.catalog.drive.StalenessCheck;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.Bystander;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.MisfitViews;
 import io.anabranch.catalog.state.Task;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.net.CallException;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.BranchRequests.BranchReport;
@@ -53,7 +53,7 @@ final class BranchReports {
   private static final int LISTED_MISFITS = 1_000;
   private static final int LISTED_BYTES = 8 << 20;
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
   private final StalenessCheck staleness;
 
   BranchReports(Leader leader, StalenessCheck staleness) {

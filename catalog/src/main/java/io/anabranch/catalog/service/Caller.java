@@ -6,10 +6,10 @@ import io.anabranch.api.Endpoint;
 import io.anabranch.api.Json;
 import io.anabranch.api.Problem;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Receipt;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.catalog.state.User;
 import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
@@ -35,7 +35,7 @@ record Caller(
    * Keeps the earlier copies of this request from running later, whatever becomes of this one. Its
    * client has given them up, and they may still wait in a replica that is paused.
    */
-  void barEarlierAttempts(Term term) {
+  void barEarlierAttempts(CatalogTerm term) {
     if (attempt > 1) {
       term.update(draft -> {
         if (attempt > latestAttempt(draft.state())) {
@@ -56,7 +56,7 @@ record Caller(
    * @param command returns the {@linkplain Receipt#subject subject} of the request
    * @return the subject that the command gave, now or the first time
    */
-  long once(Term term, ToLongFunction<Draft> command) {
+  long once(CatalogTerm term, ToLongFunction<Draft> command) {
     return term.decide(draft ->
         earlier(draft.state()).orElseGet(() -> acknowledge(draft, command.applyAsLong(draft))));
   }

@@ -13,7 +13,7 @@ import io.anabranch.api.config.ConfigException;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.catalog.moves.Healer;
 import io.anabranch.catalog.moves.Layouts;
-import io.anabranch.catalog.state.Term;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.layout.ClusterLayout;
@@ -33,11 +33,11 @@ import java.util.stream.Stream;
 final class ConfigCommands {
   private static final Path FILE = Path.of(ClusterConfig.FILE_NAME);
 
-  private final Term term;
+  private final CatalogTerm term;
   private final Layouts layouts;
   private final Healer healer;
 
-  ConfigCommands(Term term, Layouts layouts, Healer healer) {
+  ConfigCommands(CatalogTerm term, Layouts layouts, Healer healer) {
     this.term = term;
     this.layouts = layouts;
     this.healer = healer;

@@ -8,11 +8,11 @@ import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.ProgressBoard;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Switch;
 import io.anabranch.catalog.state.Task;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.catalog.state.User;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.net.CallException;
@@ -41,7 +41,7 @@ public final class DdlService {
   private static final int MAX_WAIT_MILLIS = 10_000;
 
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
 
   public DdlService(Leader leader) {
     this.leader = leader;

@@ -13,6 +13,7 @@ import io.anabranch.catalog.drive.Stopped;
 import io.anabranch.catalog.state.Act;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
@@ -20,7 +21,6 @@ import io.anabranch.catalog.state.Review;
 import io.anabranch.catalog.state.Scope;
 import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TablePurpose;
@@ -47,7 +47,7 @@ final class MergeCommands {
   private static final Duration PAUSE_PATIENCE = Duration.ofSeconds(3);
 
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
   private final Reviewer reviewer;
 
   MergeCommands(Leader leader) {

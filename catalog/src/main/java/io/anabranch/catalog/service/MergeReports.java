@@ -17,6 +17,7 @@ import io.anabranch.catalog.drive.Shards;
 import io.anabranch.catalog.state.Act;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.ProductionQueue;
@@ -24,7 +25,6 @@ import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.Review;
 import io.anabranch.catalog.state.SwitchReport;
 import io.anabranch.catalog.state.Task;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 /** Shows diffs, merges and their history. */
 final class MergeReports {
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
 
   MergeReports(Leader leader) {
     this.leader = leader;

@@ -8,9 +8,9 @@ import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.RankDriver;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.MigrationHistory;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.protocol.OwnWriteRequests;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +18,7 @@ import java.util.Objects;
 /** The catalog's part of {@code record-migrations}, which does the rest as an SQL client. */
 final class RecordingCommands {
   private final Leader leader;
-  private final Term term;
+  private final CatalogTerm term;
 
   RecordingCommands(Leader leader) {
     this.leader = leader;

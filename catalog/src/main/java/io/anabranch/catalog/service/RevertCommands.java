@@ -8,11 +8,11 @@ import io.anabranch.api.Role;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.Task;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.protocol.DatabaseId;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +28,7 @@ final class RevertCommands {
   private static final Duration LONGEST_KEEP = Duration.ofDays(30);
   private static final int MOST_FILLS = 1_600;
 
-  private final Term term;
+  private final CatalogTerm term;
 
   RevertCommands(Leader leader) {
     this.term = leader.term();

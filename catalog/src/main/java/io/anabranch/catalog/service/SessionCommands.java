@@ -4,7 +4,7 @@ import io.anabranch.api.ApiException;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
 import io.anabranch.api.Sessions;
-import io.anabranch.catalog.state.Term;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.control.Activity;
 import io.anabranch.protocol.control.SessionRequests;
@@ -17,7 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Shows and stops the sessions of both clusters' gateways. */
-record SessionCommands(Term term, Nodes nodes) {
+record SessionCommands(CatalogTerm term, Nodes nodes) {
   private static final int MOST_LISTED = 500;
 
   private record Found(NodeId gateway, SessionReport report) {

@@ -5,9 +5,9 @@ import io.anabranch.api.UpgradeStatus;
 import io.anabranch.api.UpgradeStatus.State;
 import io.anabranch.base.version.Release;
 import io.anabranch.base.version.VersionGate.Level;
+import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
-import io.anabranch.catalog.state.Term;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.control.VersionRequests;
 import io.anabranch.protocol.control.VersionRequests.Build;
@@ -23,10 +23,10 @@ final class Upgrades {
   /** A node that lost its disk writes the older formats until it is told again. */
   private static final Duration REMINDER = Duration.ofSeconds(10);
 
-  private final Term term;
+  private final CatalogTerm term;
   private final Nodes nodes;
 
-  Upgrades(Term term, Nodes nodes) {
+  Upgrades(CatalogTerm term, Nodes nodes) {
     this.term = term;
     this.nodes = nodes;
   }

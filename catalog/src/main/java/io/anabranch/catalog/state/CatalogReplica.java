@@ -25,16 +25,19 @@ public final class CatalogReplica implements StateMachine<Done> {
   private final Path folder;
   private final Scheduler scheduler;
   private final Supplier<RaftGroup<Done>> raft;
-  private final Consumer<Term> onLeading;
+  private final Consumer<CatalogTerm> onLeading;
   private volatile StateFile applied;
   private volatile long durableIndex;
-  private @Nullable Term term;
+  private @Nullable CatalogTerm term;
 
   /**
    * Opens the state in a folder. The listener is called on the replica's loop and must not wait.
    */
   public CatalogReplica(
-      Path folder, Scheduler scheduler, Supplier<RaftGroup<Done>> raft, Consumer<Term> onLeading) {
+      Path folder,
+      Scheduler scheduler,
+      Supplier<RaftGroup<Done>> raft,
+      Consumer<CatalogTerm> onLeading) {
     this.folder = folder;
     this.scheduler = scheduler;
     this.raft = raft;
@@ -73,7 +76,7 @@ public final class CatalogReplica implements StateMachine<Done> {
 
   @Override
   public void startLeading(long number) {
-    term = new Term(number, raft.get(), scheduler, applied.state());
+    term = new CatalogTerm(number, raft.get(), scheduler, applied.state());
     onLeading.accept(term);
   }
 

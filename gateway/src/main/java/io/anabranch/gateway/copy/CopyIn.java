@@ -28,7 +28,7 @@ import io.anabranch.protocol.sql.Plan;
 import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.Formula;
 import io.anabranch.query.run.MemoryBudget;
-import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.sql.syntax.Copy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -119,7 +119,7 @@ public final class CopyIn {
         options.format() == Copy.Format.BINARY
             ? new BinaryReader(chunks, memory)
             : new LineReader(chunks, memory, options, names());
-    Slots slots = new Slots(0);
+    ParameterSlots slots = new ParameterSlots(0);
     List<Formula> defaults =
         Formula.all(
             table.columns().stream()

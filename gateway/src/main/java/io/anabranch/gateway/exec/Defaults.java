@@ -12,7 +12,7 @@ import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.DatabaseId;
-import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.sql.bind.Binder;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +26,7 @@ public final class Defaults {
   private Defaults() {}
 
   /** Returns the default. A generated column's is NULL, since the shard computes it. */
-  public static Expr of(Column column, Schema schema, Slots slots) {
+  public static Expr of(Column column, Schema schema, ParameterSlots slots) {
     if (column.identity() != null) {
       return drawn(column.type(), database -> Counter.of(database, column), slots);
     }
@@ -38,7 +38,8 @@ public final class Defaults {
         });
   }
 
-  private static Expr drawn(Type type, Function<DatabaseId, Counter> counter, Slots slots) {
+  private static Expr drawn(
+      Type type, Function<DatabaseId, Counter> counter, ParameterSlots slots) {
     Map<DatabaseId, Counter> known = new ConcurrentHashMap<>(1);
     return slots.computed(
         type,

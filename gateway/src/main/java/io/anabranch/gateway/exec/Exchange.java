@@ -12,8 +12,8 @@ import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.MemoryBudget;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.RowSource;
-import io.anabranch.query.run.Slots;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -39,7 +39,7 @@ public final class Exchange implements Execution.Host {
     this.session = session;
   }
 
-  public static Execution begin(Session session, Slots slots, List<Object> parameters) {
+  public static Execution begin(Session session, ParameterSlots slots, List<Object> parameters) {
     return new Execution(new Exchange(session), slots, parameters);
   }
 

@@ -8,9 +8,9 @@ import io.anabranch.gateway.session.Session;
 import io.anabranch.query.bind.ResultColumn;
 import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.Paging;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.RowOrder;
 import io.anabranch.query.run.RowSource;
-import io.anabranch.query.run.Slots;
 import io.anabranch.query.run.Sorter;
 import io.anabranch.sql.syntax.SessionStatement;
 import io.anabranch.sql.syntax.Statement;
@@ -85,7 +85,7 @@ record Cursors(Session session, NamedObjects objects, PlanRunner plans) {
    * snapshot.
    */
   private Portal.Started held(Portal.Started query) {
-    Execution keeper = Exchange.begin(session, new Slots(0), List.of());
+    Execution keeper = Exchange.begin(session, new ParameterSlots(0), List.of());
     try {
       RowSource rows =
           Sorter.sort(

@@ -24,10 +24,10 @@ import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.Formula;
 import io.anabranch.query.run.Input;
 import io.anabranch.query.run.Paging;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.RowLists;
 import io.anabranch.query.run.RowOrder;
 import io.anabranch.query.run.RowSource;
-import io.anabranch.query.run.Slots;
 import io.anabranch.query.run.Sorter;
 import io.anabranch.sql.syntax.Query;
 import java.util.ArrayList;
@@ -74,7 +74,7 @@ final class JoinedWrite implements Planned.Command {
       StoredRow row,
       List<Operation.Assignment> assignments,
       List<Expr> returned) {
-    Slots slots = planning.slots();
+    ParameterSlots slots = planning.slots();
     Set<Expr.Parameter> read = slots.reads(returned);
     this.verb = assignments.isEmpty() ? "DELETE" : "UPDATE";
     this.table = row.table();

@@ -19,7 +19,7 @@ import io.anabranch.protocol.sql.Operation.Assignment;
 import io.anabranch.query.access.AccessChooser;
 import io.anabranch.query.algebra.StoredRow;
 import io.anabranch.query.run.Execution;
-import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.Collections;
 import java.util.List;
@@ -132,7 +132,7 @@ final class KeylessUpdates {
 
   /** Describes an update whose values or rows come from a query, which no USING can stand for. */
   static List<KeylessUpdate> ofJoin(
-      StoredRow row, List<Expr> conditions, List<Assignment> assignments, Slots slots) {
+      StoredRow row, List<Expr> conditions, List<Assignment> assignments, ParameterSlots slots) {
     Table table = row.table();
     List<Expr> given =
         conditions.stream().map(row::stored).filter(slots::readsOnlyParameters).toList();

@@ -15,8 +15,8 @@ import io.anabranch.query.access.KeySpan;
 import io.anabranch.query.algebra.Definition;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.run.Formula;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.RowLists;
-import io.anabranch.query.run.Slots;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -48,7 +48,7 @@ final class Linker {
 
   private final List<Candidate> candidates;
   private final Map<Expr, Expr> sources;
-  private final Slots slots;
+  private final ParameterSlots slots;
   private final int shardCount;
   private final Map<Expr, Origin> origins = new HashMap<>();
   private final List<Expr.Parameter> parameters;
@@ -58,7 +58,8 @@ final class Linker {
    * Takes the reads in the order of planning, and the value of each variable that copies another or
    * is a join's key.
    */
-  Linker(List<Candidate> candidates, Map<Expr, Expr> sources, Slots slots, int shardCount) {
+  Linker(
+      List<Candidate> candidates, Map<Expr, Expr> sources, ParameterSlots slots, int shardCount) {
     this.candidates = candidates;
     this.sources = sources;
     this.slots = slots;

@@ -6,7 +6,7 @@ import io.anabranch.model.type.Type;
 import io.anabranch.query.bind.Positions;
 import io.anabranch.query.bind.ResultColumn;
 import io.anabranch.query.run.Execution;
-import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.ParameterSlots;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ public record Planned(
     List<Type> parameterTypes,
     List<ParameterUses.Use> parameterUses,
     Set<Integer> arrayParameters,
-    Slots slots,
+    ParameterSlots slots,
     @Nullable List<ResultColumn> columns,
     Positions positions,
     Command command,

@@ -21,9 +21,9 @@ import io.anabranch.query.bind.QueryBinder;
 import io.anabranch.query.bind.ResultColumn;
 import io.anabranch.query.place.Placer;
 import io.anabranch.query.place.Step;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.Relation;
 import io.anabranch.query.run.SharedRows;
-import io.anabranch.query.run.Slots;
 import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
@@ -91,7 +91,7 @@ final class Planning implements Database {
     return binding;
   }
 
-  Slots slots() {
+  ParameterSlots slots() {
     return binding.slots();
   }
 

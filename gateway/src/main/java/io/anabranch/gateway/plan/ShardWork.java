@@ -22,9 +22,9 @@ import io.anabranch.query.place.Step;
 import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.Input;
 import io.anabranch.query.run.Paging;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.Relation;
 import io.anabranch.query.run.RowOrder;
-import io.anabranch.query.run.Slots;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -111,7 +111,7 @@ final class ShardWork implements Shards {
   }
 
   /** Returns one request for all the reads of a statement that only reads, if there can be one. */
-  Optional<LinkedReads> linked(Slots slots, int shardCount) {
+  Optional<LinkedReads> linked(ParameterSlots slots, int shardCount) {
     return linkable.size() < 2 || linkable.size() < plainReads.size()
         ? Optional.empty()
         : new Linker(linkable.stream().map(Supplier::get).toList(), sources, slots, shardCount)

@@ -11,7 +11,7 @@ import io.anabranch.query.bind.Binding;
 import io.anabranch.query.bind.FromClause;
 import io.anabranch.query.bind.Names;
 import io.anabranch.query.bind.Outputs;
-import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Write;
 import java.util.List;
@@ -91,7 +91,7 @@ final class WriteTarget {
 
   /** Returns a part of an INSERT as its shard computes it, or refuses what only a gateway could. */
   Expr onInsertingShard(Expr expr) {
-    Slots slots = planning.slots();
+    ParameterSlots slots = planning.slots();
     if (slots.hasEffect(expr) || !slots.isPortable(expr, List.copyOf(slots.reads(List.of(expr))))) {
       throw SqlException.unsupported(
           "a subquery or a system function for each row, in ON CONFLICT or in the RETURNING of an INSERT,");

@@ -191,7 +191,7 @@ final class FolderFetch {
       }
       keep(draft, target);
       return onDisk(() -> {
-        listener.streamed(target, task -> route.worker().run(task, new Terms()));
+        listener.streamed(target, task -> route.worker().run(task, new StreamOrder()));
         return true;
       });
     } finally {
@@ -209,7 +209,7 @@ final class FolderFetch {
     LongConsumer reach =
         bytes -> listener.holds(bytesHeld.addAndGet(bytes - counted.getAndSet(bytes)));
     String failure =
-        route.worker().run(task, new Terms(), (_, bytes) -> reach.accept(bytes)).failure();
+        route.worker().run(task, new StreamOrder(), (_, bytes) -> reach.accept(bytes)).failure();
     reach.accept(failure == null ? file.bytes() : 0);
     if (failure != null) {
       LOG.info("The stream of {} from {} ended early: {}", file.name(), route.dial().to(), failure);
@@ -217,7 +217,7 @@ final class FolderFetch {
     return failure == null;
   }
 
-  private final class Terms implements Order {
+  private final class StreamOrder implements Order {
     @Override
     public Path folder() {
       return pieces;

@@ -45,7 +45,7 @@ public final class ClusterClient {
 
   private final Router router;
   private final Scheduler scheduler;
-  private final Slots slots;
+  private final TransactionSlots slots;
   private final List<Throttle> throttles;
   private final KeepAlives keepAlives;
   private final CompletableFuture<String> historyLost;
@@ -68,7 +68,9 @@ public final class ClusterClient {
   public ClusterClient(Router router, Scheduler scheduler, BooleanSupplier shortOfMemory) {
     this.router = router;
     this.scheduler = scheduler;
-    this.slots = new Slots(TransactionId.drawClient(router.transport().self(), scheduler.random()));
+    this.slots =
+        new TransactionSlots(
+            TransactionId.drawClient(router.transport().self(), scheduler.random()));
     this.throttles =
         IntStream.range(0, router.shardCount())
             .mapToObj(shard ->
@@ -236,7 +238,7 @@ public final class ClusterClient {
     return scheduler;
   }
 
-  Slots slots() {
+  TransactionSlots slots() {
     return slots;
   }
 

@@ -1,7 +1,7 @@
 package io.anabranch.query.algebra;
 
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.RowLists;
-import io.anabranch.query.run.Slots;
 
 /** A query of WITH. It runs once, however often it is named, so each mention has the same rows. */
 public final class CommonQuery {
@@ -24,7 +24,7 @@ public final class CommonQuery {
     return query;
   }
 
-  public Node mention(Slots slots) {
+  public Node mention(ParameterSlots slots) {
     mentions++;
     return new Node.Mention(this, slots.registers(RowLists.types(query.columns())));
   }

@@ -3,10 +3,10 @@ package io.anabranch.query.algebra;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.query.run.JoinKind;
 import io.anabranch.query.run.Paging;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.Probe;
 import io.anabranch.query.run.Relation;
 import io.anabranch.query.run.RowLists;
-import io.anabranch.query.run.Slots;
 import io.anabranch.sql.syntax.Query;
 import java.util.List;
 import java.util.Set;
@@ -105,7 +105,7 @@ public sealed interface Node {
   }
 
   /** Returns its rows as these values, in new variables. */
-  default Node projected(List<? extends Expr> values, Slots slots) {
+  default Node projected(List<? extends Expr> values, ParameterSlots slots) {
     return new Project(this, Definition.zip(slots.registers(RowLists.types(values)), values));
   }
 

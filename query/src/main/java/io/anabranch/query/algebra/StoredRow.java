@@ -4,7 +4,7 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
-import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.ParameterSlots;
 import java.util.List;
 
 /**
@@ -32,7 +32,7 @@ public record StoredRow(Table table, List<Expr.Parameter> variables) {
                 : part);
   }
 
-  public static StoredRow of(Table table, Slots slots) {
+  public static StoredRow of(Table table, ParameterSlots slots) {
     return new StoredRow(
         table, slots.registers(table.columns().stream().map(Column::type).toList()));
   }

@@ -2,7 +2,7 @@ package io.anabranch.query.algebra;
 
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.type.Type;
-import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.ParameterSlots;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -14,16 +14,16 @@ import java.util.stream.Stream;
 
 /** Knows the subqueries of one statement, and what its trees depend on. */
 public final class Variables {
-  private final Slots slots;
+  private final ParameterSlots slots;
   private final Map<Expr.Parameter, Subquery> subqueries = new LinkedHashMap<>();
   private final IdentityHashMap<Node, Set<Expr.Parameter>> free = new IdentityHashMap<>();
   private final IdentityHashMap<Node, Boolean> volatility = new IdentityHashMap<>();
 
-  public Variables(Slots slots) {
+  public Variables(ParameterSlots slots) {
     this.slots = slots;
   }
 
-  public Slots slots() {
+  public ParameterSlots slots() {
     return slots;
   }
 

@@ -16,9 +16,9 @@ import io.anabranch.query.algebra.AggregateCall;
 import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.Fold;
 import io.anabranch.query.run.Formula;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.RowLists;
 import io.anabranch.query.run.RowOrder;
-import io.anabranch.query.run.Slots;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
@@ -67,7 +67,7 @@ record Aggregates(Names names, Binder binder) {
       return withinGroup(call);
     }
     List<Expr> arguments = call.arguments().stream().map(binder::bind).toList();
-    Slots slots = names.slots();
+    ParameterSlots slots = names.slots();
     if (!OF_ALL_VALUES.contains(call.name())) {
       return plain(call, Aggregate.resolve(call.name(), arguments, call.distinct()));
     }

@@ -6,7 +6,7 @@ import io.anabranch.model.expr.Typing;
 import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.run.Formula;
-import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.SubqueryValues;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Term;
@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ArrayParameters {
 
-  private final Slots slots;
+  private final ParameterSlots slots;
   private final Map<Integer, Integer> capacities;
   private final Set<Integer> used = new TreeSet<>();
 
   /** Takes the number of elements to plan for, by parameter. It is 1 for any other. */
-  ArrayParameters(Slots slots, Map<Integer, Integer> capacities) {
+  ArrayParameters(ParameterSlots slots, Map<Integer, Integer> capacities) {
     this.slots = slots;
     this.capacities = capacities;
   }
@@ -59,8 +59,8 @@ final class ArrayParameters {
     used.add(index);
     List<Expr> operands = Exprs.children(whole);
     var array = new Formula(operands.get(1));
-    Slots.Computation computation = array::evaluate;
-    Slots.Computation once =
+    ParameterSlots.Computation computation = array::evaluate;
+    ParameterSlots.Computation once =
         execution -> SubqueryValues.Attempt.once(computation, execution).orFail();
     List<Expr> elements =
         IntStream.range(0, capacities.getOrDefault(index, 1))

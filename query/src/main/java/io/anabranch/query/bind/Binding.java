@@ -9,8 +9,8 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.algebra.Variables;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.QueryLimits;
-import io.anabranch.query.run.Slots;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.bind.Parameters;
 import io.anabranch.sql.bind.Scope;
@@ -29,7 +29,7 @@ public final class Binding {
   private static final int MOST_COPIES = 10_000;
 
   private final Database database;
-  private final Slots slots;
+  private final ParameterSlots slots;
   private final Variables variables;
   private final Parameters parameters;
   private final ArrayParameters arrays;
@@ -56,13 +56,13 @@ public final class Binding {
       List<@Nullable Type> declaredParameters,
       Map<Integer, Integer> arrayCapacities) {
     this.database = database;
-    this.slots = new Slots(declaredParameters.size());
+    this.slots = new ParameterSlots(declaredParameters.size());
     this.variables = new Variables(slots);
     this.parameters = new Parameters(declaredParameters);
     this.arrays = new ArrayParameters(slots, arrayCapacities);
   }
 
-  public Slots slots() {
+  public ParameterSlots slots() {
     return slots;
   }
 

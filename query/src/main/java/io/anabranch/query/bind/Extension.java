@@ -3,17 +3,17 @@ package io.anabranch.query.bind;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.query.algebra.Definition;
 import io.anabranch.query.algebra.Node;
-import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.ParameterSlots;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Adds computed columns to a node, for an operation that takes only variables. */
 final class Extension {
   private final Node input;
-  private final Slots slots;
+  private final ParameterSlots slots;
   private final List<Definition> outputs;
 
-  Extension(Node input, Slots slots) {
+  Extension(Node input, ParameterSlots slots) {
     this.input = input;
     this.slots = slots;
     this.outputs = new ArrayList<>(Definition.zip(input.columns(), input.columns()));

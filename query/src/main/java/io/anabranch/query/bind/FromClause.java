@@ -12,8 +12,8 @@ import io.anabranch.model.type.Type;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.StoredRow;
 import io.anabranch.query.run.JoinKind;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.RowSource;
-import io.anabranch.query.run.Slots;
 import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
@@ -40,7 +40,7 @@ public final class FromClause {
 
   private final Names names;
   private final Binding binding;
-  private final Slots slots;
+  private final ParameterSlots slots;
   private final Map<String, StoredRow> tables = new LinkedHashMap<>();
 
   /**

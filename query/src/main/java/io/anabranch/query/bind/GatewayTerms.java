@@ -7,7 +7,7 @@ import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.run.Formula;
-import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
@@ -28,7 +28,7 @@ final class GatewayTerms {
 
   private final Names names;
   private final Binder binder;
-  private final Slots slots;
+  private final ParameterSlots slots;
 
   GatewayTerms(Names names, Binder binder) {
     this.names = names;
@@ -152,7 +152,7 @@ final class GatewayTerms {
             })
             .toList();
     List<Formula> arguments = Formula.all(bound);
-    Slots.Computation body =
+    ParameterSlots.Computation body =
         execution -> function.body().apply(execution, Formula.evaluate(arguments, execution));
     return function.hasEffect()
         ? slots.withEffect(function.result(), arguments, body)

@@ -11,7 +11,7 @@ import io.anabranch.query.algebra.AggregateCall;
 import io.anabranch.query.algebra.Definition;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.Subquery;
-import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.bind.Scope;
 import io.anabranch.sql.syntax.Term;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** The scope of a grouped query's results, in which aggregates may be called. */
 final class Grouping implements Scope {
   private final Names names;
-  private final Slots slots;
+  private final ParameterSlots slots;
   private final List<List<Term>> writtenSets;
   private final Map<Expr, Names.Range> rangeOfColumn = new HashMap<>();
 

@@ -3,7 +3,7 @@ package io.anabranch.query.bind;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
-import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.bind.Scope;
 import io.anabranch.sql.syntax.Query;
@@ -66,7 +66,7 @@ public final class Names implements Scope {
     return binding.binder(this);
   }
 
-  Slots slots() {
+  ParameterSlots slots() {
     return binding.slots();
   }
 

@@ -11,8 +11,8 @@ import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.StoredRow;
 import io.anabranch.query.run.Formula;
 import io.anabranch.query.run.Paging;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.RowOrder;
-import io.anabranch.query.run.Slots;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryBinder {
   private final Query query;
   private final Names names;
-  private final Slots slots;
+  private final ParameterSlots slots;
   private final FromClause from;
   private final Optional<Grouping> grouping;
   private final SelectScope scope;

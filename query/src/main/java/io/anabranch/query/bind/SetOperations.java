@@ -7,9 +7,9 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Typing;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.algebra.Node;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.Recursion;
 import io.anabranch.query.run.RowOrder;
-import io.anabranch.query.run.Slots;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
@@ -31,7 +31,7 @@ final class SetOperations {
   private record Part(BoundQuery query, Map<Integer, Term> untyped) {}
 
   private final Names names;
-  private final Slots slots;
+  private final ParameterSlots slots;
 
   private SetOperations(Names names) {
     this.names = names;

@@ -17,12 +17,12 @@ import io.anabranch.query.run.Formula;
 import io.anabranch.query.run.Groups;
 import io.anabranch.query.run.Input;
 import io.anabranch.query.run.Paging;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.Probe;
 import io.anabranch.query.run.Relation;
 import io.anabranch.query.run.RowLists;
 import io.anabranch.query.run.RowOrder;
 import io.anabranch.query.run.SharedRows;
-import io.anabranch.query.run.Slots;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -39,11 +39,11 @@ final class Fragments {
   /** A scan, and the values of some columns in terms of its variables. */
   private record Fragment(Node.Scan scan, List<Definition> outputs) {}
 
-  private final Slots slots;
+  private final ParameterSlots slots;
   private final Shards shards;
   private final SubqueryPlans subqueries;
 
-  Fragments(Slots slots, Shards shards, SubqueryPlans subqueries) {
+  Fragments(ParameterSlots slots, Shards shards, SubqueryPlans subqueries) {
     this.slots = slots;
     this.shards = shards;
     this.subqueries = subqueries;

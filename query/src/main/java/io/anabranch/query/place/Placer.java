@@ -15,6 +15,7 @@ import io.anabranch.query.run.Input;
 import io.anabranch.query.run.JoinKind;
 import io.anabranch.query.run.Joiner;
 import io.anabranch.query.run.Paging;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.Probe;
 import io.anabranch.query.run.Recursion;
 import io.anabranch.query.run.Relation;
@@ -23,7 +24,6 @@ import io.anabranch.query.run.RowOrder;
 import io.anabranch.query.run.RowSets;
 import io.anabranch.query.run.RowSource;
 import io.anabranch.query.run.SharedRows;
-import io.anabranch.query.run.Slots;
 import io.anabranch.query.run.Sorter;
 import io.anabranch.query.run.Windower;
 import io.anabranch.sql.bind.Binder;
@@ -41,7 +41,7 @@ import java.util.stream.IntStream;
 /** Turns the trees of one statement into steps that can run. */
 public final class Placer {
   private final Variables variables;
-  private final Slots slots;
+  private final ParameterSlots slots;
   private final Shards shards;
   private final Rewriter rewriter;
   private final SubqueryPlans subqueries;
@@ -77,7 +77,8 @@ public final class Placer {
   }
 
   /**
-   * Returns a {@linkplain Slots#isPortable portable} expression as a shard computes it on a row.
+   * Returns a {@linkplain ParameterSlots#isPortable portable} expression as a shard computes it on
+   * a row.
    */
   public Expr onShard(Expr expr, StoredRow row) {
     return subqueries.onShard(expr, row);

@@ -3,9 +3,9 @@ package io.anabranch.query.place;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.run.Formula;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.RowSource;
 import io.anabranch.query.run.SearchableRelation;
-import io.anabranch.query.run.Slots;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -17,7 +17,7 @@ final class Searches {
   /**
    * Returns a step that gives at least the rows which a filter keeps, if a search can find them.
    */
-  static Optional<Step> under(Node.Filter filter, Slots slots) {
+  static Optional<Step> under(Node.Filter filter, ParameterSlots slots) {
     if (filter.input() instanceof Node.Source source
         && source.rows() instanceof SearchableRelation rows) {
       for (Expr condition : filter.conditions()) {

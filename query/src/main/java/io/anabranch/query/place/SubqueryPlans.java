@@ -13,7 +13,7 @@ import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.Formula;
 import io.anabranch.query.run.Input;
 import io.anabranch.query.run.Paging;
-import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.SubqueryValues;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,10 +26,10 @@ import java.util.function.Function;
 /** Plans the subqueries of expressions, and gives their slots the means to compute them. */
 final class SubqueryPlans {
   private final Variables variables;
-  private final Slots slots;
+  private final ParameterSlots slots;
   private final Shards shards;
   private final Function<Node, Step> planner;
-  private final Map<Expr.Parameter, Slots.Computation> planned = new HashMap<>();
+  private final Map<Expr.Parameter, ParameterSlots.Computation> planned = new HashMap<>();
   private final Map<Expr.Parameter, Step> unshown = new HashMap<>();
   private final Map<Expr.Parameter, Expr> forShards = new HashMap<>();
 
@@ -73,7 +73,7 @@ final class SubqueryPlans {
   private Expr failingOnlyIfRead(Expr.Parameter slot) {
     Expr known = forShards.get(slot);
     if (known == null) {
-      Slots.Computation value = plan(slot);
+      ParameterSlots.Computation value = plan(slot);
       Function<Execution, SubqueryValues.Attempt> attempt =
           execution -> SubqueryValues.Attempt.once(value, execution);
       Expr succeeded =
@@ -97,8 +97,8 @@ final class SubqueryPlans {
     return known;
   }
 
-  private Slots.Computation plan(Expr.Parameter slot) {
-    Slots.Computation known = planned.get(slot);
+  private ParameterSlots.Computation plan(Expr.Parameter slot) {
+    ParameterSlots.Computation known = planned.get(slot);
     if (known != null) {
       return known;
     }
@@ -114,7 +114,7 @@ final class SubqueryPlans {
     if (subquery.correlated()) {
       shards.readsAgainOrLate();
     }
-    Slots.Computation value = computation(subquery, new Input(step, query.columns()));
+    ParameterSlots.Computation value = computation(subquery, new Input(step, query.columns()));
     boolean once = !subquery.correlated() && subquery.use() instanceof Subquery.Whole;
     slots.define(
         slot, once ? execution -> SubqueryValues.Attempt.once(value, execution).orFail() : value);
@@ -123,7 +123,7 @@ final class SubqueryPlans {
     return value;
   }
 
-  private static Slots.Computation computation(Subquery subquery, Input query) {
+  private static ParameterSlots.Computation computation(Subquery subquery, Input query) {
     return switch (subquery.use()) {
       case Subquery.Whole whole ->
           switch (whole) {

@@ -5,7 +5,7 @@ import com.google.common.collect.ListMultimap;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.run.JoinKind;
-import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.ParameterSlots;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,7 +33,8 @@ final class Equalities {
   }
 
   /** Returns the further conditions {@code column = value} that follow from these. */
-  static List<Expr> implied(List<Expr> conditions, List<Expr.Parameter> columns, Slots slots) {
+  static List<Expr> implied(
+      List<Expr> conditions, List<Expr.Parameter> columns, ParameterSlots slots) {
     Set<Expr> own = Set.copyOf(columns);
     Map<Expr, Expr> values = new LinkedHashMap<>();
     ListMultimap<Expr, Expr> equal = ArrayListMultimap.create();

@@ -3,13 +3,13 @@ package io.anabranch.query.rewrite;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.Variables;
-import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.ParameterSlots;
 import java.util.Set;
 
 /** Drops the columns that nothing reads, so that they are neither sent nor kept. */
 record Pruner(Variables variables) {
   Node prune(Node node, Set<Expr.Parameter> wanted) {
-    Slots slots = variables.slots();
+    ParameterSlots slots = variables.slots();
     Node narrow =
         switch (node) {
           case Node.Scan scan ->

@@ -9,7 +9,7 @@ import io.anabranch.query.algebra.Definition;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.Variables;
 import io.anabranch.query.run.JoinKind;
-import io.anabranch.query.run.Slots;
+import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.sql.syntax.Query;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,7 +29,7 @@ public final class Rewriter {
   private static final int MOST_ADDED_TERMS = 200;
 
   private final Variables variables;
-  private final Slots slots;
+  private final ParameterSlots slots;
   private final SubqueryJoins subqueries;
 
   public Rewriter(Variables variables) {

@@ -16,7 +16,9 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a planned statement: the values of its {@link Slots}, and what it must free. */
+/**
+ * One run of a planned statement: the values of its {@link ParameterSlots}, and what it must free.
+ */
 public final class Execution implements AutoCloseable {
   private static final int COPIES_OF_A_ROW = 3;
   private static final int SHORT_ROW_BYTES = 64 << 10;
@@ -25,7 +27,7 @@ public final class Execution implements AutoCloseable {
   private static final int CHECKS_PER_YIELD = 1 << 16;
 
   private final Host host;
-  private final Slots slots;
+  private final ParameterSlots slots;
   private final @Nullable Object[] values;
 
   private final Environment environment;
@@ -64,7 +66,7 @@ public final class Execution implements AutoCloseable {
     void close();
   }
 
-  public Execution(Host host, Slots slots, List<Object> parameters) {
+  public Execution(Host host, ParameterSlots slots, List<Object> parameters) {
     this.host = host;
     this.slots = slots;
 
@@ -105,7 +107,7 @@ public final class Execution implements AutoCloseable {
     return host;
   }
 
-  public Slots slots() {
+  public ParameterSlots slots() {
     return slots;
   }
 
@@ -135,7 +137,7 @@ public final class Execution implements AutoCloseable {
   }
 
   public @Nullable Object get(int slot) {
-    Slots.Computation computation = slots.computation(slot);
+    ParameterSlots.Computation computation = slots.computation(slot);
     return computation == null ? values[slot] : computation.compute(this);
   }
 

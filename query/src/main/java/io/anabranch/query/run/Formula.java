@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An expression that the gateway evaluates, over {@link Slots} alone. */
+/** An expression that the gateway evaluates, over {@link ParameterSlots} alone. */
 public final class Formula {
   public static final Layout NO_ROW = new Layout(List.of(), List.of());
 

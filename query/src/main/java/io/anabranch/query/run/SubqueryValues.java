@@ -15,7 +15,7 @@ public final class SubqueryValues {
   /** A value, or the error that computing it gives. */
   public record Attempt(@Nullable Object value, @Nullable SqlException failure) {
     /** Returns the execution's one attempt at a computation. */
-    public static Attempt once(Slots.Computation computation, Execution execution) {
+    public static Attempt once(ParameterSlots.Computation computation, Execution execution) {
       return execution.once(
           computation,
           Attempt.class,

@@ -25,7 +25,7 @@ class SpillFileTest {
               free.addAndGet(-1024);
               return row;
             });
-    try (var execution = new Execution(new Host(folder, free), new Slots(0), List.of())) {
+    try (var execution = new Execution(new Host(folder, free), new ParameterSlots(0), List.of())) {
       assertThatThrownBy(() -> SpillFile.of(execution, List.of(Type.TEXT), rows).close())
           .isInstanceOfSatisfying(
               SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.DISK_FULL));

@@ -20,7 +20,7 @@ public record Landmarks(List<Position> positions) {
   }
 
   /** Adds what a log shows through a committed index. */
-  public Landmarks through(Terms terms, long committed) {
+  public Landmarks through(EntryTerms terms, long committed) {
     Position latest = terms.at(committed);
     if (latest.equals(last()) || (latest.index() < last().index() && fit(latest, last()))) {
       return this;

@@ -60,7 +60,7 @@ public final class RaftLog {
   private final RaftTuning tuning;
   private final NavigableMap<Long, Entry> cache = new TreeMap<>();
   private Runnable onSynced = () -> {};
-  private Terms terms;
+  private EntryTerms terms;
   private Ballot ballot;
   private List<Segments.Extent> extents;
   private long cachedBytes;
@@ -123,7 +123,7 @@ public final class RaftLog {
     onSynced = listener;
   }
 
-  public Terms terms() {
+  public EntryTerms terms() {
     return terms;
   }
 
@@ -225,7 +225,7 @@ public final class RaftLog {
       terms.truncateAfter(previous.index());
       kept = previous.index();
     } else {
-      terms = new Terms(previous);
+      terms = new EntryTerms(previous);
       kept = 0;
     }
     evict(cache.tailMap(kept, false));

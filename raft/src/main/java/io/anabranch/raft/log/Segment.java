@@ -32,7 +32,7 @@ final class Segment {
   final String name;
   final Disk.File file;
   private final Header header;
-  private final Terms terms;
+  private final EntryTerms terms;
 
   /** Where each record starts, and after them where the next one will. */
   private int[] offsets = {HEADER_BYTES};
@@ -44,7 +44,7 @@ final class Segment {
     this.name = name;
     this.file = file;
     this.header = header;
-    terms = new Terms(header.previous());
+    terms = new EntryTerms(header.previous());
     fileBytes = file.size();
   }
 
@@ -184,7 +184,7 @@ final class Segment {
     return header.previous();
   }
 
-  Terms terms() {
+  EntryTerms terms() {
     return terms;
   }
 

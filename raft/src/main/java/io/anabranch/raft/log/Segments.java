@@ -115,8 +115,8 @@ final class Segments implements Closeable {
     return chain.getFirst().previous();
   }
 
-  Terms terms() {
-    var terms = new Terms(base());
+  EntryTerms terms() {
+    var terms = new EntryTerms(base());
     chain.forEach(segment -> terms.append(segment.terms()));
     return terms;
   }

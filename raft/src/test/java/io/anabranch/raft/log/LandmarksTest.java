@@ -18,7 +18,7 @@ class LandmarksTest {
 
   @Test
   void whatAnOverrideDroppedIsForgotten() {
-    Terms overridden = new Terms(new Position(7, 50));
+    EntryTerms overridden = new EntryTerms(new Position(7, 50));
     overridden.append(1L << 50);
 
     assertThat(trimmedAsItGrows(7, 100).through(overridden, 51).positions())
@@ -28,7 +28,7 @@ class LandmarksTest {
 
   @Test
   void anyNumberOfJumpsFitsIntoTheBallot() throws Exception {
-    var terms = new Terms(new Position(Long.MAX_VALUE / 2, Long.MAX_VALUE / 2));
+    var terms = new EntryTerms(new Position(Long.MAX_VALUE / 2, Long.MAX_VALUE / 2));
     for (int i = 0; i < 1_000; i++) {
       terms.append(terms.last().term() + (i % 3 == 0 ? 9L : 0L));
     }
@@ -40,7 +40,7 @@ class LandmarksTest {
 
   /** Takes each term, followed by its number of entries. */
   private static Landmarks trimmedAsItGrows(long... runs) {
-    var terms = new Terms(Position.START);
+    var terms = new EntryTerms(Position.START);
     Landmarks landmarks = Landmarks.NONE;
     for (int run = 0; run < runs.length; run += 2) {
       for (int entry = 0; entry < runs[run + 1]; entry++) {

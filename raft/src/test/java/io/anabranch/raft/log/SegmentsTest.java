@@ -69,9 +69,9 @@ class SegmentsTest {
     }
   }
 
-  private Terms recover(long applied, boolean hasPeers) throws IOException {
+  private EntryTerms recover(long applied, boolean hasPeers) throws IOException {
     Segments segments = open(applied, hasPeers);
-    Terms terms = segments.terms();
+    EntryTerms terms = segments.terms();
     close(segments);
     return terms;
   }
@@ -170,7 +170,7 @@ class SegmentsTest {
     write(List.of(List.of("first"), List.of("second")));
     write(List.of(List.of("third")));
     spoil("first");
-    Terms terms = recover(2, false);
+    EntryTerms terms = recover(2, false);
     assertThat(terms.baseIndex()).isEqualTo(2);
     assertThat(terms.lastIndex()).isEqualTo(3);
   }

@@ -15,7 +15,7 @@ import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.SavedTransaction;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.term.DiskRoom;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.ShardTransaction.Stage;
 import io.anabranch.shard.txn.Transactions;
@@ -34,14 +34,18 @@ public final class Committer {
   /** A larger commit is no hot row's, and says nothing of the latency that others see. */
   private static final int SMALL_COMMIT_ROWS = 64;
 
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private final CommitGate gate;
   private final Cuts cuts;
   private final WriteTimes writeTimes;
 
   public Committer(
-      Term term, Transactions transactions, CommitGate gate, Cuts cuts, WriteTimes writeTimes) {
+      ShardTerm term,
+      Transactions transactions,
+      CommitGate gate,
+      Cuts cuts,
+      WriteTimes writeTimes) {
     this.term = term;
     this.transactions = transactions;
     this.gate = gate;
@@ -82,7 +86,7 @@ public final class Committer {
               writeTimes.record(term.nanos() - startNanos);
             }
             if (position == Applier.DROPPED) {
-              throw Term.missingDatabase();
+              throw ShardTerm.missingDatabase();
             }
             return position;
           });
@@ -197,7 +201,7 @@ public final class Committer {
     try {
       obstacle = obstacle(transaction, votes);
       if (obstacle == null && votes && !term.agreement().allows(transaction.database(), others)) {
-        obstacle = term.after(Term.TICK);
+        obstacle = term.after(ShardTerm.TICK);
       }
       if (obstacle == null) {
         changes = transaction.writes().changes();

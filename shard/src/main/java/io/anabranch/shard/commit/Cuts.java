@@ -6,7 +6,7 @@ import io.anabranch.protocol.CutRequests.Marked;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -20,15 +20,15 @@ public final class Cuts {
   /** A hold that nobody waits for harms nobody, so it outlasts the catalog's slowest cut. */
   private static final Duration IDLE_LIMIT = Duration.ofSeconds(3);
 
-  private record Hold(long cutId, CompletableFuture<Void> released) {}
+  private record OpenCut(long cutId, CompletableFuture<Void> released) {}
 
-  private final Term term;
-  private @Nullable Hold hold;
+  private final ShardTerm term;
+  private @Nullable OpenCut hold;
   private long newestHeld;
   private long newestWaitedFor;
   private long newestMarked;
 
-  public Cuts(Term term) {
+  public Cuts(ShardTerm term) {
     this.term = term;
     this.newestMarked = term.state().marker().cutId();
   }
@@ -83,7 +83,7 @@ public final class Cuts {
     var started = new CompletableFuture<Void>();
     term.later(() -> {
       if (newestHeld == cutId && cutId > newestMarked && allowed.getAsBoolean()) {
-        hold = new Hold(cutId, new CompletableFuture<>());
+        hold = new OpenCut(cutId, new CompletableFuture<>());
         term.schedule(
             IDLE_LIMIT,
             () -> {
@@ -128,7 +128,7 @@ public final class Cuts {
   }
 
   private void release() {
-    Hold released = hold;
+    OpenCut released = hold;
     if (released != null) {
       hold = null;
       term.later(() -> released.released().complete(null));

@@ -11,7 +11,7 @@ import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState.Decision;
 import io.anabranch.shard.term.PeerRequests.ListPrepared;
 import io.anabranch.shard.term.PeerRequests.PreparedIds;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,11 +34,11 @@ public final class Decisions {
   /** Keeps the entries small, should a long silence have let many gather. */
   private static final int MOST_PER_ENTRY = 1000;
 
-  private final Term term;
+  private final ShardTerm term;
   private boolean sweeping;
   private long ticks;
 
-  public Decisions(Term term) {
+  public Decisions(ShardTerm term) {
     this.term = term;
   }
 

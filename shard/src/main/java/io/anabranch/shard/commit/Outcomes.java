@@ -16,7 +16,7 @@ import io.anabranch.shard.state.ShardState;
 import io.anabranch.shard.term.PeerRequests.Inquire;
 import io.anabranch.shard.term.PeerRequests.Verdict;
 import io.anabranch.shard.term.PeerRequests.Verdict.State;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import java.time.Duration;
@@ -52,7 +52,7 @@ public final class Outcomes {
   /** By then the caller has sent its request again, or has given up. */
   private static final Duration SETTLING_LIMIT = Duration.ofSeconds(2);
 
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private final Participation participation;
   private final Cuts cuts;
@@ -60,7 +60,8 @@ public final class Outcomes {
   private final ListMultimap<List<Integer>, ShardTransaction> due = LinkedListMultimap.create();
   private final Multiset<List<Integer>> asked = HashMultiset.create();
 
-  public Outcomes(Term term, Transactions transactions, Participation participation, Cuts cuts) {
+  public Outcomes(
+      ShardTerm term, Transactions transactions, Participation participation, Cuts cuts) {
     this.term = term;
     this.transactions = transactions;
     this.participation = participation;

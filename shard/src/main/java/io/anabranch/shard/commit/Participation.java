@@ -14,7 +14,7 @@ import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.Receipt;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import java.util.List;
@@ -25,12 +25,12 @@ import org.jspecify.annotations.Nullable;
  * This shard's part in a commit: it votes once, however often it is asked, and applies the outcome.
  */
 public final class Participation {
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private final Committer committer;
   private final Cuts cuts;
 
-  public Participation(Term term, Transactions transactions, Committer committer, Cuts cuts) {
+  public Participation(ShardTerm term, Transactions transactions, Committer committer, Cuts cuts) {
     this.term = term;
     this.transactions = transactions;
     this.committer = committer;

@@ -4,7 +4,7 @@ import io.anabranch.base.budget.Commits;
 import io.anabranch.shard.state.DatabaseSwitches;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.shard.term.PeerRequests;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import java.time.Duration;
 
 /** Tells the budget of every replica's node how long production's small commits take. */
@@ -17,13 +17,13 @@ public final class WriteTimes {
 
   private static final int MOST_TICKS_BETWEEN_REPORTS = 5;
 
-  private final Term term;
+  private final ShardTerm term;
   private int count;
   private long nanos;
   private long slowestNanos;
   private int ticks;
 
-  public WriteTimes(Term term) {
+  public WriteTimes(ShardTerm term) {
     this.term = term;
   }
 

@@ -16,7 +16,7 @@ import io.anabranch.shard.keys.Duties;
 import io.anabranch.shard.keys.Duty;
 import io.anabranch.shard.keys.Link;
 import io.anabranch.shard.query.Compiler;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.TableAccess;
 import java.util.ArrayDeque;
@@ -158,7 +158,7 @@ final class ChildSearch implements AutoCloseable {
   }
 
   /** Returns the arrival of more candidates, or null if there are no more. */
-  @Nullable CompletableFuture<Void> more(Term term) {
+  @Nullable CompletableFuture<Void> more(ShardTerm term) {
     return scan == null || !scan.hasMore() || byValue.isEmpty()
         ? null
         : term.onLoop(scan.next())

@@ -7,7 +7,7 @@ import io.anabranch.protocol.sql.StatementRequests.Fetch;
 import io.anabranch.protocol.sql.StatementRequests.Queried;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.term.LocalShard;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.Transactions;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -174,7 +174,7 @@ public final class Cursors {
   private void keepTicking() {
     if (!ticking && !cursors.isEmpty()) {
       ticking = true;
-      shard.loop().schedule(Term.TICK, this::tick);
+      shard.loop().schedule(ShardTerm.TICK, this::tick);
     }
   }
 

@@ -7,7 +7,7 @@ import io.anabranch.protocol.sql.Deferral;
 import io.anabranch.protocol.sql.Plan;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.Carryover;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
@@ -26,12 +26,12 @@ final class LastChecks {
   /** Other shards may have voted, and nothing can cancel the wait. */
   private static final Duration LOCK_PATIENCE = Duration.ofMillis(100);
 
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private final Reads reads;
   private final Map<ShardTransaction, CompletableFuture<Void>> running = new HashMap<>();
 
-  LastChecks(Term term, Transactions transactions, Reads reads) {
+  LastChecks(ShardTerm term, Transactions transactions, Reads reads) {
     this.term = term;
     this.transactions = transactions;
     this.reads = reads;

@@ -17,7 +17,7 @@ import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.switching.Gates;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import io.anabranch.store.Snapshot;
@@ -30,14 +30,14 @@ import java.util.stream.Collectors;
  * read needs no confirmed leader: only choosing the stamp does.
  */
 public final class PastQueries {
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private final Gates gates;
   private final Reads reads;
   private final Queries queries;
 
   public PastQueries(
-      Term term, Transactions transactions, Gates gates, Reads reads, Queries queries) {
+      ShardTerm term, Transactions transactions, Gates gates, Reads reads, Queries queries) {
     this.term = term;
     this.transactions = transactions;
     this.gates = gates;

@@ -11,7 +11,7 @@ import io.anabranch.shard.staging.StagedDatabase;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.Undecided;
 import io.anabranch.shard.state.Version;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,16 +19,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts together the committed rows as of a stamp that is fenced, or fails with 72000. */
 final class PastViews {
-  private final Term term;
+  private final ShardTerm term;
 
-  PastViews(Term term) {
+  PastViews(ShardTerm term) {
     this.term = term;
   }
 
   Database database(DatabaseId id, long stamp) {
     Database database = version(stamp).database(id);
     if (database == null) {
-      throw Term.missingDatabase();
+      throw ShardTerm.missingDatabase();
     }
     return database;
   }

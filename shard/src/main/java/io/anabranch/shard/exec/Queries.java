@@ -10,7 +10,7 @@ import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.query.Scan;
 import io.anabranch.shard.role.Database;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import io.anabranch.store.StoreReader;
@@ -24,12 +24,12 @@ import org.jspecify.annotations.Nullable;
 public final class Queries {
   private static final Duration WAIT_FOR_PREPARED = Duration.ofMillis(10);
 
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private final Reads reads;
   private final Cursors cursors;
 
-  public Queries(Term term, Transactions transactions, Reads reads, Cursors cursors) {
+  public Queries(ShardTerm term, Transactions transactions, Reads reads, Cursors cursors) {
     this.term = term;
     this.transactions = transactions;
     this.reads = reads;

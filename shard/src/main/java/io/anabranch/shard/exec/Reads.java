@@ -20,7 +20,7 @@ import io.anabranch.shard.staging.StagedDatabase;
 import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.switching.Gates;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import io.anabranch.shard.txn.WriteSet;
@@ -45,13 +45,13 @@ public final class Reads {
   /** A read of at most this many keys costs less than the trip to another thread. */
   private static final int KEYS_READ_ON_LOOP = 16;
 
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private final Gates gates;
   private final ScanQueue scans;
   private final PastViews past;
 
-  public Reads(Term term, Transactions transactions, Gates gates, ScanQueue scans) {
+  public Reads(ShardTerm term, Transactions transactions, Gates gates, ScanQueue scans) {
     this.term = term;
     this.transactions = transactions;
     this.gates = gates;

@@ -3,7 +3,7 @@ package io.anabranch.shard.exec;
 import io.anabranch.protocol.sql.Deferral;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import java.util.List;
@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /** A step that only does what earlier ones have left foreign keys to do. */
 final class RunningCheck extends RunningStep {
   RunningCheck(
-      Term term,
+      ShardTerm term,
       Transactions transactions,
       Reads reads,
       ShardTransaction transaction,

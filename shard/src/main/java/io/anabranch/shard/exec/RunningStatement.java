@@ -15,7 +15,7 @@ import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.query.Scan;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.LockKey;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.Load;
 import io.anabranch.shard.txn.LockTable;
 import io.anabranch.shard.txn.ShardTransaction;
@@ -59,7 +59,7 @@ final class RunningStatement extends RunningStep {
   private boolean misfits;
 
   RunningStatement(
-      Term term,
+      ShardTerm term,
       Transactions transactions,
       Reads reads,
       ShardTransaction transaction,

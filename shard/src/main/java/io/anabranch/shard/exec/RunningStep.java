@@ -11,7 +11,7 @@ import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.keys.Duties;
 import io.anabranch.shard.state.LockKey;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import java.time.Duration;
@@ -29,7 +29,7 @@ abstract class RunningStep implements ShardTransaction.Running {
   private static final Duration ABSENCE_POLL = Duration.ofMillis(50);
   private static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
 
-  final Term term;
+  final ShardTerm term;
   final Transactions transactions;
   final Reads reads;
   final ShardTransaction transaction;
@@ -40,7 +40,7 @@ abstract class RunningStep implements ShardTransaction.Running {
   private @Nullable KeyWork keys;
 
   RunningStep(
-      Term term,
+      ShardTerm term,
       Transactions transactions,
       Reads reads,
       ShardTransaction transaction,

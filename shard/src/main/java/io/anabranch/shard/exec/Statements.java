@@ -20,7 +20,7 @@ import io.anabranch.shard.failover.Succession;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.Receipt;
 import io.anabranch.shard.state.ShardCommand;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.ShardTransaction.Stage;
 import io.anabranch.shard.txn.Transactions;
@@ -32,7 +32,7 @@ public final class Statements {
   /** A gateway hears within this time that its statement is still running. */
   private static final int CALLER_TICKS = 10;
 
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private final Reads reads;
   private final Committer committer;
@@ -40,7 +40,7 @@ public final class Statements {
   private final Succession succession;
 
   public Statements(
-      Term term,
+      ShardTerm term,
       Transactions transactions,
       Reads reads,
       Committer committer,
@@ -187,7 +187,7 @@ public final class Statements {
     return transactions
         .stager()
         .drains()
-        .awaitAtMost(request.transaction(), Term.TICK.multipliedBy(CALLER_TICKS))
+        .awaitAtMost(request.transaction(), ShardTerm.TICK.multipliedBy(CALLER_TICKS))
         .thenApply(StatementRequests.Drained::new);
   }
 
@@ -199,7 +199,7 @@ public final class Statements {
       return CompletableFuture.completedFuture(new StatementRequests.Translated(true));
     }
     // The gateway asks again, since another swap may have come meanwhile.
-    return CompletableFuture.anyOf(work, term.after(Term.TICK.multipliedBy(CALLER_TICKS)))
+    return CompletableFuture.anyOf(work, term.after(ShardTerm.TICK.multipliedBy(CALLER_TICKS)))
         .thenApply(_ -> new StatementRequests.Translated(false));
   }
 
@@ -247,7 +247,7 @@ public final class Statements {
         abandon(transaction);
       } else if (transaction.doom() == null
           && term.shard().role().database(transaction.database()) == null) {
-        transactions.doom(transaction, Term.missingDatabase());
+        transactions.doom(transaction, ShardTerm.missingDatabase());
       }
     }
   }

@@ -9,7 +9,7 @@ import io.anabranch.protocol.sql.StatementRequests.Abandoned;
 import io.anabranch.protocol.sql.StatementRequests.FindAbandoned;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.term.PeerRequests.WaitsFor;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.ShardTransaction.Stage;
 import io.anabranch.shard.txn.Transactions;
@@ -31,13 +31,13 @@ public final class Orphans {
   private static final int OVERDUE_TICKS = 15;
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
 
   /** The client numbers about which a question is under way. */
   private final Set<Long> asking = new HashSet<>();
 
-  public Orphans(Term term, Transactions transactions) {
+  public Orphans(ShardTerm term, Transactions transactions) {
     this.term = term;
     this.transactions = transactions;
   }

@@ -3,7 +3,7 @@ package io.anabranch.shard.failover;
 import static java.util.stream.Collectors.partitioningBy;
 
 import io.anabranch.raft.StateMachine.HandoverCause;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.EarlyReleases;
 import io.anabranch.shard.txn.Saves;
 import io.anabranch.shard.txn.ShardTransaction;
@@ -42,13 +42,13 @@ public final class Succession {
   /** A handover that has timed out may still depose this leader a little later. */
   private static final int LEAVING_TICKS = 20;
 
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private final Saves saves;
   private int leavingTicks;
   private long heavyDebt;
 
-  public Succession(Term term, Transactions transactions) {
+  public Succession(ShardTerm term, Transactions transactions) {
     this.term = term;
     this.transactions = transactions;
     this.saves = transactions.saves();
@@ -131,7 +131,7 @@ public final class Succession {
       // No copy can hold the line of a hot row's writers, so the lines end first.
       return earlyReleases
           .settled()
-          .acceptEither(term.after(Term.TICK), _ -> {})
+          .acceptEither(term.after(ShardTerm.TICK), _ -> {})
           .thenCompose(_ -> prepare(cause, deadlineNanos));
     }
     leavingTicks = LEAVING_TICKS;

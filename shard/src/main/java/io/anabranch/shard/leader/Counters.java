@@ -14,7 +14,7 @@ import io.anabranch.shard.state.ShardState.CounterKey;
 import io.anabranch.shard.term.PeerRequests.CopyCounters;
 import io.anabranch.shard.term.PeerRequests.CounterValues;
 import io.anabranch.shard.term.PeerRequests.ReadCounters;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,11 +36,11 @@ final class Counters {
    */
   private static final Duration PATIENCE_AFTER_COLD_START = Duration.ofSeconds(15);
 
-  private final Term term;
+  private final ShardTerm term;
   private final List<Copy> copies;
   private final CompletableFuture<?> ready;
 
-  Counters(Term term) {
+  Counters(ShardTerm term) {
     this.term = term;
     boolean leases = term.shard().shard() == Lease.SHARD;
     copies =

@@ -28,7 +28,7 @@ import io.anabranch.shard.switching.ReplicaSurvey;
 import io.anabranch.shard.switching.Riders;
 import io.anabranch.shard.switching.Switches;
 import io.anabranch.shard.term.LocalShard;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.Deadlocks;
 import io.anabranch.shard.txn.Transactions;
 import io.anabranch.store.TreeId;
@@ -52,7 +52,7 @@ public final class Leader {
   private static final int CLEANING_TICKS = 600;
   private static final int PURGE_TICKS = 10;
 
-  final Term term;
+  final ShardTerm term;
   final Transactions transactions;
   final Gates gates;
   final Cuts cuts;
@@ -79,7 +79,7 @@ public final class Leader {
   private long ticks;
 
   public Leader(long termNumber, LocalShard shard, ScanQueue scans, Cursors cursors) {
-    term = new Term(termNumber, shard);
+    term = new ShardTerm(termNumber, shard);
     transactions = Transactions.inherit(term);
     gates = new Gates(term, transactions);
     cuts = new Cuts(term);
@@ -106,7 +106,7 @@ public final class Leader {
     term.later(this::tick);
   }
 
-  public Term term() {
+  public ShardTerm term() {
     return term;
   }
 
@@ -205,7 +205,7 @@ public final class Leader {
   }
 
   private void tick() {
-    term.schedule(Term.TICK, this::tick);
+    term.schedule(ShardTerm.TICK, this::tick);
     term.agreement().tick();
     statements.tick();
     orphans.tick();

@@ -30,7 +30,7 @@ import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.term.Agreement;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.shard.term.PeerRequests;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.LockListing;
 import io.anabranch.store.StoreException;
 import java.util.ArrayList;
@@ -279,7 +279,7 @@ public final class LeaderEndpoints {
         (leader, request) -> leader.term.agreement().witness(request.database(), request.marks()));
   }
 
-  private static ShardRequests.CatalogMarks marks(Term term) {
+  private static ShardRequests.CatalogMarks marks(ShardTerm term) {
     ShardRole role = term.shard().role();
     Database production = role.database(DatabaseId.PRODUCTION);
     var lastSwaps = new LinkedHashMap<DatabaseId, Long>();
@@ -424,7 +424,7 @@ public final class LeaderEndpoints {
   }
 
   private <R, Q extends Request<R>> void read(
-      Class<Q> type, Set<NodeKind> callers, BiFunction<Term, Q, R> reader) {
+      Class<Q> type, Set<NodeKind> callers, BiFunction<ShardTerm, Q, R> reader) {
     serve(
         type,
         callers,

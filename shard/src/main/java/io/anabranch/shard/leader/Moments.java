@@ -6,13 +6,13 @@ import io.anabranch.protocol.MomentRequests;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.shard.state.ShardState;
 import io.anabranch.shard.state.ShardState.CounterKey;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** A production leader's answers to {@link MomentRequests}. */
-record Moments(Term term, Counters counters) {
+record Moments(ShardTerm term, Counters counters) {
   CompletableFuture<MomentRequests.Looked> look() {
     // A shard that was put back from an older copy may lack its half of a commit.
     term.agreement().requireAll(DatabaseId.PRODUCTION);

@@ -13,7 +13,7 @@ import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.SwitchRecord;
 import io.anabranch.shard.state.Trees;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.Carryover;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
@@ -65,7 +65,7 @@ final class Attempt {
     OVER
   }
 
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private final Gates gates;
   private final DatabaseId database;
@@ -82,7 +82,7 @@ final class Attempt {
   private boolean metWrites;
 
   Attempt(
-      Term term,
+      ShardTerm term,
       Transactions transactions,
       Gates gates,
       DatabaseId database,
@@ -263,7 +263,7 @@ final class Attempt {
             if (failure == null) {
               finish(outcome);
             } else {
-              term.schedule(Term.TICK, this::object);
+              term.schedule(ShardTerm.TICK, this::object);
             }
           });
     }

@@ -15,7 +15,7 @@ import io.anabranch.shard.query.Violations;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.state.Translation;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.LockTable;
 import io.anabranch.shard.txn.ShardTransaction;
 import java.util.ArrayList;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * never waits for such a lock: in doubt, a write does not fit, and the attempt gives way.
  */
 final class FitCheck {
-  private final Term term;
+  private final ShardTerm term;
   private final LockTable locks;
   private final DatabaseId database;
   private final SwitchPlan plan;
@@ -45,7 +45,7 @@ final class FitCheck {
   /** A new primary key or unique value, and the table that it is in now. */
   private record Claim(TableId table, UniqueValue value) {}
 
-  FitCheck(Term term, LockTable locks, DatabaseId database, SwitchPlan plan) {
+  FitCheck(ShardTerm term, LockTable locks, DatabaseId database, SwitchPlan plan) {
     this.plan = plan;
     this.term = term;
     this.locks = locks;

@@ -5,7 +5,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.shard.commit.CommitGate;
 import io.anabranch.shard.state.SwitchRecord;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.Carryover;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Gates implements CommitGate {
   private static final Timer BLOCKS = Metrics.timer("anabranch.switch.block");
 
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private final OrphanSearches orphans;
   private final Map<DatabaseId, Attempt> attempts = new LinkedHashMap<>();
@@ -36,7 +36,7 @@ public final class Gates implements CommitGate {
 
   private final Map<SwitchKey, Long> longestBlockNanos = new HashMap<>();
 
-  public Gates(Term term, Transactions transactions) {
+  public Gates(ShardTerm term, Transactions transactions) {
     this.term = term;
     this.transactions = transactions;
     this.orphans = new OrphanSearches(term, transactions);

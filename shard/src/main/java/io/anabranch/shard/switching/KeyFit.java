@@ -11,7 +11,7 @@ import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.keys.Link;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.shard.state.Prepared;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,12 +37,12 @@ final class KeyFit {
     }
   }
 
-  private final Term term;
+  private final ShardTerm term;
   private final DatabaseId database;
   private final NewKeys keys;
   private final Multiset<Claim> unapplied = HashMultiset.create();
 
-  KeyFit(Term term, DatabaseId database, SwitchPlan plan) {
+  KeyFit(ShardTerm term, DatabaseId database, SwitchPlan plan) {
     this.term = term;
     this.database = database;
     this.keys = NewKeys.of(term, database, plan);

@@ -3,7 +3,7 @@ package io.anabranch.shard.switching;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.shard.state.SwitchRecord;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.store.TreeId;
 import java.time.Duration;
 import java.util.HashMap;
@@ -52,12 +52,12 @@ final class MisfitSearches {
     }
   }
 
-  private final Term term;
+  private final ShardTerm term;
   private final Gates gates;
   private final Readiness readiness;
   private final Map<SwitchKey, Search> searches = new HashMap<>();
 
-  MisfitSearches(Term term, Gates gates, Readiness readiness) {
+  MisfitSearches(ShardTerm term, Gates gates, Readiness readiness) {
     this.term = term;
     this.gates = gates;
     this.readiness = readiness;

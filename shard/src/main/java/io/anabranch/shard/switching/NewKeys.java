@@ -13,7 +13,7 @@ import io.anabranch.shard.keys.Link;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.shard.state.Translation;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.store.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +45,7 @@ final class NewKeys {
   /**
    * A branch's feed can make orphans at any time, so there only DDL minds them, and no rebase does.
    */
-  static NewKeys of(Term term, DatabaseId database, SwitchPlan plan) {
+  static NewKeys of(ShardTerm term, DatabaseId database, SwitchPlan plan) {
     boolean isProduction = plan.anchor() == null;
     return new NewKeys(
         plan.change(),

@@ -14,7 +14,7 @@ import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.SwitchRecord;
 import io.anabranch.shard.state.Trees;
 import io.anabranch.shard.switching.SuspectJudge.Suspect;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.StoreReader;
@@ -42,7 +42,7 @@ final class OrphanSearch {
   /** Beyond these, orphans are only counted. */
   private static final int MOST_LISTED = 10_000;
 
-  private final Term term;
+  private final ShardTerm term;
   private final SwitchKey key;
   private final NewKeys keys;
   private final Set<TreeId> trees;
@@ -55,7 +55,7 @@ final class OrphanSearch {
   private long unlisted;
   private boolean spoiled;
 
-  OrphanSearch(Term term, SwitchKey key, NewKeys keys) {
+  OrphanSearch(ShardTerm term, SwitchKey key, NewKeys keys) {
     this.term = term;
     this.key = key;
     this.keys = keys;
@@ -169,7 +169,7 @@ final class OrphanSearch {
     if (spoiled || scan == null) {
       scanned.complete(null);
     } else if (!readable) {
-      scanAfter(term.after(Term.TICK));
+      scanAfter(term.after(ShardTerm.TICK));
     } else {
       return readSlice(scan);
     }

@@ -7,7 +7,7 @@ import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.state.SwitchRecord;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import java.time.Duration;
@@ -26,12 +26,12 @@ final class OrphanSearches {
   private static final CompletableFuture<Optional<Misfit.Listing>> UNKNOWN =
       CompletableFuture.completedFuture(Optional.empty());
 
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private final Map<SwitchKey, OrphanSearch> searches = new LinkedHashMap<>();
   private final Set<SwitchKey> setbacks = new HashSet<>();
 
-  OrphanSearches(Term term, Transactions transactions) {
+  OrphanSearches(ShardTerm term, Transactions transactions) {
     this.term = term;
     this.transactions = transactions;
   }

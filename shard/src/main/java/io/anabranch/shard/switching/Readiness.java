@@ -16,7 +16,7 @@ import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.TreeProgress;
 import io.anabranch.shard.state.Trees;
 import io.anabranch.shard.switching.PeerProgress.Outlook;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
@@ -61,12 +61,12 @@ final class Readiness {
     }
   }
 
-  private final Term term;
+  private final ShardTerm term;
   private final ReplicaSurvey survey;
   private final Runnable onChange;
   private final Map<SwitchKey, Shadows> known = new HashMap<>();
 
-  Readiness(Term term, ReplicaSurvey survey, Runnable onChange) {
+  Readiness(ShardTerm term, ReplicaSurvey survey, Runnable onChange) {
     this.term = term;
     this.survey = survey;
     this.onChange = onChange;

@@ -9,7 +9,7 @@ import io.anabranch.shard.state.Trees;
 import io.anabranch.shard.switching.DigestComparison.Agreement;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.shard.term.PeerRequests;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.store.TreeId;
 import java.time.Duration;
 import java.util.Comparator;
@@ -34,10 +34,10 @@ public final class ReplicaSurvey {
 
   private static final Duration LONGEST_PAUSE = Duration.ofMillis(500);
 
-  private final Term term;
+  private final ShardTerm term;
   private final LocalShard shard;
 
-  public ReplicaSurvey(Term term) {
+  public ReplicaSurvey(ShardTerm term) {
     this.term = term;
     this.shard = term.shard();
   }

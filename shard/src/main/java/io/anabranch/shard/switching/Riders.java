@@ -21,7 +21,7 @@ import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.SwitchRecord;
 import io.anabranch.shard.state.Trees;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.Carryover;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
@@ -43,13 +43,13 @@ public final class Riders {
   /** Prepared rows can be neither read nor written, so they wait only so long for the catalog. */
   private static final int PATIENCE_TICKS = 200;
 
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private final Participation participation;
   private final Cuts cuts;
   private final Set<TransactionId> givingUp = new HashSet<>();
 
-  public Riders(Term term, Transactions transactions, Participation participation, Cuts cuts) {
+  public Riders(ShardTerm term, Transactions transactions, Participation participation, Cuts cuts) {
     this.term = term;
     this.transactions = transactions;
     this.participation = participation;

@@ -1,7 +1,7 @@
 package io.anabranch.shard.switching;
 
 import io.anabranch.protocol.SwitchRequests.Progress;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,12 +13,12 @@ final class SwitchTurns {
   /** The catalog waits a little longer than this before it takes the shard for lost. */
   private static final Duration PATIENCE = Duration.ofSeconds(4);
 
-  private final Term term;
+  private final ShardTerm term;
 
   /** The requests themselves are no keys, since a plan of many tables takes long to hash. */
   private final Map<SwitchKey, CompletableFuture<Progress>> waiting = new HashMap<>();
 
-  SwitchTurns(Term term) {
+  SwitchTurns(ShardTerm term) {
     this.term = term;
   }
 

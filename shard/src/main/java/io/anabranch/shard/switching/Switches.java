@@ -18,7 +18,7 @@ import io.anabranch.shard.state.NameChanges;
 import io.anabranch.shard.state.Rewrites;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.SwitchRecord;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.Transactions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,7 +44,7 @@ public final class Switches {
 
   private record Watcher(SwitchKey key, CompletableFuture<Void> woken) {}
 
-  private final Term term;
+  private final ShardTerm term;
   private final Gates gates;
   private final Cuts cuts;
   private final Transactions transactions;
@@ -60,7 +60,7 @@ public final class Switches {
   private long lookNanos;
 
   public Switches(
-      Term term,
+      ShardTerm term,
       Transactions transactions,
       Gates gates,
       Cuts cuts,

@@ -59,7 +59,7 @@ public final class Agreement {
   private static final Duration WHILE_LACKING = Duration.ofMillis(500);
   private static final Logger LOG = LoggerFactory.getLogger(Agreement.class);
 
-  private final Term term;
+  private final ShardTerm term;
   private ObjLongConsumer<DatabaseId> swapIfArmed = (_, _) -> {};
   private final Set<Integer> comparing = new HashSet<>();
   private List<Integer> others = List.of();
@@ -70,7 +70,7 @@ public final class Agreement {
   private boolean justStarted;
   private volatile Map<DatabaseId, String> refusals = Map.of();
 
-  Agreement(Term term) {
+  Agreement(ShardTerm term) {
     this.term = term;
   }
 

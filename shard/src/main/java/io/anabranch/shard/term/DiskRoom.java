@@ -11,13 +11,13 @@ public final class DiskRoom {
 
   /** Returns what to wait for if only this replica lacks room, and throws if the shard does. */
   public static @Nullable CompletableFuture<Void> obstacle(
-      Term term, long bytes, boolean onlyDeletes) {
+      ShardTerm term, long bytes, boolean onlyDeletes) {
     DiskWatch disks = term.shard().disks();
     if (disks.admits(bytes, onlyDeletes)) {
       return null;
     }
     if (disks.successorAdmits(onlyDeletes)) {
-      return term.after(Term.TICK);
+      return term.after(ShardTerm.TICK);
     }
     throw new SqlException(
         SqlState.DISK_FULL,

@@ -29,7 +29,7 @@ public final class Intake {
   private static final Logger LOG = LoggerFactory.getLogger(Intake.class);
   private static final Counter REFUSED = Metrics.counter("anabranch.shard.refused");
 
-  private final Term term;
+  private final ShardTerm term;
   private final AtomicInteger backlog = new AtomicInteger();
   private final AtomicInteger queued = new AtomicInteger();
   private final Queue<Runnable> newcomers = new ConcurrentLinkedQueue<>();
@@ -41,7 +41,7 @@ public final class Intake {
   private volatile int limit = Saturation.NO_LIMIT;
   private volatile long excusedUntil;
 
-  Intake(Term term) {
+  Intake(ShardTerm term) {
     this.term = term;
     excusedUntil = term.nanos() + AFTER_ELECTION.toNanos();
   }
@@ -115,7 +115,7 @@ public final class Intake {
   /** A timer of the loop would wait behind the backlog. */
   private void lookSoon(Saturation saturation) {
     long start = term.nanos();
-    term.shard().scheduler().after(Term.TICK).thenRun(() -> look(saturation, start));
+    term.shard().scheduler().after(ShardTerm.TICK).thenRun(() -> look(saturation, start));
   }
 
   private void look(Saturation saturation, long lastNanos) {

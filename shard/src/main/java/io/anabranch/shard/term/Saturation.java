@@ -3,7 +3,8 @@ package io.anabranch.shard.term;
 import java.time.Duration;
 
 /**
- * Decides, from a look at a leader's backlog in each {@link Term#TICK}, how much of one it accepts.
+ * Decides, from a look at a leader's backlog in each {@link ShardTerm#TICK}, how much of one it
+ * accepts.
  *
  * <p>A shard is saturated when a long backlog has stood for seconds, although work gets done, and
  * is not shrinking. A stall gets nothing done, and the backlog of a burst or a failover shrinks.

@@ -8,11 +8,11 @@ import java.util.concurrent.CompletableFuture;
  * has the stamp of its place there, so a rise binds every later leader too.
  */
 public final class Stamps {
-  private final Term term;
+  private final ShardTerm term;
   private long proposed;
   private CompletableFuture<?> latestRise = CompletableFuture.completedFuture(null);
 
-  Stamps(Term term) {
+  Stamps(ShardTerm term) {
     this.term = term;
   }
 

@@ -1,7 +1,7 @@
 package io.anabranch.shard.txn;
 
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.term.StagingLimits;
-import io.anabranch.shard.term.Term;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -25,13 +25,13 @@ final class BulkLane {
   private static final long SLOW_TURN_NANOS = Duration.ofMillis(25).toNanos();
   private static final long LONGEST_REST_NANOS = Duration.ofMillis(250).toNanos();
 
-  private final Term term;
+  private final ShardTerm term;
   private final Deque<Runnable> waiting = new ArrayDeque<>();
   private int running;
   private boolean resting;
   private long lastSmallRequestNanos;
 
-  BulkLane(Term term) {
+  BulkLane(ShardTerm term) {
     this.term = term;
     lastSmallRequestNanos = term.nanos();
   }

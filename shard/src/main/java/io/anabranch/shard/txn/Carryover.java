@@ -19,7 +19,7 @@ import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.Translation;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction.Stage;
 import java.util.List;
 import java.util.Set;
@@ -27,11 +27,11 @@ import java.util.stream.Collectors;
 
 /** Carries transactions over a swap into the new schema, and fails those that cannot follow. */
 public final class Carryover {
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private final LockTable locks;
 
-  public Carryover(Term term, Transactions transactions) {
+  public Carryover(ShardTerm term, Transactions transactions) {
     this.term = term;
     this.transactions = transactions;
     this.locks = transactions.locks();

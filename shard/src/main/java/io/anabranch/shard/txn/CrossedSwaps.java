@@ -15,7 +15,7 @@ import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.state.DatabaseSwitches;
 import io.anabranch.shard.state.Translation;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -37,10 +37,10 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class CrossedSwaps {
-  private final Term term;
+  private final ShardTerm term;
   private final Compiler compiler;
 
-  CrossedSwaps(Term term, Compiler compiler) {
+  CrossedSwaps(ShardTerm term, Compiler compiler) {
     this.term = term;
     this.compiler = compiler;
   }

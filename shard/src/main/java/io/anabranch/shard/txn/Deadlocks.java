@@ -9,7 +9,7 @@ import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.shard.term.PeerRequests.Waits;
 import io.anabranch.shard.term.PeerRequests.WaitsFor;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -32,13 +32,13 @@ public final class Deadlocks {
   private static final int SURVEY_TICKS = 2;
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private Set<WaitsFor> lastSeen = Set.of();
   private boolean surveying;
   private long ticks;
 
-  public Deadlocks(Term term, Transactions transactions) {
+  public Deadlocks(ShardTerm term, Transactions transactions) {
     this.term = term;
     this.transactions = transactions;
   }

@@ -5,8 +5,8 @@ import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.term.StagingLimits;
-import io.anabranch.shard.term.Term;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
  * spell of drains must end: once its first is over, no more is staged until the others are too.
  */
 public final class Drains {
-  private final Term term;
+  private final ShardTerm term;
   private final BulkLane lane;
   private final Map<TransactionId, CompletableFuture<Void>> draining = new LinkedHashMap<>();
   private @Nullable TransactionId firstOfSpell;
   private @Nullable CompletableFuture<Void> pause;
 
-  Drains(Term term, BulkLane lane) {
+  Drains(ShardTerm term, BulkLane lane) {
     this.term = term;
     this.lane = lane;
   }

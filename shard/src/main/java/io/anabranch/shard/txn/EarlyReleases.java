@@ -5,7 +5,7 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.shard.state.LockKey;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -43,7 +43,7 @@ public final class EarlyReleases {
     }
   }
 
-  private final Term term;
+  private final ShardTerm term;
   private final LockTable locks;
   private final Consumer<ShardTransaction> doom;
   private final Map<LockKey, List<Place>> lines = new HashMap<>();
@@ -52,7 +52,7 @@ public final class EarlyReleases {
   private int pausedTicks;
 
   /** Takes what to do with a writer whose update does not hold without an earlier one's. */
-  EarlyReleases(Term term, LockTable locks, Consumer<ShardTransaction> doom) {
+  EarlyReleases(ShardTerm term, LockTable locks, Consumer<ShardTransaction> doom) {
     this.term = term;
     this.locks = locks;
     this.doom = doom;

@@ -10,7 +10,7 @@ import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.state.Version;
 import io.anabranch.shard.state.Versions;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.store.Snapshot;
 import java.util.Objects;
 
@@ -18,7 +18,7 @@ import java.util.Objects;
  * The rule of REPEATABLE READ: a transaction may take a row only if no other has written it since
  * the stamp of its snapshot. Once it has the row's lock, none can.
  */
-record FirstUpdater(Transactions transactions, Term term, DatabaseId database, long stamp) {
+record FirstUpdater(Transactions transactions, ShardTerm term, DatabaseId database, long stamp) {
   void require(TableAccess rows, Bytes key) {
     if (!rows.writtenAfter(-1, key) && isChanged(rows, key)) {
       throw new SqlException(

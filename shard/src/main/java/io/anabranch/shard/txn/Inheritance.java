@@ -9,18 +9,18 @@ import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.SavedTransaction;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.Translation;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.store.PackedEntries;
 import java.util.TreeMap;
 
 /** Takes up the transactions that earlier leaders left in the replicated state. */
 final class Inheritance {
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private final StagedLocks stagedLocks;
   private final Carryover carryover;
 
-  Inheritance(Term term, Transactions transactions, StagedLocks stagedLocks) {
+  Inheritance(ShardTerm term, Transactions transactions, StagedLocks stagedLocks) {
     this.term = term;
     this.transactions = transactions;
     this.stagedLocks = stagedLocks;

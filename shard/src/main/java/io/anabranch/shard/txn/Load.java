@@ -8,8 +8,8 @@ import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.staging.NewRows;
 import io.anabranch.shard.staging.RowVersion;
 import io.anabranch.shard.staging.Section;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.term.StagingLimits;
-import io.anabranch.shard.term.Term;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -36,7 +36,7 @@ public final class Load implements AutoCloseable {
 
   private record Making(int count, CompletableFuture<Optional<NewRows>> piece) {}
 
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private final ShardTransaction transaction;
   private final TableAccess table;
@@ -52,7 +52,7 @@ public final class Load implements AutoCloseable {
 
   /** Takes the test of whether its statement has been undone, after which it does nothing. */
   public Load(
-      Term term,
+      ShardTerm term,
       Transactions transactions,
       ShardTransaction transaction,
       TableAccess table,

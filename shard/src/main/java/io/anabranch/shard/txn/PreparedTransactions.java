@@ -9,7 +9,7 @@ import io.anabranch.shard.query.OwnRows;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.state.Prepared;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,11 +25,11 @@ import org.jspecify.annotations.Nullable;
 public final class PreparedTransactions {
   private static final CompletableFuture<Void> NOTHING = CompletableFuture.completedFuture(null);
 
-  private final Term term;
+  private final ShardTerm term;
   private final LockTable locks;
   private final Set<ShardTransaction> prepared = new LinkedHashSet<>();
 
-  PreparedTransactions(Term term, LockTable locks) {
+  PreparedTransactions(ShardTerm term, LockTable locks) {
     this.term = term;
     this.locks = locks;
   }
@@ -147,7 +147,7 @@ public final class PreparedTransactions {
       return NOTHING;
     }
     return awaited
-        .acceptEither(term.after(Term.TICK), _ -> {})
+        .acceptEither(term.after(ShardTerm.TICK), _ -> {})
         .thenCompose(_ -> ifMaybeVisible(transaction, event));
   }
 }

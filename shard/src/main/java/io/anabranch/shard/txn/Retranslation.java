@@ -11,7 +11,7 @@ import io.anabranch.shard.staging.RowVersion;
 import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.Translation;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -42,7 +42,7 @@ final class Retranslation {
     CHECK
   }
 
-  private final Term term;
+  private final ShardTerm term;
   private final Transactions transactions;
   private final ShardTransaction transaction;
   private final List<Translation> swaps = new ArrayList<>();
@@ -59,7 +59,7 @@ final class Retranslation {
   /** Where the phase goes on among the staged rows, or null if it has had the last. */
   private @Nullable Bytes nextStaged;
 
-  private Retranslation(Term term, Transactions transactions, ShardTransaction transaction) {
+  private Retranslation(ShardTerm term, Transactions transactions, ShardTransaction transaction) {
     this.term = term;
     this.transactions = transactions;
     this.transaction = transaction;
@@ -67,7 +67,7 @@ final class Retranslation {
 
   /** Returns what the transaction must wait for before it goes on, or null if it is up to date. */
   static @Nullable CompletableFuture<Void> ifNeeded(
-      Term term, Transactions transactions, ShardTransaction transaction) {
+      ShardTerm term, Transactions transactions, ShardTransaction transaction) {
     if (transaction.needsTranslating()) {
       var retranslation = new Retranslation(term, transactions, transaction);
       retranslation.setWritesAside();

@@ -9,7 +9,7 @@ import io.anabranch.shard.state.SavedTransaction;
 import io.anabranch.shard.state.SavedTransaction.HeldLock;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.Translation;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,11 +24,11 @@ public final class Saves {
   /** What the log holds of a transaction. The weight is the heap that the transaction took. */
   record Copy(long schemaVersion, int highestLockStep, long weight) {}
 
-  private final Term term;
+  private final ShardTerm term;
   private final EarlyReleases earlyReleases;
   private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(null);
 
-  Saves(Term term, EarlyReleases earlyReleases) {
+  Saves(ShardTerm term, EarlyReleases earlyReleases) {
     this.term = term;
     this.earlyReleases = earlyReleases;
   }

@@ -1,7 +1,7 @@
 package io.anabranch.shard.txn;
 
 import io.anabranch.protocol.DatabaseId;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,10 +16,10 @@ public final class SlowRows {
   private static final long OWED_WITHOUT_RESTING = Duration.ofSeconds(10).toNanos();
   private static final long MOST_FOR_A_ROW = Duration.ofSeconds(10).toNanos();
 
-  private final Term term;
+  private final ShardTerm term;
   private final Map<DatabaseId, Long> restedAt = new HashMap<>();
 
-  SlowRows(Term term) {
+  SlowRows(ShardTerm term) {
     this.term = term;
   }
 

@@ -13,8 +13,8 @@ import io.anabranch.shard.staging.Piece;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.term.DiskRoom;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.term.StagingLimits;
-import io.anabranch.shard.term.Term;
 import io.anabranch.store.PackedEntries;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +32,7 @@ public final class Stager {
   private static final int MAX_ROLLBACKS = 10_000;
   private static final CompletableFuture<Void> NOTHING = CompletableFuture.completedFuture(null);
 
-  private final Term term;
+  private final ShardTerm term;
   private final LockTable locks;
   private final StagedLocks stagedLocks;
   private final Compiler compiler;
@@ -43,7 +43,7 @@ public final class Stager {
   /** Starts at random, since earlier leaders' scratches live on, and terms fill a long. */
   private long lastScratch;
 
-  Stager(Term term, LockTable locks, StagedLocks stagedLocks, Compiler compiler) {
+  Stager(ShardTerm term, LockTable locks, StagedLocks stagedLocks, Compiler compiler) {
     this.term = term;
     this.locks = locks;
     this.stagedLocks = stagedLocks;

@@ -2,7 +2,7 @@ package io.anabranch.shard.txn;
 
 import io.anabranch.base.Failpoints;
 import io.anabranch.protocol.DatabaseId;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,10 +20,10 @@ final class StagingRests {
   /** Enough to last until the catalog asks again. */
   private static final int RESTS_IN_A_ROW = 4;
 
-  private final Term term;
+  private final ShardTerm term;
   private final Map<DatabaseId, CompletableFuture<Void>> resting = new HashMap<>();
 
-  StagingRests(Term term) {
+  StagingRests(ShardTerm term) {
     this.term = term;
   }
 

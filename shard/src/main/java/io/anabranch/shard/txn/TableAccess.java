@@ -19,8 +19,8 @@ import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.shard.staging.StagedTable;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.LockKey;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.term.StagingLimits;
-import io.anabranch.shard.term.Term;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -38,7 +38,7 @@ public final class TableAccess {
   private final int step;
   private final TableRules rules;
   private final TableId table;
-  private final Term term;
+  private final ShardTerm term;
   private final CommittedRows committed;
   private final int trees;
   private @Nullable StagedRows staged;
@@ -48,7 +48,7 @@ public final class TableAccess {
       ShardTransaction transaction,
       int step,
       TableRules rules,
-      Term term) {
+      ShardTerm term) {
     this.transactions = transactions;
     this.transaction = transaction;
     this.step = step;

@@ -9,7 +9,7 @@ import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.staging.StagedWrites;
-import io.anabranch.shard.term.Term;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction.Stage;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,7 +29,7 @@ public final class Transactions {
     @Nullable CompletableFuture<Void> of(ShardTransaction transaction);
   }
 
-  private final Term term;
+  private final ShardTerm term;
   private final LockTable locks;
   private final EarlyReleases earlyReleases;
   private final Saves saves;
@@ -48,7 +48,7 @@ public final class Transactions {
   private LastCheck lastCheck = _ -> null;
   private long lastToken;
 
-  private Transactions(Term term) {
+  private Transactions(ShardTerm term) {
     this.term = term;
     this.stagedLocks = new StagedLocks(term.shard()::store);
     this.locks =
@@ -66,7 +66,7 @@ public final class Transactions {
   }
 
   /** Begins a term with the transactions that earlier leaders left. */
-  public static Transactions inherit(Term term) {
+  public static Transactions inherit(ShardTerm term) {
     var transactions = new Transactions(term);
     new Inheritance(term, transactions, transactions.stagedLocks).takeUpAll();
     return transactions;

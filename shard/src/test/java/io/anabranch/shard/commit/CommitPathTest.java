@@ -35,8 +35,8 @@ import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.shard.term.PeerRequests.Verdict;
 import io.anabranch.shard.term.PeerRequests.Verdict.State;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.term.StagingLimits;
-import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.OpenTransactions;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
@@ -82,7 +82,7 @@ class CommitPathTest {
   private Supplier<CompletableFuture<Void>> gate = () -> null;
 
   private FakeShard shard;
-  private Term term;
+  private ShardTerm term;
   private Transactions transactions;
 
   private Outcomes outcomes;
@@ -374,7 +374,7 @@ class CommitPathTest {
   }
 
   private void lead(long number) {
-    term = new Term(number, shard);
+    term = new ShardTerm(number, shard);
     transactions = Transactions.inherit(term);
     var cuts = new Cuts(term);
     var noSwitch =

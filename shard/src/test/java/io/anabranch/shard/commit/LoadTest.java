@@ -15,8 +15,8 @@ import io.anabranch.protocol.Router;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.state.LockKey;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.term.StagingLimits;
-import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.Load;
 import io.anabranch.shard.txn.OpenTransactions;
 import io.anabranch.shard.txn.ShardTransaction;
@@ -46,7 +46,7 @@ class LoadTest {
   private final Storage storage = Storage.start(64 << 20, scheduler);
   private final MemoryNetwork network = new MemoryNetwork(scheduler);
   private FakeShard shard;
-  private Term term;
+  private ShardTerm term;
   private Transactions transactions;
   private final AtomicBoolean stopped = new AtomicBoolean();
   private final AtomicLong nanos = new AtomicLong();
@@ -66,7 +66,7 @@ class LoadTest {
                     ? nanos.get()
                     : method.invoke(scheduler, arguments));
     shard = FakeShard.of(loop, stillClock, storage.open(folder.resolve("store"), loop), router);
-    term = new Term(1, shard);
+    term = new ShardTerm(1, shard);
     transactions = get(() -> Transactions.inherit(term));
     // The shard has been quiet for long.
     nanos.set(Duration.ofMinutes(1).toNanos());

@@ -14,8 +14,8 @@ import io.anabranch.net.memory.MemoryNetwork;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.term.StagingLimits;
-import io.anabranch.shard.term.Term;
 import io.anabranch.shard.txn.OpenTransactions;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
@@ -39,7 +39,7 @@ class StagingLimitsTest {
   private final Storage storage = Storage.start(64 << 20, scheduler);
   private final MemoryNetwork network = new MemoryNetwork(scheduler);
   private FakeShard shard;
-  private Term term;
+  private ShardTerm term;
   private Transactions transactions;
   private int made;
 
@@ -50,7 +50,7 @@ class StagingLimitsTest {
         new Router(
             network.join(here, NodeKind.PRODUCTION_SHARD), scheduler, List.of(List.of(here)));
     shard = FakeShard.of(loop, scheduler, storage.open(folder.resolve("store"), loop), router);
-    term = new Term(1, shard);
+    term = new ShardTerm(1, shard);
     transactions = get(() -> Transactions.inherit(term));
   }
 

@@ -52,18 +52,19 @@ class SaturationTest {
   @Test
   void manyClientsMayWaitForASlowDisk() {
     assertUnlimited(
-        _ -> new Saturation.Look(Term.TICK, 2000, 250, false, Duration.ofMillis(400), false));
+        _ -> new Saturation.Look(ShardTerm.TICK, 2000, 250, false, Duration.ofMillis(400), false));
   }
 
   @Test
   void writesBehindAFollowersFullWindowMayWaitForOverFourSyncs() {
     assertUnlimited(
-        _ -> new Saturation.Look(Term.TICK, 1100, 125, false, Duration.ofMillis(200), false));
+        _ -> new Saturation.Look(ShardTerm.TICK, 1100, 125, false, Duration.ofMillis(200), false));
   }
 
   @Test
   void anExcusedBacklogDoesNotCount() {
-    assertUnlimited(i -> new Saturation.Look(Term.TICK, 2000, 250, false, Duration.ZERO, i < 90));
+    assertUnlimited(
+        i -> new Saturation.Look(ShardTerm.TICK, 2000, 250, false, Duration.ZERO, i < 90));
   }
 
   private void assertUnlimited(IntFunction<Saturation.Look> looks) {
@@ -79,6 +80,6 @@ class SaturationTest {
   }
 
   private static Saturation.Look look(int backlog, int done) {
-    return new Saturation.Look(Term.TICK, backlog, done, false, Duration.ZERO, false);
+    return new Saturation.Look(ShardTerm.TICK, backlog, done, false, Duration.ZERO, false);
   }
 }

@@ -27,13 +27,13 @@ import org.slf4j.LoggerFactory;
  * One spell of leadership, and the only way that a leader's parts reach the log and the loop. Once
  * it has ended none of their tasks runs again, so whatever they held in memory dies with it.
  */
-public final class Term {
+public final class ShardTerm {
   /**
    * How often a leader does its periodic work. Timeouts count ticks, so a pause expires nothing.
    */
   public static final Duration TICK = Duration.ofMillis(100);
 
-  private static final Logger LOG = LoggerFactory.getLogger(Term.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ShardTerm.class);
   private static final int BRIEF_COMMAND_BYTES = 2048;
   private static final int LARGE_BYTES = 64 << 10;
 
@@ -49,7 +49,7 @@ public final class Term {
   private volatile boolean swapping;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
-  public Term(long number, LocalShard shard) {
+  public ShardTerm(long number, LocalShard shard) {
     this.number = number;
     this.shard = shard;
     this.intake = new Intake(this);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * gateway, and values that the gateway computes on demand, such as subqueries and session
  * functions.
  */
-public final class Slots {
+public final class ParameterSlots {
   /** Computes a slot's value each time that it is read. */
   public interface Computation {
     @Nullable Object compute(Execution execution);
@@ -48,7 +48,7 @@ public final class Slots {
   private final Map<Expr.Parameter, Recipe> recipes = new HashMap<>();
   private final int parameterCount;
 
-  public Slots(int parameterCount) {
+  public ParameterSlots(int parameterCount) {
     this.parameterCount = parameterCount;
     this.computations = new ArrayList<>(Collections.nCopies(parameterCount, null));
   }

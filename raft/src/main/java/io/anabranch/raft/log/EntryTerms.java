@@ -6,11 +6,11 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /** The term of every entry of a run of log, and of the entry just before it, the base. */
-public final class Terms {
+public final class EntryTerms {
   private final NavigableMap<Long, Long> byFirstIndex = new TreeMap<>();
   private Position last;
 
-  Terms(Position base) {
+  EntryTerms(Position base) {
     byFirstIndex.put(base.index(), base.term());
     last = base;
   }
@@ -55,7 +55,7 @@ public final class Terms {
   }
 
   /** Appends a run whose base is this one's last entry. */
-  void append(Terms next) {
+  void append(EntryTerms next) {
     byFirstIndex.putAll(next.byFirstIndex.tailMap(last.index(), false));
     last = next.last;
   }

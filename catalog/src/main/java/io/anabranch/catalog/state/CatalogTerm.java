@@ -18,7 +18,7 @@ import java.util.function.Predicate;
  * One term as the catalog's leader. Once it has ended, every update and wait throws {@link
  * CallException.NotLeader}, which unwinds whatever was being driven.
  */
-public final class Term {
+public final class CatalogTerm {
   private final long number;
   private final RaftGroup<Done> raft;
   private final Scheduler scheduler;
@@ -33,7 +33,7 @@ public final class Term {
     }
   }
 
-  Term(long number, RaftGroup<Done> raft, Scheduler scheduler, CatalogState state) {
+  CatalogTerm(long number, RaftGroup<Done> raft, Scheduler scheduler, CatalogState state) {
     this.number = number;
     this.raft = raft;
     this.scheduler = scheduler;

@@ -9,13 +9,13 @@ import java.util.Deque;
  * Gives out transaction ids. Slots are used again, so what a shard remembers grows with a gateway's
  * concurrency and not with its connections or its age.
  */
-final class Slots {
+final class TransactionSlots {
   private final long client;
   private final Deque<Slot> free = new ArrayDeque<>();
   private int made;
   private long sequence;
 
-  Slots(long client) {
+  TransactionSlots(long client) {
     this.client = client;
   }
 
