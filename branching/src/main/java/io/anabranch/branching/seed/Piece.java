@@ -1,5 +1,6 @@
 package io.anabranch.branching.seed;
 
+import com.google.common.collect.Lists;
 import io.anabranch.base.Folders;
 import io.anabranch.net.files.FileManifest;
 import io.anabranch.store.FileCheck;
@@ -56,9 +57,19 @@ final class Piece {
     }
   }
 
-  /** Checks the files that were here before a restart. Blocks. */
+  /**
+   * Checks the files that were here before a restart, and deletes those of other pieces, which a
+   * lender's trial may have left. Blocks.
+   */
   void checkRest(long seedBytes) {
-    Folders.list(folder).forEach(file -> check(file, seedBytes, FileCheck::runHere));
+    Set<String> own = Set.copyOf(Lists.transform(manifest.files(), FileManifest.Entry::name));
+    for (Path file : Folders.list(folder)) {
+      if (own.contains(file.getFileName().toString())) {
+        check(file, seedBytes, FileCheck::runHere);
+      } else {
+        Folders.delete(file);
+      }
+    }
   }
 
   void forget() {
