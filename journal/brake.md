@@ -53,3 +53,23 @@ On twelve shards at the peak, two cycles had 0 and 48 writes over 300 ms in bran
 **The lead came back late.** In a loaded run of the tests, the preferred replica did not lead within two minutes. We guessed at the rule for starved machines, but no handover of that shard showed one.
 The replica had warmed up for 91 s, and the lead came 35 s later. It needed 10 s without one tick at which it looked slower than the leader, which a warm-up and a noisy machine both prevent.
 One that has stayed sound through its warm-up now needs half a second.
+
+**The brake starved the copy that would mend the slowness.** With the near replica lost, commits stay over 50 ms, and only steps without work could raise that limit.
+Now a mean of under 150 ms that outlasts a rest of 15 s counts as usual. In `BudgetTest`'s model, learning at rest alone gave the copy 4.8 of 8 processors (measured with the ceiling below), since older steps held the median down. Forgetting them gives it over 6.
+The first 15 s are still lost, and above 150 ms the copy stays slow. Also, a wait that was priced during a rest was kept after it. A low pace now adds at most a second. Neither fix was timed on a cluster.
+
+## Bounds that the brake loosened
+
+`cd23d117` changed `BudgetTest` to fit the brake. These bounds are not restored.
+
+| Case | Before | Now | Why |
+| --- | --- | --- | --- |
+| Speed is back, with commits slow on another machine | after 8 s | after 20 s | Without blame, a node must rest to learn that it is not the cause |
+| Speed is back, after slow writes at a build's start | at once | a second later | The special climb for short builds is gone |
+| An idle node's first grant | 140 MiB/s | 320 MiB/s | The ceiling starts at the whole machine |
+| A hidden quota is found | with no timed write | with one timed write in each stall | The timer that saw stalls is gone |
+| Work that gives way, or meets harm | keeps its floor | goes below it | That is the brake's purpose |
+| The floor rises with what the host takes | tested | removed | The rule is gone, as said above |
+
+We tried a ceiling that starts at an eighth of the machine, climbs by a quarter in each of its first ten steps, and forgets what was usual after 20 late steps (`42c689a9`).
+It met the first three old bounds, but a process under a hidden quota was then stopped 3.35% of the time, against the test's 3%. It was left out: it trades writes for the speed of background work, and no cluster has run it.
