@@ -150,6 +150,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [last-check-of-the-promises](last-check-of-the-promises.md) | An independent record of clients under faults, after the fixes of 0.3.0 |
 | [earlier-fault-runs](earlier-fault-runs.md) | Its runs on earlier code |
 | [baseline](baseline.md) | The commit that later versions are measured against |
+| [figures-of-0.4.0](figures-of-0.4.0.md) | The cycle against 0.3.0, and what was not measured again |
 | [earlier-measurements](earlier-measurements.md) | Runs on one machine, by commit |
 | [measurements-of-features](measurements-of-features.md) | Small merges, reverts, backfills, failovers and large tables, each as it was built |
 | [first-run-on-many-machines](first-run-on-many-machines.md) | What 64 machines showed |
