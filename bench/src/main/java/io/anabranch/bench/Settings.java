@@ -103,6 +103,13 @@ final class Settings {
   int idleSeconds = 15;
 
   @Option(
+      names = "--settle",
+      paramLabel = "SECONDS",
+      scope = ScopeType.INHERIT,
+      description = "The longest wait for the clusters to settle after the merge (default: 600).")
+  int settleSeconds = 600;
+
+  @Option(
       names = "--slice",
       paramLabel = "K",
       scope = ScopeType.INHERIT,
@@ -169,8 +176,8 @@ final class Settings {
         "--rate, --connections and --skew must be positive, and --hot-shard at least 1");
     require(crossShard >= 0 && crossShard <= 1, "--cross-shard must be from 0 to 1");
     require(
-        warmUpSeconds >= 0 && idleSeconds > 0,
-        "--idle must be positive, and --warm-up not negative");
+        warmUpSeconds >= 0 && settleSeconds >= 0 && idleSeconds > 0,
+        "--idle must be positive, and --warm-up and --settle not negative");
     return new Dataset(
         rows, crowded ? Math.max(1, sideTables) : sideTables, crowded, slice, slices);
   }
@@ -194,6 +201,7 @@ final class Settings {
     share.branches = branches;
     share.warmUpSeconds = warmUpSeconds;
     share.idleSeconds = idleSeconds;
+    share.settleSeconds = settleSeconds;
     return share;
   }
 
@@ -207,6 +215,10 @@ final class Settings {
 
   Duration idle() {
     return Duration.ofSeconds(idleSeconds);
+  }
+
+  Duration longestSettling() {
+    return Duration.ofSeconds(settleSeconds);
   }
 
   static void require(boolean condition, String message) {

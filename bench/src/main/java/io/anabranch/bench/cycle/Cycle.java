@@ -31,7 +31,6 @@ public final class Cycle implements AutoCloseable {
   /** How long the load is watched after the open transaction has committed. */
   private static final Duration AFTERMATH = Duration.ofSeconds(1);
 
-  private static final Duration LONGEST_SETTLING = Duration.ofMinutes(10);
   private static final Duration LONGEST_WAIT_TO_START = Duration.ofMinutes(1);
 
   /**
@@ -90,7 +89,7 @@ public final class Cycle implements AutoCloseable {
    * Runs the cycle under a load that has just started, with so many branches live in all. If an
    * earlier cycle has made the change, this one makes the opposite change.
    */
-  public Result run(Duration warmUp, Duration idle, int branches, LatencyLog log) {
+  public Result run(Duration warmUp, Duration idle, Duration longestSettling, int branches, LatencyLog log) {
     boolean reversed = isChanged();
     try (ClusterWatch watch = new ClusterWatch(cluster.api());
         Crowd crowd = new Crowd(cluster, timeline, branch, dataset.sideTables())) {
@@ -132,7 +131,7 @@ public final class Cycle implements AutoCloseable {
           () -> {
             cluster.awaitMerged(branch);
             watch
-                .awaitSettled(swappedMillis, LONGEST_SETTLING)
+                .awaitSettled(swappedMillis, longestSettling)
                 .ifPresent(millis -> settledSeconds.set((millis - startMillis) / 1e3));
           });
       MergeStatus merge = cluster.api().mergeStatus(branch);
