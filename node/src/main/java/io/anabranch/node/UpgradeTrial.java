@@ -43,6 +43,8 @@ final class UpgradeTrial {
   /** A replica that applies nothing for so long waits for a build or a peer, and has been read. */
   private static final Duration STANDSTILL = Duration.ofSeconds(2);
 
+  private static final Duration LAST_TASKS = Duration.ofSeconds(30);
+
   private UpgradeTrial() {}
 
   static void run(
@@ -87,7 +89,7 @@ final class UpgradeTrial {
                 host -> ShardService.role(cluster, host, alone, topology))) {
           awaitReplay(server.raft(), scheduler);
         }
-        DurableFiles.delete(copy);
+        discard(copy, scheduler);
       }
     }
   }
@@ -110,7 +112,22 @@ final class UpgradeTrial {
                     () -> Raft.open(config, alone, scheduler, loop, replica), loop))) {
       awaitReplay(group, scheduler);
     }
-    DurableFiles.delete(copy);
+    discard(copy, scheduler);
+  }
+
+  /** A closed replica's last tasks on the disk, such as deleting a seed, may still be running. */
+  private static void discard(Path copy, Scheduler scheduler) throws IOException {
+    long start = scheduler.nanos();
+    while (Files.exists(copy)) {
+      try {
+        DurableFiles.delete(copy);
+      } catch (IOException e) {
+        if (scheduler.nanos() - start > LAST_TASKS.toNanos()) {
+          throw e;
+        }
+        scheduler.sleep(LOOK);
+      }
+    }
   }
 
   private static void awaitReplay(RaftGroup<?> replica, Scheduler scheduler) {
