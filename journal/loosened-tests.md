@@ -14,3 +14,12 @@
 | The `bulk` lane | No longer narrows a key under its `COPY` | Restored, once [its bug](bugs/lone-copy-fails-at-a-change-of-key.md) was fixed. A first try narrowed the shard key, which is refused. Then every rule held under 17 faults, with times not judged |
 | `Shards.alter` | Any refused attempt was tried again if arming had taken 300 ms, once [slow votes were aborted](../docs/merging.md#a-slow-swap) | Restored, as a second reader asked. Only the two tests with writers beside the swap try again |
 | `returning-replica-acknowledges-entries-it-does-not-store` | Broke when a gateway began to end its connections after a loss | Connects again once, and only if the gateway's log shows one fresh start. A second reader asked for the error's text, which psycopg2 drops if the connection was idle |
+
+## Two tests that timed the machine
+
+A whole run on a machine that was 1.45 times slower, at a load of 165, failed two tests in which the product had done nothing wrong.
+
+| Test | What happened | Change |
+| --- | --- | --- |
+| `ShortFaultSuiteTest` | A fault aimed at `seed.copied` gave up after 90 s, which was meant as several cycles. One took 75 s, and the seed began a second before the aim ended. Every rule held, but 11 faults of 12 had struck | An aim now also waits until a whole cycle has run. All twelve must still strike |
+| `one-costly-branch-stalls-the-others` | Its 3 s included the start of the tool's JVM for `branch wait`, and commands took 2 to 4 s in that run | The limit stays. It now ends when the other branch shows production's last rows |

@@ -6,7 +6,6 @@ With `control` the column is cheap.
 Status: fixed, checked
 """
 
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -34,19 +33,22 @@ def main():
         time.sleep(0.003)
         if n == 1500:
             listing = pool.submit(cluster.must, "branch", "list")
+    names = "SELECT id, name FROM rates ORDER BY id"
+    latest = rows(production, names)
     began = time.time()
     try:
         rows(victim, "SET statement_timeout = '20s'", "UPDATE other SET v = v + 1")
-        cluster.must("branch", "wait", "victim", timeout=20)
-    except (psycopg2.Error, subprocess.TimeoutExpired) as error:
+        while rows(victim, names) != latest and time.time() - began < 20:
+            time.sleep(0.05)
+    except psycopg2.Error as error:
         raise Bug(f"the other branch failed: {error}".strip()) from None
     if time.time() - began > 3:
         raise Bug(f"the other branch took {time.time() - began:.0f} s")
     blamed = [each["name"] for each in listing.result()["branches"] if "table rates" in (each.get("problem") or "")]
     expect(blamed, [] if CONTROL else ["hog"], "the branches that had fallen behind")
+    cluster.must("branch", "wait", "victim", timeout=20)
     cluster.must("branch", "wait", "hog")
-    names = "SELECT id, name FROM rates ORDER BY id"
-    expect(cluster.sql("hog", names), rows(production, names), "the costly branch's rows")
+    expect(cluster.sql("hog", names), latest, "the costly branch's rows")
     cluster.must("branch", "verify", "hog")
 
 

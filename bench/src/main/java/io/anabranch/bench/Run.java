@@ -184,7 +184,13 @@ final class Run {
   Cycle.Result cycle() throws IOException {
     try (LatencyLog log = new LatencyLog(settings.out.resolve(settings.part + ".hlog"));
         Cycle cycle = new Cycle(cluster, dataset)) {
-      Cycle.Result result = cycle.run(settings.warmUp(), settings.idle(), settings.longestSettling(), settings.branches, log);
+      Cycle.Result result =
+          cycle.run(
+              settings.warmUp(),
+              settings.idle(),
+              settings.longestSettling(),
+              settings.branches,
+              log);
       Files.writeString(settings.out.resolve(settings.part + ".json"), Json.write(result));
 
       return result;

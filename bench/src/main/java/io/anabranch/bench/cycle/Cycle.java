@@ -89,7 +89,8 @@ public final class Cycle implements AutoCloseable {
    * Runs the cycle under a load that has just started, with so many branches live in all. If an
    * earlier cycle has made the change, this one makes the opposite change.
    */
-  public Result run(Duration warmUp, Duration idle, Duration longestSettling, int branches, LatencyLog log) {
+  public Result run(
+      Duration warmUp, Duration idle, Duration longestSettling, int branches, LatencyLog log) {
     boolean reversed = isChanged();
     try (ClusterWatch watch = new ClusterWatch(cluster.api());
         Crowd crowd = new Crowd(cluster, timeline, branch, dataset.sideTables())) {

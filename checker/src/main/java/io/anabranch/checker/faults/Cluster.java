@@ -91,7 +91,7 @@ final class Cluster implements AutoCloseable {
     return lane.shards();
   }
 
-  /** Returns how long to wait for a failpoint, which is time for several cycles. */
+  /** Returns how long to wait for a failpoint that a whole cycle has not reached. */
   Duration aimLimit() {
     return lane.kind().isLarge() ? Patience.LIMIT : Duration.ofSeconds(90);
   }

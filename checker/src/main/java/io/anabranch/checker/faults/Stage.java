@@ -117,11 +117,12 @@ public final class Stage {
     Path reached = armed.resolveSibling(aim.point() + ".reached");
     long armedAt = Span.now();
     long unreachedAt = armedAt;
+    int merges = cycles().merges();
     workload.cycles().favour(aim.course());
     Files.move(Files.writeString(armed.resolveSibling("arming"), "freeze"), armed);
     cause.run();
     for (long now = armedAt;
-        Files.exists(armed) && new Span(armedAt, now).millis() < cluster.aimLimit().toMillis();
+        Files.exists(armed) && !hasMissed(new Span(armedAt, now), cycles().merges() - merges);
         now = Span.now()) {
       unreachedAt = now;
       Patience.sleep(2);
@@ -136,6 +137,11 @@ public final class Stage {
     } finally {
       Files.delete(reached);
     }
+  }
+
+  /** Only the second merge is sure to end a cycle that began with the aim's course. */
+  private boolean hasMissed(Span waited, int merges) {
+    return waited.millis() >= (merges < 2 ? Patience.LIMIT : cluster.aimLimit()).toMillis();
   }
 
   /** Freezes every thread that reaches the failpoint while the script plays. */
