@@ -29,6 +29,9 @@ final class Brake {
    */
   private static final long SLOWEST_LEARNED_AT_REST_NANOS = Duration.ofMillis(150).toNanos();
 
+  /** Commits this quick can only lower the limit, so a raised one does not last as long as work. */
+  private static final long SLOWEST_LEARNED_AT_WORK_NANOS = LARGEST_LIMIT_NANOS / 2;
+
   /** A leader brakes first. If that helps, its followers lose no time. */
   private static final int SLACKS_OF_A_FOLLOWER = 3;
 
@@ -68,7 +71,9 @@ final class Brake {
       if (working ? isResting() : seen.undisturbed()) {
         usualMean.learn(mean);
       }
-      if (working ? isResting() && mean < SLOWEST_LEARNED_AT_REST_NANOS : seen.undisturbed()) {
+      long slowestLearned =
+          isResting() ? SLOWEST_LEARNED_AT_REST_NANOS : SLOWEST_LEARNED_AT_WORK_NANOS;
+      if (working ? mean < slowestLearned : seen.undisturbed()) {
         withoutWork.learn(mean);
       }
     } else if (++silentSteps >= STEPS_A_REPORT_HOLDS) {

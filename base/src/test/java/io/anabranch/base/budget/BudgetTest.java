@@ -329,6 +329,20 @@ class BudgetTest {
   }
 
   @Test
+  void slownessThatHasPassedIsNoLongerUsualThoughWorkNeverPauses() {
+    chanceOfWaiting = _ -> 0;
+    usualP99();
+    var work = new Work(budget, AWAITED, 8);
+    slowdownElsewhere = 120;
+    run(25);
+    slowdownElsewhere = 1;
+    assertThat(work.processorsOver(30)).isGreaterThan(6);
+    slowdownHere = 100;
+    run(1);
+    assertThat(budget.pace()).isLessThan(0.1);
+  }
+
+  @Test
   void whatIsPaidDuringAShortRestDoesNotHoldWorkLongAfterIt() {
     budget.giveWay();
     time.run(Duration.ofMillis(200));
