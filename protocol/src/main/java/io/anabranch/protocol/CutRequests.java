@@ -11,8 +11,8 @@ public final class CutRequests {
 
   /**
    * Holds new votes in commits across shards, each for at most 100 ms. It answers once each
-   * transaction that is prepared here has ended, or is held on another shard and so follows the
-   * markers.
+   * transaction that is prepared here has its outcome, or is held on another shard and so follows
+   * the markers.
    */
   public record Hold(long cutId) implements Request<Held> {}
 

@@ -20,13 +20,13 @@ import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -83,7 +83,7 @@ public final class Outcomes {
 
   /** Completes once every transaction that had all its votes before the call is applied here. */
   public CompletableFuture<Void> settleCommitted(DatabaseId database) {
-    return term.confirm().thenCompose(_ -> settle(database, Outcomes::isOpen));
+    return term.confirm().thenCompose(_ -> settle(database));
   }
 
   /**
@@ -92,19 +92,32 @@ public final class Outcomes {
    * switch up, since a vote checks what is prepared and a swap translates it.
    */
   public CompletableFuture<Void> settleBeforeSwitch(DatabaseId database) {
-    CompletableFuture<Void> settled = settle(database, Outcomes::isOpen).exceptionally(_ -> null);
+    CompletableFuture<Void> settled = settle(database).exceptionally(_ -> null);
     return settled.isDone() ? settled : settled.acceptEither(term.after(PATIENCE), _ -> {});
   }
 
   /**
-   * Completes, while this shard holds its votes for a cut, once each prepared transaction has ended
-   * or is held on another shard. That shard's vote will carry the cut here ahead of the commit.
+   * Completes, while this shard holds its votes for a cut, once each prepared transaction has its
+   * outcome proposed or is held on another shard. That shard's vote will carry the cut here ahead
+   * of the commit. Every shard's hold waits for this, so it waits for no entry that is sure to
+   * precede the marker.
    */
   public CompletableFuture<Void> settleBeforeCut(long cutId) {
-    return term.settled()
-        .thenCompose(_ ->
-            settle(
-                DatabaseId.PRODUCTION, verdict -> isOpen(verdict) && verdict.heldCut() == cutId));
+    var goal =
+        new Goal(
+            transaction -> transaction.answers().concluding(),
+            verdict -> isOpen(verdict) && verdict.heldCut() == cutId);
+    return forAllPrepared(transaction ->
+        voted(transaction).thenCompose(_ -> settle(transaction, DatabaseId.PRODUCTION, goal)));
+  }
+
+  /** Completes once a prepared transaction's vote is applied. */
+  private CompletableFuture<?> voted(ShardTransaction transaction) {
+    if (term.state().prepared().get(transaction.id()) != null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<?> vote = transaction.answers().vote();
+    return vote == null ? term.settled() : term.onLoop(vote);
   }
 
   public void tick() {
@@ -168,28 +181,39 @@ public final class Outcomes {
     return new Verdict(state, stamp, cuts.seen().cutId(), cuts.heldId(), term.agreement().mark());
   }
 
-  /** Waits for each prepared transaction, until it ends or a verdict shows that it comes later. */
-  private CompletableFuture<Void> settle(DatabaseId database, Predicate<Verdict> comesLater) {
-    long deadlineNanos = term.nanos() + SETTLING_LIMIT.toNanos();
-    var settled = new ArrayList<CompletableFuture<Void>>();
-    for (ShardTransaction transaction : transactions.prepared().all()) {
-      Prepared record = term.state().prepared().get(transaction.id());
-      // A rider has no votes to ask for, and its switch concludes it.
-      if (record != null && record.rider() == null && record.database().equals(database)) {
-        settled.add(
-            term.onLoop(transaction.ended())
-                .acceptEither(settle(transaction, record, comesLater, deadlineNanos), _ -> {}));
-      }
-    }
-    return CompletableFuture.allOf(settled.toArray(CompletableFuture<?>[]::new));
+  /**
+   * A transaction is waited for until it has come so far, or a verdict shows that it comes later.
+   */
+  private record Goal(
+      Function<ShardTransaction, CompletableFuture<Void>> reached, Predicate<Verdict> comesLater) {
+    static final Goal APPLIED = new Goal(ShardTransaction::ended, Outcomes::isOpen);
+  }
+
+  private CompletableFuture<Void> settle(DatabaseId database) {
+    return forAllPrepared(transaction -> settle(transaction, database, Goal.APPLIED));
+  }
+
+  private CompletableFuture<Void> forAllPrepared(
+      Function<ShardTransaction, CompletableFuture<Void>> wait) {
+    return CompletableFuture.allOf(
+        transactions.prepared().all().stream().map(wait).toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<Void> settle(
-      ShardTransaction transaction,
-      Prepared record,
-      Predicate<Verdict> comesLater,
-      long deadlineNanos) {
-    if (transaction.ended().isDone()) {
+      ShardTransaction transaction, DatabaseId database, Goal goal) {
+    Prepared record = term.state().prepared().get(transaction.id());
+    // A rider has no votes to ask for, and its switch concludes it.
+    if (record == null || record.rider() != null || !record.database().equals(database)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long deadlineNanos = term.nanos() + SETTLING_LIMIT.toNanos();
+    return term.onLoop(goal.reached().apply(transaction))
+        .acceptEither(pollUntil(transaction, record, goal, deadlineNanos), _ -> {});
+  }
+
+  private CompletableFuture<Void> pollUntil(
+      ShardTransaction transaction, Prepared record, Goal goal, long deadlineNanos) {
+    if (transaction.ended().isDone() || goal.reached().apply(transaction).isDone()) {
       return CompletableFuture.completedFuture(null);
     }
     if (term.nanos() - deadlineNanos > 0) {
@@ -197,10 +221,10 @@ public final class Outcomes {
     }
     return poll(transaction, record)
         .thenCompose(verdicts ->
-            verdicts.stream().anyMatch(comesLater)
+            verdicts.stream().anyMatch(goal.comesLater())
                 ? CompletableFuture.completedFuture(null)
                 : term.after(ASK_AGAIN)
-                    .thenCompose(_ -> settle(transaction, record, comesLater, deadlineNanos)));
+                    .thenCompose(_ -> pollUntil(transaction, record, goal, deadlineNanos)));
   }
 
   /**

@@ -15,6 +15,7 @@ public final class Answers {
   private @Nullable CompletableFuture<Answer> statement;
   private @Nullable CompletableFuture<Vote> vote;
   private @Nullable CompletableFuture<Void> conclusion;
+  private final CompletableFuture<Void> concluding = new CompletableFuture<>();
 
   /**
    * The latest request that waits for the statement, which is told to ask again if that is slow.
@@ -74,7 +75,13 @@ public final class Answers {
   public CompletableFuture<Void> concludeOnce(Supplier<CompletableFuture<Void>> start) {
     if (conclusion == null) {
       conclusion = start.get();
+      concluding.complete(null);
     }
     return conclusion;
+  }
+
+  /** Completes once its outcome is proposed, and so precedes all that this leader logs later. */
+  public CompletableFuture<Void> concluding() {
+    return concluding;
   }
 }
