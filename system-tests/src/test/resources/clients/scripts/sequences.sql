@@ -96,3 +96,34 @@ SELECT setval('ended', 9223372036854775807);
 \set VERBOSITY sqlstate
 SELECT nextval('ended');
 ROLLBACK;
+
+-- A larger step leaves its whole length free below the next value.
+CREATE SEQUENCE pooled;
+SELECT setval('pooled', 100);
+ALTER SEQUENCE pooled INCREMENT 50;
+SELECT nextval('pooled') >= 150;
+CREATE SEQUENCE drawn;
+SELECT nextval('drawn');
+ALTER SEQUENCE drawn INCREMENT 50;
+SELECT nextval('drawn') >= 51;
+
+-- What a transaction drew from its new counters is known after its commit.
+BEGIN;
+CREATE SEQUENCE newborn START 7;
+SELECT nextval('newborn');
+COMMIT;
+SELECT lastval();
+BEGIN;
+CREATE TABLE planted (id serial PRIMARY KEY);
+INSERT INTO planted DEFAULT VALUES;
+COMMIT;
+SELECT lastval(), currval('planted_id_seq');
+BEGIN;
+CREATE SEQUENCE passing;
+SELECT nextval('passing');
+DROP SEQUENCE passing;
+COMMIT;
+
+SET client_min_messages = error;
+SELECT coalesce(pg_table_size('planted'), pg_table_size('planted'::regclass), 0) >= 0;
+SELECT pg_table_size('passing');

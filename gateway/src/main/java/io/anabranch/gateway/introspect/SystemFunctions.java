@@ -262,7 +262,7 @@ public final class SystemFunctions {
         1,
         call -> call.catalog().relation(call.number(0)).map(Rel::namespace).isEmpty());
     define("pg_is_other_temp_schema", BOOLEAN, List.of(BIGINT), 1, _ -> false);
-    define("pg_table_size", BIGINT, List.of(BIGINT), 1, SystemFunctions::unknownSize);
+    define("pg_table_size", BIGINT, List.of(Type.UNKNOWN), 1, SystemFunctions::unknownSize);
     define("pg_size_pretty", TEXT, List.of(BIGINT), 1, call -> prettySize(call.number(0)));
     define("pg_relation_is_publishable", BOOLEAN, List.of(BIGINT), 1, _ -> false);
     define("obj_description", TEXT, List.of(BIGINT, TEXT), 1, Descriptions::ofObject);
@@ -368,6 +368,7 @@ public final class SystemFunctions {
 
   /** Lets psql's {@code \dt+} show its other columns. */
   private static @Nullable Object unknownSize(SystemFunction.Call call) {
+    var _ = relationOid(call);
     call.execution()
         .once(
             "sizes",

@@ -22,6 +22,12 @@ public final class Counters {
   /** The whole counter is part of the key, so that a new definition gets a new block. */
   private record Key(DatabaseId database, Counter counter) {}
 
+  /** A counter under any of its definitions. */
+  private record Id(DatabaseId database, long counter) {}
+
+  /** Where this gateway left a counter, and how far that is at least from the value before. */
+  private record Mark(long position, long distance) {}
+
   /** A run of positions. */
   private static final class Block {
     CompletableFuture<?> lease = CompletableFuture.completedFuture(null);
@@ -35,6 +41,8 @@ public final class Counters {
   private final Scheduler scheduler;
   private final ConcurrentMap<Key, Block> blocks =
       CacheBuilder.newBuilder().maximumSize(100_000).<Key, Block>build().asMap();
+  private final ConcurrentMap<Id, Mark> marks =
+      CacheBuilder.newBuilder().maximumSize(100_000).<Id, Mark>build().asMap();
 
   public Counters(ClusterClient cluster, Scheduler scheduler) {
     this.cluster = cluster;
@@ -47,10 +55,15 @@ public final class Counters {
 
   /**
    * Moves a counter on. It never goes back, and other gateways finish the blocks that they hold.
+   *
+   * @param afterValue whether the position is one step after a value that counts as given
    */
-  void skipTo(DatabaseId database, Counter counter, long position) {
+  void skipTo(DatabaseId database, Counter counter, long position, boolean afterValue) {
     if (position > counter.floor()) {
       cluster.database(database).lease(counter.id(), position, 0);
+      marks.put(
+          new Id(database, counter.id()),
+          new Mark(position, afterValue ? counter.stride() : Long.MAX_VALUE));
     }
     // An earlier definition may come back, and must not find its block.
     blocks
@@ -90,7 +103,8 @@ public final class Counters {
   }
 
   private long fill(Key key, Block block, long size) {
-    long positions = size * key.counter().stride();
+    long stride = key.counter().stride();
+    long positions = size * stride;
     long first;
     try {
       first = cluster.database(key.database()).lease(key.counter().id(), floorOf(key), positions);
@@ -101,8 +115,15 @@ public final class Counters {
       }
       throw e;
     }
+    Mark left =
+        marks.put(new Id(key.database(), key.counter().id()), new Mark(first + positions, stride));
+    // The counter may have been left under a smaller step. Clients such as Hibernate take the whole
+    // step below a value as theirs, so a value that may lie too near the last is left out.
+    long distance = left != null && left.position() == first ? left.distance() : 1;
+    boolean tooNear = first > key.counter().floor() && distance < stride;
     synchronized (block) {
-      block.next = first;
+      // Gateways that take turns at single values would use them all up.
+      block.next = tooNear && (size > 1 || block.size == 0) ? first + stride : first;
       block.end = first + positions;
       block.size = size;
       block.leasedAtNanos = scheduler.nanos();

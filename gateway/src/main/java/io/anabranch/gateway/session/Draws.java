@@ -2,6 +2,7 @@ package io.anabranch.gateway.session;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Sequence;
 import java.util.HashMap;
@@ -46,7 +47,7 @@ public final class Draws {
     if (isUnissued(counter)) {
       unissued.merge(counter.name(), position, Math::max);
     } else {
-      session.services().counters().skipTo(session.databaseId(), counter, position);
+      session.services().counters().skipTo(session.databaseId(), counter, position, taken);
     }
     if (taken) {
       latest.put(keyOf(counter), value);
@@ -78,21 +79,32 @@ public final class Draws {
     return !unissued.isEmpty();
   }
 
-  /** Moves those sequences on, now that the transaction's schema has its ids. */
-  void issue(Schema schema) {
-    unissued.forEach((name, position) ->
-        schema
-            .find(Sequence.class, name)
-            .ifPresent(sequence -> {
-              session
-                  .services()
-                  .counters()
-                  .skipTo(
-                      session.databaseId(),
-                      Counter.of(session.databaseId(), sequence, schema),
-                      position);
-              latest.computeIfAbsent(sequence.id(), _ -> latest.get(name));
-            }));
+  /** Returns whether it is one of those sequences. */
+  boolean awaitsIssue(Definition definition) {
+    return definition instanceof Sequence && unissued.containsKey(definition.name());
+  }
+
+  /** Moves one of them on, now that the transaction's schema has its ids. */
+  void issue(String name, Schema schema) {
+    Counter counter =
+        Counter.of(session.databaseId(), schema.find(Sequence.class, name).orElseThrow(), schema);
+    session
+        .services()
+        .counters()
+        .skipTo(
+            session.databaseId(),
+            counter,
+            unissued.getOrDefault(name, 0L),
+            /* afterValue= */ latest.containsKey(name));
+    carryOver(name, counter.id());
+  }
+
+  /** Keeps currval and lastval of a counter that has got its id. */
+  void carryOver(Object provisionalKey, long id) {
+    latest.computeIfAbsent(id, _ -> latest.get(provisionalKey));
+    if (provisionalKey.equals(last)) {
+      last = id;
+    }
   }
 
   void ddlEnded() {

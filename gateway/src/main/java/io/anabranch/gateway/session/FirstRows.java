@@ -67,7 +67,7 @@ final class FirstRows {
       batch.add(values, 0);
     }
     batches.add(batch);
-    rows.advanceCounters(table);
+    rows.advanceCounters(provisional, table);
   }
 
   /** Returns the schema that the transaction leaves. */

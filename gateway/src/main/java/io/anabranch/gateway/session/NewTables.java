@@ -112,7 +112,7 @@ public final class NewTables {
   }
 
   /** Moves the counters of a table that has its ids past the values that were drawn here. */
-  void advanceCounters(Table table) {
+  void advanceCounters(Table provisional, Table table) {
     for (Column column : table.columns()) {
       int count = drawn.count(new Counted(table.name(), column.name()));
       if (count > 0 && column.identity() != null) {
@@ -120,7 +120,10 @@ public final class NewTables {
         session
             .services()
             .counters()
-            .skipTo(session.databaseId(), counter, counter.floor() + count);
+            .skipTo(session.databaseId(), counter, counter.floor() + count, /* afterValue= */ true);
+        provisional
+            .findColumn(column.name())
+            .ifPresent(old -> session.draws().carryOver(old.id().value(), counter.id()));
       }
     }
   }

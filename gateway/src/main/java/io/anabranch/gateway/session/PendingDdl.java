@@ -9,6 +9,7 @@ import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Sequence;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.EnumType;
@@ -260,6 +261,7 @@ final class PendingDdl {
    * @return whether that has committed, which it has not if the DDL had nothing to change
    */
   boolean commit(@Nullable Transaction transaction) {
+    List<String> sequences = usedSequences();
     var boarded = new AtomicBoolean();
     session
         .services()
@@ -270,10 +272,10 @@ final class PendingDdl {
             transaction == null
                 ? null
                 : boarding -> {
-                  board(transaction, boarding);
+                  board(transaction, boarding, sequences);
                   boarded.set(true);
                 });
-    if (hasRows() && !boarded.get()) {
+    if (!boarded.get() && !(newTables.written().isEmpty() && sequences.isEmpty())) {
       throw overtaken();
     }
     return boarded.get();
@@ -284,7 +286,14 @@ final class PendingDdl {
     return !newTables.written().isEmpty() || session.draws().anyUnissued();
   }
 
-  private void board(Transaction transaction, DdlRequests.Boarding boarding) {
+  /** Returns the names of the new sequences that it has used, and has not dropped again. */
+  private List<String> usedSequences() {
+    return session.draws().anyUnissued()
+        ? definitions().stream().filter(session.draws()::awaitsIssue).map(Definition::name).toList()
+        : List.of();
+  }
+
+  private void board(Transaction transaction, DdlRequests.Boarding boarding, List<String> sequences) {
     SchemaChange change = boarding.change();
     if (change.tables().stream()
         .map(TableChange::id)
@@ -295,7 +304,14 @@ final class PendingDdl {
         new FirstRows(
             session.database().schema(), change, session.services().cluster().shardCount());
     newTables.written().forEach(table -> rows.add(table, newTables, session.settings().zone()));
-    session.draws().issue(rows.schema());
+    for (String name : sequences) {
+      // IF NOT EXISTS may have found another session's, which gives the same values.
+      if (change.definitions().stream()
+          .noneMatch(each -> each.before() == null && each.after() instanceof Sequence made && made.name().equals(name))) {
+        throw overtaken();
+      }
+      session.draws().issue(name, rows.schema());
+    }
     session.advisoryLocks().bindTo(transaction);
     transaction.noteDdl(rows.schema(), rows.tables());
     transaction.ride(boarding.switchId(), rows.byShard());
@@ -305,7 +321,7 @@ final class PendingDdl {
     return new SqlException(
         SqlState.SERIALIZATION_FAILURE,
         "could not serialize access due to a concurrent schema change",
-        "Another session has created or renamed a table that the transaction writes.",
+        "Another session has created or renamed a table or a sequence that the transaction uses.",
         "Run the transaction again.");
   }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class ViewLiterals {
   /** Bounds the time that those bindings take together. */
   private static final long MOST_CHARACTERS = 100_000_000;
+
+  /** A brace, which may follow the bounds. */
+  private static final Pattern ARRAY_START = Pattern.compile("\\s*+(\\[[^=]*+=\\s*+)?\\{");
 
   private final Schema schema;
   private final Environment environment;
@@ -84,6 +88,10 @@ final class ViewLiterals {
                         : new ViewPart.Words("NULL"));
         Object meant = evaluate(read(value, type));
         if (meant instanceof ArrayValue array) {
+          if (!array.equals(ArrayValue.of(array.elements()))) {
+            throw SqlException.unsupported(
+                "a view with an array of an enum that does not start at 1");
+          }
           out.add("CAST(ARRAY[").list("", array.elements(), writer);
           out.add("] AS ").add(new ViewPart.NamedType(id)).add("[])");
         } else {
@@ -123,7 +131,7 @@ final class ViewLiterals {
   }
 
   private static boolean looksLikeArray(String value) {
-    return value.stripLeading().startsWith("{");
+    return ARRAY_START.matcher(value).lookingAt();
   }
 
   private boolean looksLikeTime(String value) {

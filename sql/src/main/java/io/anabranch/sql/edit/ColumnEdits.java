@@ -300,7 +300,7 @@ final class ColumnEdits {
     if (column.generated() == null) {
       lacks(column, "a stored generated column", drop.ifExists());
     } else {
-      table.replace(column.withGenerated(null));
+      table.replace(column.withGenerated(null).withDefault(defaultOf(column, null)));
     }
   }
 

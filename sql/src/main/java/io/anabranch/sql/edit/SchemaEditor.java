@@ -8,6 +8,7 @@ import io.anabranch.model.expr.ConstantBudget;
 import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.schema.TablePlacement;
@@ -154,6 +155,12 @@ public final class SchemaEditor {
       case Ddl.RenameEnumValue rename -> new EnumEdits(schema).renameValue(rename);
       case Ddl.RenameType rename -> new EnumEdits(schema).rename(rename);
       case Ddl.DropType drop -> new EnumEdits(schema).drop(drop);
+      case Ddl.Comment comment
+          when comment.kind() == SchemaObject.Kind.SEQUENCE
+              && new SequenceEdits(schema).columnOf(comment.target()).isPresent() ->
+          loading.skip(
+              new Ddl.Skipped(
+                  "COMMENT", "a comment on the sequence of a serial or identity column", null));
       case Ddl.Comment comment ->
           schema.comments().put(new CommentTargets(schema).idOf(comment), comment.text());
       case Ddl.CreateSchema create -> new NamespaceEdits(schema).create(create);

@@ -249,7 +249,8 @@ record SequenceEdits(SchemaDraft schema) {
     return Optional.empty();
   }
 
-  private Optional<Column> columnOf(RelationName sequence) {
+  /** Finds the serial or identity column whose counter has the name. */
+  Optional<Column> columnOf(RelationName sequence) {
     Map<ColumnId, String> names = schema.sequenceNames();
     return schema.counters().stream()
         .filter(counter -> Objects.equals(counter.namespace(), sequence.namespace()))

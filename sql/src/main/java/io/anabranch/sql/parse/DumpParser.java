@@ -36,12 +36,22 @@ record DumpParser(Tokens in) {
                   : in.at("statistics") ? skip("CREATE STATISTICS") : null;
           case "drop" ->
               in.atAny("extension", "statistics") ? skip("DROP " + upper(in.peek().value())) : null;
-          case "comment" ->
-              (in.at("on", "extension") || in.at("on", "schema"))
-                  ? skip("COMMENT", "COMMENT ON " + upper(in.peek(1).value()), null)
-                  : null;
+          case "comment" -> comment();
           default -> null;
         });
+  }
+
+  private @Nullable Ddl comment() {
+    if (in.at("on", "extension") || in.at("on", "schema")) {
+      return skip("COMMENT", "COMMENT ON " + upper(in.peek(1).value()), null);
+    }
+    // A table or its schema may be called domain too.
+    return in.at("on", "constraint")
+            && in.peek(4).is("domain")
+            && !in.peek(5).is("is")
+            && !in.peek(5).is(".")
+        ? skip("COMMENT", "a comment on a domain's constraint", null)
+        : null;
   }
 
   private @Nullable Ddl alter() {

@@ -63,6 +63,26 @@ class LoadingTest {
     Sql.assertFails("23503", "pgbench_history", () -> load("DELETE FROM pgbench_tellers"));
   }
 
+  @Test
+  void commentsThatNothingKeepsStopNoLoad() throws Exception {
+    load(
+        "CREATE DOMAIN positive AS int CONSTRAINT above CHECK (value > 0)",
+        "CREATE TABLE domain (k int GENERATED ALWAYS AS IDENTITY CONSTRAINT above CHECK (k > 0))",
+        "COMMENT ON CONSTRAINT above ON domain IS 'of a table'");
+    for (String comment :
+        List.of(
+            "COMMENT ON SEQUENCE public.domain_k_seq IS 'skipped'",
+            "COMMENT ON CONSTRAINT above ON DOMAIN public.positive IS 'skipped'")) {
+      load(comment);
+      Sql.assertFails(
+          "0A000",
+          "a comment on",
+          () -> cluster.execute(PRODUCTION, "RESET anabranch.loading", comment));
+    }
+
+    assertThat(cluster.ok("schema", PRODUCTION).get("sql").asText()).contains("of a table");
+  }
+
   private static URI loadingUrl() {
     return URI.create(
         cluster.url(PRODUCTION)

@@ -2,6 +2,7 @@ package io.anabranch.system.edits;
 
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.testkit.cluster.TestCluster;
 import java.sql.SQLException;
@@ -86,6 +87,18 @@ class DefinitionsTest {
         "SET LOCAL anabranch.migration = on; SELECT setval('@_ids', 500)",
         "0A000",
         "RESTART WITH");
+  }
+
+  @Test
+  void ofTwoTransactionsThatCreateAndDrawFromOneSequenceOnlyTheFirstCommits() throws SQLException {
+    String draw = "BEGIN; CREATE SEQUENCE IF NOT EXISTS @_ids; SELECT nextval('@_ids')";
+    try (var connection = cluster.connect(PRODUCTION);
+        var late = connection.createStatement()) {
+      late.execute(t.named(draw + "; CREATE TABLE @ (k int)"));
+      t.run(PRODUCTION, draw + "; COMMIT");
+
+      assertThatThrownBy(() -> late.execute("COMMIT")).hasMessageContaining("could not serialize");
+    }
   }
 
   @Test

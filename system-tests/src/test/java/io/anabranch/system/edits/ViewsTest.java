@@ -1,6 +1,7 @@
 package io.anabranch.system.edits;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.testkit.cluster.TestCluster;
 import java.sql.Connection;
@@ -118,6 +119,20 @@ class ViewsTest {
             .isEqualTo("54001");
       }
     }
+  }
+
+  @Test
+  void anArrayWithBoundsKeepsItsMeaningOrIsRefused() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "BEGIN; SET LOCAL TimeZone = 'Etc/GMT-13'; CREATE VIEW zoned AS SELECT '[0:0]={1970-01-01 13:00}'::timestamptz[] AS times; COMMIT",
+        "CREATE TYPE side AS ENUM ('left')");
+
+    assertThat(cluster.query(PRODUCTION, "SELECT extract(epoch FROM times[0])::int FROM zoned"))
+        .containsExactly("0");
+    assertThatThrownBy(
+            () -> cluster.execute(PRODUCTION, "CREATE VIEW sides AS SELECT '[0:0]={left}'::side[]"))
+        .hasMessageContaining("does not start at 1");
   }
 
   private static void branch(String name, String... edits) throws SQLException {
