@@ -7,6 +7,7 @@ import io.anabranch.model.change.CommentChange;
 import io.anabranch.model.change.NamespaceChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Schema;
@@ -44,14 +45,18 @@ public final class ChangeScript {
         NamespaceChange.between(schema.namespaces(), change.applyTo(schema).namespaces());
     namespaces.stream().filter(NamespaceChange::created).forEach(this::namespace);
     var types = new TypeScript(schema, change, script);
+    var definitions = new DefinitionScript(schema, change, script);
     SchemaChange restated = types.restate(change);
     var foreignKeys =
         new ForeignKeyScript(schema, change.applyTo(schema), restated.tables(), script);
-    var definitions = new DefinitionScript(schema, change, script);
     definitions.disown();
     var views =
         new ViewScript(
-            schema, change.applyTo(schema), Suppliers.memoize(() -> converted(restated)), script);
+            schema,
+            change.applyTo(schema),
+            Suppliers.memoize(
+                () -> converted(restated, schema.tables().stream().flatMap(definitions::stranded))),
+            script);
     views.drop();
     foreignKeys.drop();
     for (TableChange table : restated.tables()) {
@@ -60,8 +65,15 @@ public final class ChangeScript {
             script.add(
                 new MergeResult.Change(
                     "table " + before.name(), "DROP TABLE " + SqlPrinter.name(before)));
-        case TableChange.Altered edit -> altered.add(new TableScript(edit, script));
+        case TableChange.Altered edit ->
+            altered.add(new TableScript(definitions.release(edit), script));
         case TableChange.Created(Table after) -> created.add(after);
+      }
+    }
+    for (Table table : schema.tables()) {
+      if (definitions.stranded(table).findAny().isPresent()
+          && restated.find(table.id()).isEmpty()) {
+        altered.add(new TableScript(definitions.release(TableChange.Altered.none(table)), script));
       }
     }
     altered.forEach(TableScript::dropRules);
@@ -103,12 +115,14 @@ public final class ChangeScript {
     return List.copyOf(script);
   }
 
-  private Set<ColumnId> converted(SchemaChange change) {
-    return change.tables().stream()
-        .flatMap(table ->
-            table instanceof TableChange.Altered altered
-                ? new TableScript(altered, script).converted(change)
-                : Stream.empty())
+  private Set<ColumnId> converted(SchemaChange change, Stream<Column> stranded) {
+    return Stream.concat(
+            stranded.map(Column::id),
+            change.tables().stream()
+                .flatMap(table ->
+                    table instanceof TableChange.Altered altered
+                        ? new TableScript(altered, script).converted(change)
+                        : Stream.empty()))
         .collect(Collectors.toSet());
   }
 

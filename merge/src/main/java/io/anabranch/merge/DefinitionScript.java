@@ -2,12 +2,15 @@ package io.anabranch.merge;
 
 import io.anabranch.model.change.DefinitionChange;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Check;
+import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.Domain;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.Sequence;
+import io.anabranch.model.schema.Table;
 import io.anabranch.sql.parse.Names;
 import io.anabranch.sql.print.DefinitionPrinter;
 import io.anabranch.sql.print.SqlPrinter;
@@ -32,6 +35,9 @@ final class DefinitionScript {
   /** What is still to be dropped, by its id. */
   private final Map<Long, Definition> dropped = new TreeMap<>();
 
+  /** The names of those that must go early, since something else takes the name. */
+  private final Set<String> displaced;
+
   DefinitionScript(Schema before, SchemaChange change, List<MergeResult.Change> script) {
     this.after = change.applyTo(before);
     this.changes =
@@ -45,6 +51,52 @@ final class DefinitionScript {
         .filter(each -> each.after() == null)
         .flatMap(DefinitionChange::versions)
         .forEach(old -> dropped.put(old.id(), old));
+    Set<String> names = dropped.values().stream().map(Definition::name).collect(Collectors.toSet());
+    this.displaced =
+        SchemaObject.allOf(after)
+            .filter(object -> object.kind() != SchemaObject.Kind.COLUMN)
+            .map(SchemaObject::name)
+            .filter(names::contains)
+            .collect(Collectors.toSet());
+  }
+
+  /** Returns the columns of an old table whose domain goes before the columns are changed. */
+  Stream<Column> stranded(Table old) {
+    return old.columns().stream().filter(this::isStranded);
+  }
+
+  private boolean isStranded(Column old) {
+    return old.domain() != null && displaced.contains(old.domain().name());
+  }
+
+  /** Gives those columns their base types, and returns the edit that is left. */
+  TableChange.Altered release(TableChange.Altered edit) {
+    Table old = edit.before();
+    stranded(old)
+        .forEach(column ->
+            script.add(
+                new MergeResult.Change(
+                    "column " + old.name() + "." + column.name(),
+                    "ALTER TABLE %s ALTER COLUMN %s TYPE %s"
+                        .formatted(
+                            SqlPrinter.name(old),
+                            Names.quote(column.name()),
+                            SqlPrinter.type(column.withDomain(null))))));
+    List<Column> columns =
+        old.columns().stream()
+            .map(column -> isStranded(column) ? column.withDomain(null) : column)
+            .toList();
+    return new TableChange.Altered(
+        old.with(
+            old.id(),
+            old.name(),
+            columns,
+            old.primaryKey(),
+            old.shardKey(),
+            old.indexes(),
+            old.checks()),
+        edit.after(),
+        edit.rows());
   }
 
   /** Takes the sequences from the columns that will be dropped, so that none goes unnamed. */
@@ -65,12 +117,7 @@ final class DefinitionScript {
   }
 
   void addRenames(Renames renames) {
-    Set<String> wanted =
-        SchemaObject.allOf(after)
-            .filter(object -> object.kind() != SchemaObject.Kind.COLUMN)
-            .map(SchemaObject::name)
-            .collect(Collectors.toSet());
-    drop(old -> wanted.contains(old.name()));
+    drop(old -> displaced.contains(old.name()));
     for (DefinitionChange change : changes) {
       if (change.before() instanceof Sequence old && change.after() instanceof Sequence now) {
         renames.add(

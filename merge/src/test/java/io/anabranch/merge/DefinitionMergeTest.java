@@ -42,6 +42,9 @@ class DefinitionMergeTest {
           ALTER TABLE t ADD a positive | ALTER TABLE t ALTER v TYPE positive, ALTER p TYPE int | v positive
           ALTER DOMAIN positive ADD CHECK (VALUE < 9); ALTER DOMAIN positive DROP CONSTRAINT positive_check | ALTER TABLE t RENAME p TO q | CHECK (value < 9)
           ALTER TABLE t ALTER v ADD GENERATED ALWAYS AS IDENTITY (SEQUENCE NAME odd) | DROP DOMAIN unused | SEQUENCE NAME odd
+          ALTER TABLE t ALTER p TYPE int; DROP DOMAIN positive; CREATE DOMAIN positive bigint; ALTER TABLE t ALTER p TYPE positive | ALTER TABLE t RENAME p TO q | q positive
+          ALTER TABLE t ALTER p TYPE int; DROP DOMAIN positive; CREATE DOMAIN positive int CHECK (VALUE > 0); ALTER TABLE t ALTER p TYPE positive | DROP DOMAIN unused | p positive
+          ALTER TABLE t DROP p; DROP DOMAIN positive; CREATE TYPE positive AS ENUM ('yes') | DROP DOMAIN unused | CREATE TYPE positive
           """)
   void bothSidesAndTheScriptsAgree(String one, String other, String expected) {
     String second = other.equals("=") ? one : other;

@@ -293,7 +293,8 @@ final class PendingDdl {
         : List.of();
   }
 
-  private void board(Transaction transaction, DdlRequests.Boarding boarding, List<String> sequences) {
+  private void board(
+      Transaction transaction, DdlRequests.Boarding boarding, List<String> sequences) {
     SchemaChange change = boarding.change();
     if (change.tables().stream()
         .map(TableChange::id)
@@ -307,7 +308,10 @@ final class PendingDdl {
     for (String name : sequences) {
       // IF NOT EXISTS may have found another session's, which gives the same values.
       if (change.definitions().stream()
-          .noneMatch(each -> each.before() == null && each.after() instanceof Sequence made && made.name().equals(name))) {
+          .noneMatch(each ->
+              each.before() == null
+                  && each.after() instanceof Sequence made
+                  && made.name().equals(name))) {
         throw overtaken();
       }
       session.draws().issue(name, rows.schema());
