@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param head the statement up to its WHERE
  * @param condition its WHERE, or {@code true}
  * @param table as an item of FROM
+ * @param target changes when another table, or another column that it sets, takes the same name
  * @param keysKeptSince a position that was reached under an earlier version may mean other rows
  * @param schemaVersion of production. A later one needs a new plan
  * @param rows in the table
@@ -19,7 +20,7 @@ public record BackfillPlan(
     String head,
     String condition,
     String table,
-    long tableId,
+    String target,
     long keysKeptSince,
     long schemaVersion,
     long rows,

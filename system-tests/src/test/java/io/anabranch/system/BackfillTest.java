@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -153,15 +155,24 @@ class BackfillTest {
         PRODUCTION,
         "CREATE TABLE " + table + " (k int, id " + old + ", n int, PRIMARY KEY (k, id))",
         "INSERT INTO " + table + " SELECT 1, g - 0.25, 0 FROM generate_series(1, 200) g");
+    assertEndAfterMerge(
+        table,
+        "k = 1 AND ceil(id) = 150",
+        "ALTER TABLE " + table + " ALTER id TYPE " + type,
+        exitCode);
+  }
+
+  /** Merges while a backfill waits at the 150th of 200 rows. */
+  private void assertEndAfterMerge(String table, String row, String ddl, int exitCode)
+      throws Exception {
     cluster.ok("branch", "create", table);
-    cluster.execute(table, "ALTER TABLE " + table + " ALTER id TYPE " + type);
+    cluster.execute(table, ddl);
     cluster.ok("merge", "request", table);
     cluster.ok("merge", "approve", table);
     Process backfill;
     try (Connection holder = cluster.connect(PRODUCTION);
         Statement statement = holder.createStatement()) {
-      statement.execute(
-          "BEGIN; SELECT n FROM " + table + " WHERE k = 1 AND ceil(id) = 150 FOR UPDATE");
+      statement.execute("BEGIN; SELECT n FROM " + table + " WHERE " + row + " FOR UPDATE");
       backfill = start("UPDATE " + table + " SET n = n + 1");
       await().atMost(PATIENCE).until(() -> counts(table).contains("1|149"));
       cluster.ok("merge", "apply", table);
@@ -196,6 +207,50 @@ class BackfillTest {
 
     assertThat(changedBy(add)).isEqualTo(200);
     assertThat(counts(table)).containsExactly("1|199", "2147483648|1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '"',
+      textBlock =
+          """
+          column_name, ALTER TABLE column_name RENAME k TO kind,              0
+          type_name,   ALTER TYPE type_name_kind RENAME TO sort,              0
+          label,       ALTER TYPE label_kind RENAME VALUE 'old' TO 'renamed', 3
+          """)
+  void itPlansAgainWhenAMergeTakesANameThatItsRangesUse(String table, String ddl, int exitCode)
+      throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TYPE " + table + "_kind AS ENUM ('old')",
+        "CREATE TABLE %1$s (k %1$s_kind, id int, n int, PRIMARY KEY (k, id))".formatted(table),
+        "INSERT INTO " + table + " SELECT 'old', g, 0 FROM generate_series(1, 200) g");
+    assertEndAfterMerge(table, "k = 'old' AND id = 150", ddl, exitCode);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"halfway, 2000, 1", "complete, 0, 0"})
+  void itsPlaceDoesNotCountForAColumnThatIsAddedAgain(String table, int failing, int exitCode)
+      throws SQLException {
+    create(table);
+    String add = "ALTER TABLE " + table + " ADD f int";
+    String fill = "UPDATE %s SET f = 0 / (id - %d)".formatted(table, failing);
+    cluster.ok("branch", "create", table);
+    cluster.execute(table, add);
+    cluster.merge(table);
+    assertThat(cluster.run("backfill", fill).exitCode()).isEqualTo(exitCode);
+    cluster.ok("merge", "revert", table, "--discard-new-data");
+    cluster.ok("branch", "rebase", table);
+    cluster.execute(table, add);
+    cluster.merge(table);
+    cluster.execute(PRODUCTION, "DELETE FROM " + table + " WHERE id = 2000");
+
+    Outcome refused = cluster.run("backfill", fill);
+    assertThat(refused.exitCode()).isEqualTo(3);
+    Matcher advice = Pattern.compile("DELETE FROM .*'").matcher(refused.output());
+    assertThat(advice.find()).isTrue();
+    cluster.execute(PRODUCTION, advice.group());
+    assertThat(changedBy(fill)).isEqualTo(2999);
   }
 
   @Test

@@ -63,7 +63,7 @@ final class BackfillPlanner {
             split.head(),
             split.condition(),
             SqlPrinter.name(table) + " AS " + alias,
-            table.id().value(),
+            target(write, table),
             state.production().keysKeptSince(table.id()),
             schema.version(),
             rows(table),
@@ -101,6 +101,16 @@ final class BackfillPlanner {
                 .formatted(assignment.column()));
       }
     }
+  }
+
+  private static String target(Write.OfTable write, Table table) {
+    List<Long> ids = new ArrayList<>(List.of(table.id().value()));
+    if (write instanceof Write.Update update) {
+      for (Write.Assignment assignment : update.assignments()) {
+        table.findColumn(assignment.column()).ifPresent(column -> ids.add(column.id().value()));
+      }
+    }
+    return ids.toString();
   }
 
   private static Type widest(Type type) {

@@ -54,7 +54,7 @@ public final class Backfill {
   public Result run(boolean repeat, LongConsumer progress)
       throws SQLException, InterruptedException {
     try (var session = new RetryingSession(login)) {
-      if (session.call(this::open)) {
+      if (session.call(connection -> open(connection, repeat))) {
         if (!repeat) {
           return new Result(sum(Position::changed), true);
         }
@@ -92,7 +92,7 @@ public final class Backfill {
   }
 
   /** Returns whether the backfill has finished. A statement that is not valid leaves no trace. */
-  private boolean open(Connection connection) throws SQLException {
+  private boolean open(Connection connection, boolean repeat) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.execute("EXPLAIN " + plan.head() + " WHERE " + plan.condition());
@@ -101,7 +101,7 @@ public final class Backfill {
     var table = new ProgressTable(connection, plan);
     table.open();
     for (BackfillPlan.Part part : plan.parts()) {
-      positions.put(part, table.read(part));
+      positions.put(part, table.read(part, repeat));
     }
     return positions.values().stream().allMatch(Position::finished);
   }

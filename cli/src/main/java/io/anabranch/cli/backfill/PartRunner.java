@@ -40,7 +40,7 @@ final class PartRunner {
         Position position =
             session.call(connection -> {
               worked.reset().start();
-              return batch(connection);
+              return batchOfThisSchema(connection);
             });
         reached.accept(position);
         if (position.finished()) {
@@ -51,9 +51,22 @@ final class PartRunner {
     }
   }
 
+  /** A range names columns, types and enum values, so it can fail only for being out of date. */
+  private Position batchOfThisSchema(Connection connection) throws SQLException {
+    try {
+      return batch(connection);
+    } catch (SQLException e) {
+      if (!connection.isClosed()) {
+        connection.rollback();
+        requireSameSchema(connection);
+      }
+      throw e;
+    }
+  }
+
   private Position batch(Connection connection) throws SQLException {
     var progress = new ProgressTable(connection, plan);
-    Position from = progress.read(part);
+    Position from = progress.read(part, false);
     if (from.finished()) {
       return from;
     }
@@ -62,7 +75,7 @@ final class PartRunner {
       List<String> last = findEnd(statement, from.lastKey());
       long passed = from.passed() + (last.isEmpty() ? 0 : rows);
       long changed = write(statement, ranges.write(from.lastKey(), last));
-      requireSameSchema(statement);
+      requireSameSchema(connection);
       var to =
           new Position(from.step() + 1, last, last.isEmpty(), passed, from.changed() + changed);
       if (!progress.advance(part, from, to)) {
@@ -74,8 +87,9 @@ final class PartRunner {
   }
 
   /** A swap after this translates the batch with the other rows, and the next batch sees it. */
-  private void requireSameSchema(Statement statement) throws SQLException {
-    try (ResultSet version = statement.executeQuery("SELECT anabranch_schema_version()")) {
+  private void requireSameSchema(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet version = statement.executeQuery("SELECT anabranch_schema_version()")) {
       if (version.next() && version.getLong(1) > plan.schemaVersion()) {
         throw new Backfill.Outdated();
       }

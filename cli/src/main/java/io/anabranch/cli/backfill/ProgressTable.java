@@ -33,7 +33,7 @@ record ProgressTable(Connection connection, BackfillPlan plan) {
           """
           CREATE TABLE IF NOT EXISTS %s (
             slot integer, id text, part integer, statement text NOT NULL,
-            table_id bigint NOT NULL, schema_version bigint NOT NULL,
+            target text NOT NULL, schema_version bigint NOT NULL,
             step bigint NOT NULL DEFAULT 0, last_key text NOT NULL DEFAULT '[]',
             finished boolean NOT NULL DEFAULT false,
             rows_passed bigint NOT NULL DEFAULT 0, rows_changed bigint NOT NULL DEFAULT 0,
@@ -50,14 +50,18 @@ record ProgressTable(Connection connection, BackfillPlan plan) {
           plan.id(),
           part.number(),
           plan.head() + " WHERE " + plan.condition(),
-          plan.tableId(),
+          plan.target(),
           plan.schemaVersion());
     }
     connection.commit();
   }
 
-  /** Locks the row, and so waits for a batch whose commit is still under way. */
-  Position read(BackfillPlan.Part part) throws SQLException {
+  /**
+   * Locks the row, and so waits for a batch whose commit is still under way.
+   *
+   * @param repeat whether the part may start again if it has finished
+   */
+  Position read(BackfillPlan.Part part, boolean repeat) throws SQLException {
     try (PreparedStatement query =
             prepare(
                 "SELECT * FROM " + TABLE + " WHERE slot = ? AND id = ? AND part = ? FOR UPDATE",
@@ -76,15 +80,24 @@ record ProgressTable(Connection connection, BackfillPlan plan) {
               row.getBoolean("finished"),
               row.getLong("rows_passed"),
               row.getLong("rows_changed"));
-      if (!position.finished()
-          && (row.getLong("table_id") != plan.tableId()
-              || row.getLong("schema_version") < plan.keysKeptSince())) {
-        throw new ApiException(
-            Problem.Kind.REFUSED,
-            "the table's keys may have changed since this backfill began, so its place is lost. Give it a WHERE that leaves out the rows which are done");
+      boolean midway = !position.lastKey().isEmpty();
+      if ((midway || (position.finished() && !repeat))
+          && !plan.target().equals(row.getString("target"))) {
+        throw placeLost("its table, or a column that it sets, has been replaced");
+      }
+      if (midway && row.getLong("schema_version") < plan.keysKeptSince()) {
+        throw placeLost("the table's keys may have changed");
       }
       return position;
     }
+  }
+
+  private ApiException placeLost(String reason) {
+    return new ApiException(
+        Problem.Kind.REFUSED,
+        ("this backfill's place is lost, because %s since it began. Give it a WHERE that leaves out the"
+                + " rows which are done. To start it over as it is, run: DELETE FROM %s WHERE id = '%s'")
+            .formatted(reason, TABLE, plan.id()));
   }
 
   /** Returns false if the part is no longer where it was. */
@@ -93,14 +106,14 @@ record ProgressTable(Connection connection, BackfillPlan plan) {
             "UPDATE "
                 + TABLE
                 + " SET step = ?, last_key = ?, finished = ?, rows_passed = ?, rows_changed = ?,"
-                + " table_id = ?, schema_version = ?, updated_at = now()"
+                + " target = ?, schema_version = ?, updated_at = now()"
                 + " WHERE slot = ? AND id = ? AND part = ? AND step = ?",
             to.step(),
             Json.write(to.lastKey()),
             to.finished(),
             to.passed(),
             to.changed(),
-            plan.tableId(),
+            plan.target(),
             plan.schemaVersion(),
             part.slot(),
             plan.id(),
