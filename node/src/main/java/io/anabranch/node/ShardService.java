@@ -73,7 +73,7 @@ record ShardService(
                 home,
                 node.folder().scratch(),
                 home.toFile()::getUsableSpace,
-                (_, folder) -> ShardServer.lastEntryIn(folder, storage, scheduler)),
+                (_, folder) -> ShardServer.lastEntryIn(folder, storage)),
             starting.stream().map(scheduler::await).toList(),
             shard -> start(node, shard, storage));
     if (followers && node.config().cluster() == Cluster.PRODUCTION) {

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -184,17 +185,11 @@ public final class ShardServer implements AutoCloseable {
   }
 
   /** Returns the last entry that a closed replica holds, unless damage hides that. Blocks. */
-  public static Optional<Mark> lastEntryIn(Path folder, Storage storage, Scheduler scheduler)
-      throws IOException {
-    Loop loop = scheduler.loop("closed-shard");
-    var folders = new StoreFolders(folder, storage, loop);
-    long applied;
-    try (loop) {
-      applied = scheduler.await(CompletableFuture.supplyAsync(folders::readAppliedIndex, loop));
-    }
-    return folders.holdsDamaged()
+  public static Optional<Mark> lastEntryIn(Path folder, Storage storage) throws IOException {
+    OptionalLong applied = StoreFolders.appliedIndexIn(folder, storage);
+    return applied.isEmpty()
         ? Optional.empty()
-        : Raft.lastEntryIn(folder.resolve(Replica.RAFT_FOLDER), applied);
+        : Raft.lastEntryIn(folder.resolve(Replica.RAFT_FOLDER), applied.getAsLong());
   }
 
   private <T> CompletableFuture<T> ifLeading(CompletableFuture<T> answer) {

@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ final class StoreFolders {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFolders.class);
   private static final String PREFIX = "store-";
   private static final String DISCARDED = "discarded";
+  private static final String DAMAGED = "damaged-store";
 
   private final Path parent;
   private final Path aside;
@@ -32,7 +34,7 @@ final class StoreFolders {
 
   StoreFolders(Path parent, Storage storage, Loop loop) {
     this.parent = parent;
-    this.aside = parent.resolve("damaged-store");
+    this.aside = parent.resolve(DAMAGED);
     this.storage = storage;
     this.loop = loop;
   }
@@ -50,27 +52,34 @@ final class StoreFolders {
     // Nothing has replaced it, and the read error that had it set aside may have passed.
     store.abandon();
     try {
-      DurableFiles.move(aside, folder(newest() + 1));
+      DurableFiles.move(aside, folder(newestIn(parent) + 1));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return openNewest();
   }
 
-  /** Opens the store only for a moment. */
-  long readAppliedIndex() {
-    Store store = open();
+  /** Returns how far a closed replica has applied, unless damage hides that. It writes nothing. */
+  static OptionalLong appliedIndexIn(Path parent, Storage storage) throws IOException {
+    Path folder = parent.resolve(PREFIX + newestIn(parent));
+    if (Files.exists(parent.resolve(DAMAGED)) || Files.exists(folder.resolve(DISCARDED))) {
+      return OptionalLong.empty();
+    }
     try {
-      return store.appliedIndex();
-    } finally {
-      store.abandon();
+      return OptionalLong.of(Files.exists(folder) ? storage.appliedIndexIn(folder) : 0);
+    } catch (StoreException e) {
+      if (e.kind() != StoreException.Kind.DAMAGED) {
+        throw e;
+      }
+      LOG.error("The store in {} is damaged", parent, e);
+      return OptionalLong.empty();
     }
   }
 
   private Store openNewest() {
     try {
       DurableFiles.createFolder(parent);
-      Path folder = folder(newest());
+      Path folder = folder(newestIn(parent));
       boolean existed = Files.exists(folder);
       if (Files.exists(folder.resolve(DISCARDED))) {
         LOG.warn("{} was given up before the restart, and is moved to {}", folder, aside);
@@ -100,7 +109,7 @@ final class StoreFolders {
   private Store setAsideAndOpen() {
     try {
       DurableFiles.delete(aside);
-      DurableFiles.move(folder(newest()), aside);
+      DurableFiles.move(folder(newestIn(parent)), aside);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -110,7 +119,7 @@ final class StoreFolders {
   /** Keeps a restart from using the present store. */
   Done markDiscarded() {
     try {
-      DurableFiles.write(folder(newest()).resolve(DISCARDED), new byte[0]);
+      DurableFiles.write(folder(newestIn(parent)).resolve(DISCARDED), new byte[0]);
     } catch (IOException e) {
       LOG.warn("Could not mark the store in {} as given up", parent, e);
     }
@@ -120,7 +129,7 @@ final class StoreFolders {
   /** Returns how much disk the stores take, the one that was set aside included. */
   long bytes() {
     try {
-      return Folders.bytes(aside) + Folders.bytes(folder(newest()));
+      return Folders.bytes(aside) + Folders.bytes(folder(newestIn(parent)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -150,7 +159,7 @@ final class StoreFolders {
   /** Makes a snapshot the store, and opens it. One that does not open is deleted. */
   Store adopt(Path snapshot) {
     try {
-      Path folder = folder(newest() + 1);
+      Path folder = folder(newestIn(parent) + 1);
       DurableFiles.move(snapshot, folder);
       try {
         return storage.open(folder, loop);
@@ -168,8 +177,8 @@ final class StoreFolders {
   /** Deletes every store but the newest. They must be closed. */
   void deleteOld() {
     try {
-      long newest = newest();
-      for (long number : numbers()) {
+      long newest = newestIn(parent);
+      for (long number : numbersIn(parent)) {
         if (number < newest) {
           DurableFiles.delete(folder(number));
         }
@@ -179,11 +188,11 @@ final class StoreFolders {
     }
   }
 
-  private long newest() throws IOException {
-    return numbers().stream().max(Long::compare).orElse(1L);
+  private static long newestIn(Path parent) throws IOException {
+    return numbersIn(parent).stream().max(Long::compare).orElse(1L);
   }
 
-  private List<Long> numbers() throws IOException {
+  private static List<Long> numbersIn(Path parent) throws IOException {
     try (Stream<Path> children = Files.list(parent)) {
       return children
           .map(child -> child.getFileName().toString())

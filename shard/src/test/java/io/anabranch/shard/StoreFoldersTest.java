@@ -48,6 +48,20 @@ class StoreFoldersTest {
   }
 
   @Test
+  void aClosedStoreIsReadWithoutWritingAndNotIfDamageHidesItsEnd() throws IOException {
+    String[] files = parent.resolve("store-1").toFile().list();
+    assertThat(StoreFolders.appliedIndexIn(parent, storage)).hasValue(APPLIED);
+    assertThat(parent.resolve("store-1").toFile().list()).containsExactlyInAnyOrder(files);
+    Files.move(snapshot, parent.resolve("store-2"));
+    assertThat(StoreFolders.appliedIndexIn(parent, storage)).isEmpty();
+    folders.open().close();
+    assertThat(StoreFolders.appliedIndexIn(parent, storage)).isEmpty();
+    folders.deleteDamaged();
+    folders.markDiscarded();
+    assertThat(StoreFolders.appliedIndexIn(parent, storage)).isEmpty();
+  }
+
+  @Test
   void aRestartReturnsToTheOlderStore() throws IOException {
     Files.move(snapshot, parent.resolve("store-2"));
     try (Store store = folders.open()) {

@@ -447,7 +447,7 @@ final class RocksStore implements Store, Ledger.Listener {
   public long checkpoint(Path target) {
     unflushedBytes.set(0);
     rocks.checkpoint(target);
-    return indexOf(target);
+    return storage.appliedIndexIn(target);
   }
 
   @Override
@@ -463,12 +463,7 @@ final class RocksStore implements Store, Ledger.Listener {
   @Override
   public long salvage(Path target) {
     rocks.salvage(target);
-    return indexOf(target);
-  }
-
-  private long indexOf(Path target) {
-    return Header.decode(Rocks.peek(target, storage.tuning(), Space.HEADER, Bytes.EMPTY))
-        .appliedIndex();
+    return storage.appliedIndexIn(target);
   }
 
   @Override

@@ -1,6 +1,9 @@
 package io.anabranch.store;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.anabranch.base.Bytes;
+import io.anabranch.store.rocks.Space;
+import io.anabranch.store.tree.Header;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
@@ -189,6 +192,11 @@ public final class Storage implements AutoCloseable {
             new FileCheck(table.toString(), bytes).runHere();
           }
         });
+  }
+
+  /** Returns how far a closed store has applied. It writes nothing, so it works on a full disk. */
+  public long appliedIndexIn(Path folder) {
+    return Header.decode(Rocks.peek(folder, tuning, Space.HEADER, Bytes.EMPTY)).appliedIndex();
   }
 
   Tuning tuning() {

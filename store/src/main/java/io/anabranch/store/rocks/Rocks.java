@@ -109,6 +109,7 @@ public final class Rocks implements AutoCloseable {
 
   /** Reads one key of the records family from a checkpoint, and leaves the folder as it is. */
   public static @Nullable Bytes peek(Path checkpoint, Tuning tuning, Space space, Bytes key) {
+    Families.requireManifest(checkpoint);
     return Failures.call(
             () -> {
               try (DBOptions database = tuning.database();
