@@ -27,9 +27,8 @@ public final class CostlyExpressions {
             .flatMap(Exprs::walk)
             .anyMatch(node ->
                 (node.type().isJson() && !Exprs.children(node).isEmpty())
-                    || (node instanceof Expr.Call call
-                        && (SLOW_FUNCTIONS.matcher(call.function()).matches()
-                            || call.arguments().stream().anyMatch(arg -> arg.type().isJson()))));
+                    || Exprs.children(node).stream().anyMatch(child -> child.type().isJson())
+ || (node instanceof Expr.Call call && SLOW_FUNCTIONS.matcher(call.function()).matches()));
     return slow ? 20 : 2;
   }
 

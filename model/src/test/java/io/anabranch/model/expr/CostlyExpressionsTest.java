@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -64,6 +65,15 @@ class CostlyExpressionsTest {
             .isEqualTo(exists ? pieces.get(pieces.size() - n) : "");
       }
     }
+  }
+
+  @Test
+  void printingJsonIsPricedLikeParsingIt() {
+    Expr text = new Expr.ColumnRef(Type.TEXT, new ColumnId(1));
+    Expr json = new Expr.ColumnRef(Type.JSONB, new ColumnId(2));
+    assertThat(CostlyExpressions.nanosPerStep(List.of(Typing.cast(json, Type.TEXT))))
+        .isEqualTo(CostlyExpressions.nanosPerStep(List.of(Typing.cast(text, Type.JSONB))))
+        .isGreaterThan(CostlyExpressions.nanosPerStep(List.of(text, json)));
   }
 
   @Test
