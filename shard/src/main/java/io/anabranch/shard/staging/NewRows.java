@@ -43,9 +43,11 @@ public final class NewRows {
   /**
    * Returns null if a row breaks a rule, if two have the same key or unique value, or if generated
    * columns make the piece far larger than its rows were when it was measured.
+   *
+   * @param mostNanos it is also null once the rows' stored expressions count for more
    */
   public static @Nullable NewRows of(
-      RowVersion.Origin origin, List<Bytes> given, TableRules rules) {
+      RowVersion.Origin origin, List<Bytes> given, TableRules rules, long mostNanos) {
     var piece = new NewRows(origin, given.size());
     var rows = new ArrayList<Piece.Entry>(given.size());
     long room = 2L * Bytes.totalLength(given) + MOST_GROWTH_BYTES;
@@ -53,7 +55,7 @@ public final class NewRows {
       for (Bytes row : given) {
         Bytes completed = rules.complete(row);
         room -= completed.length();
-        if (room < 0) {
+        if (room < 0 || rules.countedNanos() > mostNanos) {
           return null;
         }
         rows.add(new Piece.Entry(rules.key(completed), completed));

@@ -3,6 +3,7 @@ package io.anabranch.shard.txn;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.staging.NewRows;
@@ -33,6 +34,8 @@ public final class Load implements AutoCloseable {
   private static final CompletableFuture<Integer> DECLINED = CompletableFuture.completedFuture(0);
 
   private static final int HEAP_PER_UNIT = 2 * StagingLimits.BYTES_PER_UNIT;
+
+  private static final long UNPRICED_NANOS_PER_UNIT = 8L * StagingLimits.NANOS_PER_UNIT;
 
   private record Making(int count, CompletableFuture<Optional<NewRows>> piece) {}
 
@@ -116,12 +119,20 @@ public final class Load implements AutoCloseable {
     List<Bytes> some = rows.subList(0, countWithin(rows, transactions.stager().sliceCost()));
     var origin = new RowVersion.Origin(step, number);
     Table definition = table.rules().table();
+    long mostNanos = unpricedNanos();
     return new Making(
         some.size(),
         term.shard()
             .scheduler()
             .offload(
-                () -> Optional.ofNullable(NewRows.of(origin, some, new TableRules(definition)))));
+                () -> Optional.ofNullable(NewRows.of(origin, some, new TableRules(definition), mostNanos))));
+  }
+
+  /** A branch's costly rows must go one by one, where they are priced for its neighbours' sake. */
+  private long unpricedNanos() {
+    return transaction.database().equals(DatabaseId.PRODUCTION)
+        ? Long.MAX_VALUE
+        : UNPRICED_NANOS_PER_UNIT * transactions.stager().sliceCost();
   }
 
   /** Returns how many rows it takes to reach a cost, or else the number of all. */

@@ -3,6 +3,12 @@ package io.anabranch.shard.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.anabranch.model.schema.Check;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Type;
+import io.anabranch.model.expr.Typing;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Expr;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
@@ -161,15 +167,37 @@ class LoadTest {
     assertThat(second.join()).isEqualTo(1);
   }
 
+  @Test
+  void onlyABranchsCostlyRowsAreDeclined() {
+    ShardTransaction branch = large(new DatabaseId(1));
+    assertThat(load(branch, checking(10), "a").join()).isEqualTo(1);
+    run(shard.raft()::applyAll);
+    assertThat(load(branch, checking(8_000_000), "bcdefghijk".split("")).join()).isZero();
+    assertThat(load(large(), checking(8_000_000), "bcdefghijk".split("")).join()).isEqualTo(10);
+  }
+
+  /** Returns rules with a check that hashes so many copies of the key. */
+  private TableRules checking(long copies) {
+    Table plain = rules().table();
+    Expr key = new Expr.ColumnRef(Type.TEXT, plain.shardKey());
+    Expr text = Typing.function("repeat", List.of(key, Exprs.constant(Type.INTEGER, copies)));
+    Expr differs = Typing.operator("<>", List.of(Typing.function("md5", List.of(text)), key));
+    return new TableRules(plain.with(plain.id(), plain.name(), plain.columns(), plain.primaryKey(), plain.shardKey(), plain.indexes(), List.of(new Check(4, "c", differs))));
+  }
+
   private boolean isHeld(String key) {
     return OpenTransactions.isLocked(transactions, lockOf(key));
   }
 
   /** Takes a step that loads rows, and returns how many were proposed. */
   private CompletableFuture<Integer> load(ShardTransaction transaction, String... keys) {
+    return load(transaction, rules(), keys);
+  }
+
+  private CompletableFuture<Integer> load(ShardTransaction transaction, TableRules rules, String... keys) {
     return get(() -> {
       OpenTransactions.nextStep(transaction);
-      var table = new TableAccess(transactions, transaction, transaction.step(), rules(), term);
+      var table = new TableAccess(transactions, transaction, transaction.step(), rules, term);
       return new Load(term, transactions, transaction, table, stopped::get)
           .stageSome(Arrays.stream(keys).map(this::row).toList());
     });
@@ -198,12 +226,20 @@ class LoadTest {
   }
 
   private ShardTransaction begin() {
+    return begin(DatabaseId.PRODUCTION);
+  }
+
+  private ShardTransaction begin(DatabaseId database) {
     var id = new TransactionId(new TransactionId.Slot(1, ++made), 1);
-    return get(() -> transactions.begin(id, DatabaseId.PRODUCTION, false));
+    return get(() -> transactions.begin(id, database, false));
   }
 
   private ShardTransaction large() {
-    ShardTransaction transaction = begin();
+    return large(DatabaseId.PRODUCTION);
+  }
+
+  private ShardTransaction large(DatabaseId database) {
+    ShardTransaction transaction = begin(database);
     CompletableFuture<Void> move =
         get(() -> {
           OpenTransactions.insert(
