@@ -2,8 +2,6 @@ package io.anabranch.store;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.anabranch.base.Bytes;
-import io.anabranch.store.rocks.Space;
-import io.anabranch.store.tree.Header;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
@@ -19,7 +17,9 @@ import io.anabranch.store.build.Workers;
 import io.anabranch.store.rocks.Checksums;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.Tuning;
+import io.anabranch.store.tree.Header;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -8,7 +8,9 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Typing;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.type.Type;
@@ -501,6 +503,35 @@ class StoreTest {
     replica.apply(batch -> batch.write(ROOT, rows.firstKey(), rows.lastEntry().getValue(), null));
     replica.reshape(ALL);
     assertThat(failureOf(SHADOW)).startsWith("the rows that were scanned");
+  }
+
+  @Test
+  void anUnboundedExpressionFailsTheBuildOnlyForARowPastTodaysBound() {
+    Expr text = Typing.function("repeat", List.of(Tables.D, Tables.C));
+    Expr length =
+        Typing.function(
+            "length", List.of(Typing.function("greatest", Collections.nCopies(50, text))));
+    TreeDef.Rows converted = Tables.rows(ROOT, null, Tables.A, Tables.B, length, Tables.D);
+    load(10);
+    replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, converted));
+    replica.await(Set.of(SHADOW));
+    try (Snapshot snapshot = replica.ask(Store::snapshot)) {
+      Content.derive(converted, rows).check(snapshot.tree(SHADOW, null), "shadow");
+    }
+
+    replica.reshape(Map.of(ROOT, Tables.ROOT));
+    Bytes row = Tables.row(1, 0, 1_000_000L, "x");
+    replica.apply(batch -> batch.write(ROOT, Tables.CODEC.key(row), null, row));
+    long id = INDEX.value();
+    for (TreeDef tree :
+        List.of(
+            converted,
+            Tables.index(ROOT, null, null, false, length),
+            new TreeDef.Rule(ROOT, null, Tables.apply(length, ">", Tables.number(-1))))) {
+      var built = new TreeId(++id);
+      replica.reshape(Map.of(ROOT, Tables.ROOT, built, tree));
+      assertThat(failureOf(built)).contains("too much memory on one row");
+    }
   }
 
   @Test

@@ -28,7 +28,8 @@ public final class CostlyExpressions {
             .anyMatch(node ->
                 (node.type().isJson() && !Exprs.children(node).isEmpty())
                     || Exprs.children(node).stream().anyMatch(child -> child.type().isJson())
- || (node instanceof Expr.Call call && SLOW_FUNCTIONS.matcher(call.function()).matches()));
+                    || (node instanceof Expr.Call call
+                        && SLOW_FUNCTIONS.matcher(call.function()).matches()));
     return slow ? 20 : 2;
   }
 

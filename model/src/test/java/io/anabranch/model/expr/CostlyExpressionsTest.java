@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
-import io.anabranch.model.schema.ColumnId;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.type.Json;

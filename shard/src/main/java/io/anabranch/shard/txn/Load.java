@@ -124,8 +124,9 @@ public final class Load implements AutoCloseable {
         some.size(),
         term.shard()
             .scheduler()
-            .offload(
-                () -> Optional.ofNullable(NewRows.of(origin, some, new TableRules(definition), mostNanos))));
+            .offload(() ->
+                Optional.ofNullable(
+                    NewRows.of(origin, some, new TableRules(definition), mostNanos))));
   }
 
   /** A branch's costly rows must go one by one, where they are priced for its neighbours' sake. */

@@ -3,16 +3,16 @@ package io.anabranch.shard.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
-import io.anabranch.model.schema.Check;
-import io.anabranch.model.schema.Table;
-import io.anabranch.model.type.Type;
-import io.anabranch.model.expr.Typing;
-import io.anabranch.model.expr.Exprs;
-import io.anabranch.model.expr.Expr;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Typing;
+import io.anabranch.model.schema.Check;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Type;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.memory.MemoryNetwork;
@@ -182,7 +182,15 @@ class LoadTest {
     Expr key = new Expr.ColumnRef(Type.TEXT, plain.shardKey());
     Expr text = Typing.function("repeat", List.of(key, Exprs.constant(Type.INTEGER, copies)));
     Expr differs = Typing.operator("<>", List.of(Typing.function("md5", List.of(text)), key));
-    return new TableRules(plain.with(plain.id(), plain.name(), plain.columns(), plain.primaryKey(), plain.shardKey(), plain.indexes(), List.of(new Check(4, "c", differs))));
+    return new TableRules(
+        plain.with(
+            plain.id(),
+            plain.name(),
+            plain.columns(),
+            plain.primaryKey(),
+            plain.shardKey(),
+            plain.indexes(),
+            List.of(new Check(4, "c", differs))));
   }
 
   private boolean isHeld(String key) {
@@ -194,7 +202,8 @@ class LoadTest {
     return load(transaction, rules(), keys);
   }
 
-  private CompletableFuture<Integer> load(ShardTransaction transaction, TableRules rules, String... keys) {
+  private CompletableFuture<Integer> load(
+      ShardTransaction transaction, TableRules rules, String... keys) {
     return get(() -> {
       OpenTransactions.nextStep(transaction);
       var table = new TableAccess(transactions, transaction, transaction.step(), rules, term);
