@@ -71,8 +71,7 @@ public final class ChangeScript {
       }
     }
     for (Table table : schema.tables()) {
-      if (definitions.stranded(table).findAny().isPresent()
-          && restated.find(table.id()).isEmpty()) {
+      if (definitions.needsRelease(table) && restated.find(table.id()).isEmpty()) {
         altered.add(new TableScript(definitions.release(TableChange.Altered.none(table)), script));
       }
     }

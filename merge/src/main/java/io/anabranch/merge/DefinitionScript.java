@@ -10,10 +10,12 @@ import io.anabranch.model.schema.Domain;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.Sequence;
+import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
 import io.anabranch.sql.parse.Names;
 import io.anabranch.sql.print.DefinitionPrinter;
 import io.anabranch.sql.print.SqlPrinter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,23 +71,35 @@ final class DefinitionScript {
     return old.domain() != null && displaced.contains(old.domain().name());
   }
 
-  /** Gives those columns their base types, and returns the edit that is left. */
+  private boolean drawsFromDisplaced(Column old) {
+    return SequenceCalls.usedBy(old).anyMatch(displaced::contains);
+  }
+
+  /** Returns whether an old table uses a domain or a sequence that goes early. */
+  boolean needsRelease(Table old) {
+    return !displaced.isEmpty()
+        && old.columns().stream()
+            .anyMatch(column -> isStranded(column) || drawsFromDisplaced(column));
+  }
+
+  private Column release(Table table, Column old) {
+    Column column = old;
+    if (drawsFromDisplaced(old)) {
+      column = column.withDefault(null);
+      alterColumn(table, old, "DROP DEFAULT");
+    }
+    if (isStranded(old)) {
+      column = column.withDomain(null);
+      alterColumn(table, old, "TYPE " + SqlPrinter.type(column));
+    }
+    return column;
+  }
+
+  /** Frees a table's columns from what goes early, and returns the edit that is left. */
   TableChange.Altered release(TableChange.Altered edit) {
     Table old = edit.before();
-    stranded(old)
-        .forEach(column ->
-            script.add(
-                new MergeResult.Change(
-                    "column " + old.name() + "." + column.name(),
-                    "ALTER TABLE %s ALTER COLUMN %s TYPE %s"
-                        .formatted(
-                            SqlPrinter.name(old),
-                            Names.quote(column.name()),
-                            SqlPrinter.type(column.withDomain(null))))));
-    List<Column> columns =
-        old.columns().stream()
-            .map(column -> isStranded(column) ? column.withDomain(null) : column)
-            .toList();
+    List<Column> columns = new ArrayList<>(old.columns());
+    columns.replaceAll(column -> release(old, column));
     return new TableChange.Altered(
         old.with(
             old.id(),
@@ -182,6 +196,14 @@ final class DefinitionScript {
 
   private static Stream<Check> onlyIn(Domain domain, Domain other) {
     return domain.checks().stream().filter(check -> !other.checks().contains(check));
+  }
+
+  private void alterColumn(Table table, Column column, String action) {
+    script.add(
+        new MergeResult.Change(
+            "column " + table.name() + "." + column.name(),
+            "ALTER TABLE %s ALTER COLUMN %s %s"
+                .formatted(SqlPrinter.name(table), Names.quote(column.name()), action)));
   }
 
   private void alter(Definition definition, String action) {

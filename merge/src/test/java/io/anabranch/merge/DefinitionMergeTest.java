@@ -42,6 +42,8 @@ class DefinitionMergeTest {
           ALTER TABLE t ADD a positive | ALTER TABLE t ALTER v TYPE positive, ALTER p TYPE int | v positive
           ALTER DOMAIN positive ADD CHECK (VALUE < 9); ALTER DOMAIN positive DROP CONSTRAINT positive_check | ALTER TABLE t RENAME p TO q | CHECK (value < 9)
           ALTER TABLE t ALTER v ADD GENERATED ALWAYS AS IDENTITY (SEQUENCE NAME odd) | DROP DOMAIN unused | SEQUENCE NAME odd
+          DROP SEQUENCE ids CASCADE; CREATE SEQUENCE ids START 9 | DROP DOMAIN unused | START WITH 9
+          DROP SEQUENCE ids CASCADE; CREATE SEQUENCE ids START 9; ALTER TABLE t ALTER k SET DEFAULT nextval('ids') | DROP DOMAIN unused | nextval('ids'::regclass)
           ALTER TABLE t ALTER p TYPE int; DROP DOMAIN positive; CREATE DOMAIN positive bigint; ALTER TABLE t ALTER p TYPE positive | ALTER TABLE t RENAME p TO q | q positive
           ALTER TABLE t ALTER p TYPE int; DROP DOMAIN positive; CREATE DOMAIN positive int CHECK (VALUE > 0); ALTER TABLE t ALTER p TYPE positive | DROP DOMAIN unused | p positive
           ALTER TABLE t DROP p; DROP DOMAIN positive; CREATE TYPE positive AS ENUM ('yes') | DROP DOMAIN unused | CREATE TYPE positive
