@@ -150,6 +150,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [last-check-of-the-promises](last-check-of-the-promises.md) | An independent record of clients under faults, after the fixes of 0.3.0 |
 | [earlier-fault-runs](earlier-fault-runs.md) | Its runs on earlier code |
 | [baseline](baseline.md) | The commit that later versions are measured against |
+| [slower-merge](slower-merge.md) | A slower merge that a quiet host did not show, and an alter that is not traced |
 | [figures-of-0.4.0](figures-of-0.4.0.md) | The cycle against 0.3.0, and what was not measured again |
 | [earlier-measurements](earlier-measurements.md) | Runs on one machine, by commit |
 | [measurements-of-features](measurements-of-features.md) | Small merges, reverts, backfills, failovers and large tables, each as it was built |

@@ -58,6 +58,14 @@ One that has stayed sound through its warm-up now needs half a second.
 Now a mean of under 150 ms that outlasts a rest of 15 s counts as usual. In `BudgetTest`'s model, learning at rest alone gave the copy 4.8 of 8 processors (measured with the ceiling below), since older steps held the median down. Forgetting them gives it over 6.
 The first 15 s are still lost, and above 150 ms the copy stays slow. Also, a wait that was priced during a rest was kept after it. A low pace now adds at most a second. Neither fix was timed on a cluster.
 
+## What a third reader found
+
+**A raised limit stayed raised.** Work that ran on taught the brake nothing, so after one long rest a mean of up to about 220 ms passed for usual until the work paused, however quick commits had become.
+In `BudgetTest`'s model, commits of 100 ms did not brake work half a minute after the slowness had passed. Now a step with a mean of under 25 ms counts beside work too, which can only lower the limit. It was not timed on a cluster.
+
+Left as they are, by reading: any rest teaches the limit, so a node with little history needs no long one. With few commits, one long rest may bring too few reports to move the median.
+And where pieces queue for over a second, work gets its floor at any pace. `2d4e811b` itself only added tests.
+
 ## Bounds that the brake loosened
 
 `cd23d117` changed `BudgetTest` to fit the brake. These bounds are not restored.

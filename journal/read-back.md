@@ -88,4 +88,6 @@ and each branch node about one, of which its budget saw under half in most runs.
 The alter now includes the rest of the first seed, which `branch create` no longer waits for. That does not explain the merge, which took two to three times as long as at `09c198ae`. Two changes since are suspects, and neither was tried:
 shards' compilers speculate again (`eeac765d`), and they outrank the worker; and replication is not batched beside idle processors (`af53a2f0`).
 
+On one quiet host, [the merge turned out no slower](slower-merge.md).
+
 The third switch took out the accounting of slow rows in `Pipeline`. The untuned table cost 13.7, 12.7 and 16.0 µs a row with it, and 13.4, 13.2 and 12.8 without. So that is not its cause either, which is still unknown.
