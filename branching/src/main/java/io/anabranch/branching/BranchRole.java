@@ -73,7 +73,7 @@ public final class BranchRole implements ShardRole {
 
   private final MirrorHost host;
   private final ProductionLink production;
-  private final Supplier<FeedBudget> budget;
+  private final FeedBudget budget;
   private final SeedCopier copier;
   private final Handlers handlers;
   private final ClashWatch clashes;
@@ -83,11 +83,10 @@ public final class BranchRole implements ShardRole {
   private volatile boolean awaitsFirstCopy;
 
   public BranchRole(ShardHost shard, Transport transport, Topology topology) {
-    this(shard, transport, topology, () -> FeedBudget.DEFAULT);
+    this(shard, transport, topology, FeedBudget.DEFAULT);
   }
 
-  public BranchRole(
-      ShardHost shard, Transport transport, Topology topology, Supplier<FeedBudget> budget) {
+  public BranchRole(ShardHost shard, Transport transport, Topology topology, FeedBudget budget) {
     this.budget = budget;
     host = new MirrorHost(shard, this::data, new Waiters(shard.loop()));
     production = new ProductionLink(transport, shard.scheduler(), topology, shard.shard());

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,7 @@ final class FeedCosts {
   private static final LargeWork LARGE_ROWS = new LargeWork(1 << 20, 512 << 20);
 
   private final MirrorHost host;
-  private final Supplier<FeedBudget> budget;
+  private final FeedBudget budget;
   private final Map<DatabaseId, Account> accounts = new HashMap<>();
 
   /** A branch is still charged for the trees that it was shed for, to see when it could pay. */
@@ -41,7 +40,7 @@ final class FeedCosts {
   private volatile @Nullable AddedTrees latest;
   private @Nullable MirrorState seenOnLoop;
 
-  FeedCosts(MirrorHost host, Supplier<FeedBudget> budget) {
+  FeedCosts(MirrorHost host, FeedBudget budget) {
     this.host = host;
     this.budget = budget;
   }
@@ -71,7 +70,7 @@ final class FeedCosts {
               absent.computeIfAbsent(group, _ -> new ArrayList<>()).add(id);
             }
           });
-          long free = budget.get().timesTheMirror() * mirrorCost(added.placement(table), rows);
+          long free = budget.timesTheMirror() * mirrorCost(added.placement(table), rows);
           absent.forEach((group, users) -> charge(group, users, rows, free, (_, _) -> {}));
           added
               .of(table)
@@ -146,6 +145,6 @@ final class FeedCosts {
   }
 
   private Account account(DatabaseId id) {
-    return accounts.computeIfAbsent(id, _ -> new Account(budget.get(), host.scheduler().nanos()));
+    return accounts.computeIfAbsent(id, _ -> new Account(budget, host.scheduler().nanos()));
   }
 }

@@ -31,7 +31,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -87,8 +86,7 @@ public final class Feeder {
   private @Nullable Meeting meeting;
   private @Nullable CommitSizer sizer;
 
-  public Feeder(
-      MirrorHost host, ProductionLink production, SeedCopier copier, Supplier<FeedBudget> budget) {
+  public Feeder(MirrorHost host, ProductionLink production, SeedCopier copier, FeedBudget budget) {
     this.host = host;
     this.production = production;
     this.copier = copier;

@@ -11,10 +11,14 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.catalog.service.ApiCall;
 import io.anabranch.gateway.frontend.SqlConnection;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.ShardRequests;
 import io.anabranch.simulation.SimulatedProcess;
 import io.anabranch.simulation.World;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -77,6 +81,33 @@ public final class Client {
       throw error;
     }
     return Optional.empty();
+  }
+
+  /** Returns production's newest position on each shard. */
+  public List<Long> positions() {
+    while (true) {
+      Optional<List<Long>> positions =
+          cluster
+              .gatewayFor(Ledger.PRODUCTION)
+              .flatMap(gateway -> inside(gateway.process(), () -> positionsSeenBy(gateway)));
+      if (positions.isPresent()) {
+        return positions.get();
+      }
+      director.sleep(RETRY);
+    }
+  }
+
+  private static Optional<List<Long>> positionsSeenBy(Cluster.Gateway gateway) {
+    var request = new ShardRequests.ReadPosition(DatabaseId.PRODUCTION);
+    return gateway
+        .process()
+        .await(
+            gateway
+                .router()
+                .callAll(request, Router.PATIENCE)
+                .thenApply(
+                    all -> Optional.of(all.stream().map(ShardRequests.Position::value).toList()))
+                .exceptionally(_ -> Optional.empty()));
   }
 
   /** Repeats the work until it gets through. */

@@ -54,7 +54,7 @@ public final class Cluster implements AutoCloseable {
   private static final Token ADMIN = new Token("simulated");
 
   /** A gateway's life. Its clients run inside it, and end with it. */
-  public record Gateway(SimulatedProcess process, Services services) {
+  public record Gateway(SimulatedProcess process, Router router, Services services) {
     public SqlConnection connect(String database) {
       return new SqlConnection(services, database);
     }
@@ -70,7 +70,6 @@ public final class Cluster implements AutoCloseable {
   private final LogRetention retention;
   private final FeedBudget budget;
   private final boolean moves;
-  private int spared;
   private final List<Machine> machines = new ArrayList<>();
   private final Map<NodeId, Api> apis = new LinkedHashMap<>();
   private final Map<NodeId, Gateway> gateways = new LinkedHashMap<>();
@@ -166,20 +165,6 @@ public final class Cluster implements AutoCloseable {
     return budget.timesTheMirror() == 0;
   }
 
-  /** Does some work, during which no branch is shed. */
-  public <T> T withoutShedding(Supplier<T> work) {
-    spared++;
-    try {
-      return work.get();
-    } finally {
-      spared--;
-    }
-  }
-
-  private FeedBudget budget() {
-    return spared > 0 ? new FeedBudget(1_000, 0, 0, budget.longestWait()) : budget;
-  }
-
   List<Machine> shardNodes() {
     return machines.stream()
         .filter(
@@ -217,7 +202,7 @@ public final class Cluster implements AutoCloseable {
                 machine.onRelease(() -> host.store().abandon());
                 return production
                     ? new ProductionRole(host, transport, retention)
-                    : new BranchRole(host, transport, layout.topology(), this::budget);
+                    : new BranchRole(host, transport, layout.topology(), budget);
               },
               machine::openRaft);
         };
@@ -267,14 +252,14 @@ public final class Cluster implements AutoCloseable {
   private void startGateway(Machine machine, SimulatedProcess process, Transport transport) {
     boolean branches = machine.kind == NodeKind.BRANCH_GATEWAY;
     Topology known = layoutOf(machine, transport).topology();
-    var client =
-        new ClusterClient(
-            Router.witnessing(transport, process, branches ? known.branch() : known.production()),
-            process);
+    Router router =
+        Router.witnessing(transport, process, branches ? known.branch() : known.production());
+    var client = new ClusterClient(router, process);
     gateways.put(
         machine.id,
         new Gateway(
             process,
+            router,
             new Services(
                 process,
                 client,

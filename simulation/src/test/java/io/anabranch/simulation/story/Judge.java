@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -39,6 +40,18 @@ final class Judge {
 
   boolean isSure() {
     return states.size() == 1;
+  }
+
+  List<State> states() {
+    return states;
+  }
+
+  /** Replaces each state by those that also explain a fact. */
+  void learn(String fact, Function<State, List<State>> explanations) {
+    states = states.stream().map(explanations).flatMap(List::stream).distinct().toList();
+    if (states.isEmpty()) {
+      throw new AssertionError("the manual does not allow that " + fact);
+    }
   }
 
   void update(UnaryOperator<State> change) {

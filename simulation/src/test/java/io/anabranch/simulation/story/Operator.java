@@ -2,6 +2,7 @@ package io.anabranch.simulation.story;
 
 import io.anabranch.api.ApiException;
 import io.anabranch.api.BranchState;
+import io.anabranch.api.BranchStatus;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.Json;
 import io.anabranch.api.MergeStatus;
@@ -14,6 +15,7 @@ import io.anabranch.simulation.World;
 import io.anabranch.simulation.cluster.Client;
 import io.anabranch.simulation.story.model.Action;
 import io.anabranch.simulation.story.model.Answer;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -101,6 +103,16 @@ final class Operator {
       client.callUntil(
           Endpoint.WAIT, branch, new Messages.WaitFor(first.positions()), Messages.Waited::reached);
     }
+  }
+
+  List<Long> productionsPositions() {
+    return client.positions();
+  }
+
+  List<Long> positions(String branch) {
+    return call(Endpoint.BRANCH, branch).shards().stream()
+        .map(BranchStatus.Shard::appliedPosition)
+        .toList();
   }
 
   Reply settle(String branch) {

@@ -1,7 +1,7 @@
 package io.anabranch.simulation.story;
 
-import io.anabranch.api.ApiException;
 import io.anabranch.branching.production.LogRetention;
+import io.anabranch.model.row.Sharding;
 import io.anabranch.simulation.SimulatedProcess;
 import io.anabranch.simulation.World;
 import io.anabranch.simulation.cluster.Client;
@@ -10,10 +10,13 @@ import io.anabranch.simulation.cluster.Machine;
 import io.anabranch.simulation.story.model.Action;
 import io.anabranch.simulation.story.model.Answer;
 import io.anabranch.simulation.story.model.Command;
+import io.anabranch.simulation.story.model.History;
+import io.anabranch.simulation.story.model.Outcome;
 import io.anabranch.simulation.story.model.Past;
 import io.anabranch.simulation.story.model.Races;
 import io.anabranch.simulation.story.model.State;
 import io.anabranch.simulation.story.model.Step;
+import io.anabranch.simulation.story.model.Type;
 import io.anabranch.simulation.story.model.Waiting;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,7 +24,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -34,9 +36,6 @@ final class Player {
   /** Also covers how far the catalog's clock may be from the director's. */
   private static final Duration UNTIL_A_MOMENT = Duration.ofSeconds(8);
 
-  private static final Set<Action.Verb> SWAPS_PRODUCTION =
-      Set.of(
-          Action.Verb.MERGE, Action.Verb.APPLY, Action.Verb.REVERT, Action.Verb.REVERT_DISCARDING);
   private static final Duration LONGEST_STEP = Duration.ofSeconds(90);
 
   /** The events that took place, a line for each answer, and what went wrong. */
@@ -48,10 +47,12 @@ final class Player {
   private final Performance record;
   private final Judge judge = new Judge();
   private final List<Past> pasts = new ArrayList<>();
+  private final History history = new History(Player::shardOf);
   private final Sessions sessions;
   private final Operator operator;
   private final Saboteur saboteur;
   private BiConsumer<Machine, String> atFailpoint = (_, _) -> {};
+  private boolean writeWaits;
 
   private Player(World world, Cluster cluster, SimulatedProcess director, Performance record) {
     this.world = world;
@@ -63,6 +64,12 @@ final class Player {
     operator = new Operator(world, client);
     saboteur = new Saboteur(world, cluster);
     cluster.machines().forEach(machine -> machine.onFailpoint(this::reached));
+  }
+
+  private static int shardOf(Type type, @Nullable Long value, int shards) {
+    return type == Type.TEXT
+        ? Sharding.shardOf(io.anabranch.model.type.Type.TEXT, String.valueOf(value), shards)
+        : Sharding.shardOf(io.anabranch.model.type.Type.BIGINT, value, shards);
   }
 
   private void reached(Machine machine, String failpoint) {
@@ -186,6 +193,14 @@ final class Player {
             ? prepare(List.of(race.step(), rival.step()), false)
                 .filter(_ -> Races.haveAnOrder(race.step(), rival.step(), state()))
             : prepare(List.of(race.step()), true);
+    if (cluster.sheds() && planned.isPresent() && race.rival() instanceof Event.Take rival) {
+      for (Step first : List.of(race.step(), rival.step())) {
+        judge
+            .states()
+            .forEach(
+                state -> history.pass(first.outcomes(state).stream().map(Outcome::state).toList()));
+      }
+    }
     planned.ifPresent(plan -> conclude(plan, race(race, plan.actions())));
     return planned.isPresent();
   }
@@ -248,8 +263,10 @@ final class Player {
     }
     State middle = state();
     wait.write().reads(middle).ifPresent(operator::awaitFeed);
+    writeWaits = true;
     take(wait.release());
     Answer last = director.await(answer);
+    writeWaits = false;
     var end = new Waiting.End(wait.write(), start, middle);
     conclude(prepare(List.of(end), meanwhile.isEmpty()).orElseThrow(), List.of(last));
     return true;
@@ -259,7 +276,7 @@ final class Player {
     Reply reply =
         switch (action) {
           case Action.Sql sql -> sessions.send(sql);
-          case Action.Command command -> give(command);
+          case Action.Command command -> operator.give(command);
           case Action.CreateAt create -> operator.create(create);
         };
     note(action + "  => " + reply);
@@ -274,23 +291,6 @@ final class Player {
     return reply.answer();
   }
 
-  /** The model cannot tell the P of a branch that is behind when a merge stops its feed. */
-  private Reply give(Action.Command command) {
-    if (!cluster.sheds() || !SWAPS_PRODUCTION.contains(command.verb())) {
-      return operator.give(command);
-    }
-    return cluster.withoutShedding(() -> {
-      for (String database : new TreeSet<>(state().databases())) {
-        try {
-          operator.awaitFeed(database);
-        } catch (ApiException _) {
-          // It is not a live branch.
-        }
-      }
-      return operator.give(command);
-    });
-  }
-
   private void conclude(Judge.Plan plan, List<Answer> answers) {
     State before = state();
     judge.judge(plan, answers);
@@ -299,8 +299,35 @@ final class Player {
       // What the statement set going must have ended, one way or the other.
       director.sleep(Saboteur.AFTERMATH);
     }
+    if (cluster.sheds()) {
+      noteProduction();
+    }
     // Whether a branch is rebased by itself is decided after the command has returned.
-    Races.unsettled(before, state()).forEach(name -> take(new Command(Action.Verb.SETTLE, name)));
+    for (String name : Races.unsettled(before, state())) {
+      take(new Command(Action.Verb.SETTLE, name));
+      if (cluster.sheds() && History.stopped(name, before, state())) {
+        locate(name);
+      }
+    }
+  }
+
+  private void noteProduction() {
+    if (writeWaits) {
+      history.pass(judge.states());
+    } else if (!history.endsWith(judge.states())) {
+      history.reach(operator.productionsPositions(), judge.states());
+    }
+  }
+
+  /** The branch may have been shed when a merge stopped it, so its rows are judged by its P. */
+  private void locate(String name) {
+    List<Long> positions = operator.positions(name);
+    String fact = name + " stands at " + positions;
+    note(fact);
+    if (history.isBehind(positions)) {
+      world.count("stopped behind");
+    }
+    judge.learn(fact, state -> history.place(name, positions, state));
   }
 
   private void note(String line) {

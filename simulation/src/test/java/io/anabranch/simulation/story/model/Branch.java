@@ -14,7 +14,7 @@ import org.pcollections.TreePVector;
  * A branch: production's rows, translated, with its own writes on top (branches.md).
  *
  * @param base production's schema when it was made or last rebased
- * @param frozen where it stands, if it is paused or held
+ * @param frozen where it stands, if it is paused or held: one snapshot, or each shard's rows
  * @param held whether it needs a rebase
  * @param merging whether its merge is ready or blocked
  */
@@ -22,7 +22,7 @@ record Branch(
     Snapshot base,
     PVector<Edit> edits,
     Writes own,
-    @Nullable Snapshot frozen,
+    @Nullable List<Snapshot> frozen,
     boolean paused,
     boolean held,
     boolean merging,
@@ -82,8 +82,13 @@ record Branch(
 
   /** A branch that stands still already stays where it is. */
   Branch standing(boolean nowPaused, boolean nowHeld, Snapshot at) {
-    Snapshot stop = nowPaused || nowHeld ? Objects.requireNonNullElse(frozen, at) : null;
+    List<Snapshot> stop =
+        nowPaused || nowHeld ? Objects.requireNonNullElse(frozen, List.of(at)) : null;
     return new Branch(base, edits, own, stop, nowPaused, nowHeld, merging, guard);
+  }
+
+  Branch standingAt(List<Snapshot> shards) {
+    return new Branch(base, edits, own, shards, paused, held, merging, guard);
   }
 
   /** Returns what may become of a held branch at a change of production. */
@@ -112,11 +117,17 @@ record Branch(
   }
 
   boolean hasMisfits(Collection<Integer> tables, Snapshot production) {
-    Snapshot source = source(production);
+    List<Snapshot> sources = sources(production);
     return schema().tables().values().stream()
-        .filter(table -> tables.contains(table.id()) && source.schema().has(table.id()))
+        .filter(table ->
+            tables.contains(table.id())
+                && sources.stream().anyMatch(source -> source.schema().has(table.id())))
         .anyMatch(table ->
-            fed(table.id(), production).size() < source.rows(table.id()).size()
+            fed(table.id(), production).size()
+                    < sources.stream()
+                        .filter(source -> source.schema().has(table.id()))
+                        .mapToInt(source -> source.rows(table.id()).size())
+                        .sum()
                 || !table.violations(fed(table.id(), production)).isEmpty()
                 || !table.violations(rows(table.id(), production)).isEmpty()
                 || isFedOrphans(table, production));
@@ -131,12 +142,20 @@ record Branch(
   }
 
   List<Row> fed(int table, Snapshot production) {
-    return Feed.translate(source(production), base, edits, table);
+    return sources(production).stream()
+        .flatMap(source -> Feed.translate(source, base, edits, table).stream())
+        .toList();
+  }
+
+  private List<Snapshot> sources(Snapshot production) {
+    return Objects.requireNonNullElse(frozen, List.of(production)).stream()
+        .map(stop -> source(stop, production))
+        .toList();
   }
 
   /** A merge that was reverted since the branch stopped counts only while its base has it. */
-  private Snapshot source(Snapshot production) {
-    Snapshot source = Objects.requireNonNullElse(frozen, production);
+  private Snapshot source(Snapshot stop, Snapshot production) {
+    Snapshot source = stop;
     for (Merge merge : source.merges().minusAll(production.merges()).minusAll(base.merges())) {
       Unmodelled.when(
           merge.edits().stream()
