@@ -122,7 +122,7 @@ public final class Main {
               split = ",",
               defaultValue = "plain",
               description =
-                  "The kind of each of the run's clusters: plain, tls, peak, large, bulk, uneven, everyday or reverts.")
+                  "The kind of each of the run's clusters: plain, tls, peak, large, bulk, uneven, everyday, reverts or seeds.")
           List<Lane.Kind> kinds,
       @Option(names = "--lane", defaultValue = "0", description = "Which of them this is.")
           int number,

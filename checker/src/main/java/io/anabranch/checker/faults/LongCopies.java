@@ -21,7 +21,7 @@ final class LongCopies {
   private static final Aim SCANNED = new Aim("build.scanned", Side.PRODUCTION, Course.SAME_KEYS);
   private static final Aim INGESTED = new Aim("build.ingested", Side.PRODUCTION, Course.SAME_KEYS);
   private static final Aim ANY_KEY = new Aim("build.ingested", Side.PRODUCTION, Course.DIRECT);
-  private static final Aim COPIED = new Aim("seed.copied", Side.BRANCH, Course.SEEDED);
+  private static final Aim COPIED = new Aim("seed.part-copied", Side.BRANCH, Course.SEEDED);
 
   private LongCopies() {}
 
@@ -57,11 +57,11 @@ final class LongCopies {
    */
   private static void resume(Stage stage, Aim late) throws IOException {
     Cycles cycles = stage.cycles();
-    IntSupplier done = late.side() == Side.PRODUCTION ? cycles::merges : cycles::branches;
-    // The merge that is under way may be going to be cancelled, and its files with it.
-    cycles.favour(late.course());
-    awaitMore(cycles::merges, cycles.merges());
+    IntSupplier done = late.side() == Side.PRODUCTION ? cycles::merges : cycles::writtenBranches;
     if (late.side() == Side.PRODUCTION) {
+      // The merge that is under way may be going to be cancelled, and its files with it.
+      cycles.favour(late.course());
+      awaitMore(cycles::merges, cycles.merges());
       awaitLoneBuild(stage);
     }
     FileTime began = FileTime.from(Instant.now());

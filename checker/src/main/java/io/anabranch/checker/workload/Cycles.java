@@ -41,6 +41,7 @@ public final class Cycles {
 
   private volatile Course favoured = Course.ANY;
   private final AtomicInteger branches = new AtomicInteger();
+  private final AtomicInteger writtenBranches = new AtomicInteger();
   private final AtomicInteger applied = new AtomicInteger();
   private final AtomicInteger merges = new AtomicInteger();
   private final AtomicInteger swaps = new AtomicInteger();
@@ -89,6 +90,11 @@ public final class Cycles {
   /** Counts the branches that have become ready. */
   public int branches() {
     return branches.get();
+  }
+
+  /** Counts the steady branches that have taken a write, which needs the largest table. */
+  public int writtenBranches() {
+    return writtenBranches.get();
   }
 
   /** Counts the merges that have been applied, or are just about to be. */
@@ -283,6 +289,7 @@ public final class Cycles {
       SplittableRandom own = random.split();
       // Without an own row, a rewrite would rebase the branch instead of holding it.
       Patience.until("a first own write", () -> client.writeOwn(FIRST_OWN_ACCOUNT));
+      writtenBranches.incrementAndGet();
       crew.repeat(
           "branch client",
           20,
