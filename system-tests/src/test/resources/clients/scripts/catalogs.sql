@@ -60,3 +60,20 @@ SELECT obj_description(to_regclass('"Described"'), 'pg_class'), pg_table_is_visi
 SELECT c.relname, quote_ident(c.relname), count(*) > 0 FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid WHERE c.relname = 'Described' GROUP BY c.oid;
 SELECT n.nspname FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace GROUP BY c.oid;
 SELECT relname FROM (SELECT oid, relname FROM pg_class) c GROUP BY oid;
+
+-- The style of intervals reaches the catalogs, the shards and kept plans.
+CREATE TABLE spans (id int PRIMARY KEY CHECK (id > 0), span interval DEFAULT '26:00', spans interval[] DEFAULT '{1 day}', seen boolean CHECK (seen));
+INSERT INTO spans VALUES (1, '0'), (2, '-14 mons 3 days -04:05:06.7'), (3, '-0.000001 s'), (4, '10 s'), (5, '100 years'), (6, DEFAULT);
+PREPARE spans AS SELECT span, span::text, span || '', concat(span), to_jsonb(span), spans, array_to_string(spans, ''), interval '1 min'::text FROM spans ORDER BY id;
+EXECUTE spans;
+BEGIN;
+SET LOCAL intervalstyle = iso_8601;
+EXECUTE spans;
+SELECT id FROM spans WHERE span::text = 'PT26H';
+SELECT json_agg(span ORDER BY id), string_agg(span::text, ' ' ORDER BY id) FROM spans;
+COPY (SELECT * FROM spans ORDER BY id) TO STDOUT;
+SELECT column_default FROM information_schema.columns WHERE table_name = 'spans' ORDER BY ordinal_position;
+COMMIT;
+EXECUTE spans;
+SELECT pg_get_constraintdef(oid), pg_get_constraintdef(oid, true) FROM pg_constraint WHERE conrelid = 'spans'::regclass ORDER BY conname;
+SELECT ARRAY['text'::regtype, 23]::oidvector, typname FROM pg_type WHERE typinput = 'int4in(cstring)'::regprocedure;

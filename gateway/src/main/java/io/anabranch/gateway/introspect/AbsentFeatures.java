@@ -16,11 +16,6 @@ final class AbsentFeatures {
           .put("pg_amproc", SystemTable.empty().fixed("oid amprocfamily", 0))
           .put("pg_auth_members", SystemTable.empty().fixed("roleid member", 0))
           .put(
-              "pg_cast",
-              SystemTable.empty()
-                  .fixed("oid castsource casttarget castfunc", 0)
-                  .nulls("castcontext castmethod"))
-          .put(
               "pg_collation",
               SystemTable.empty()
                   .fixed("oid collnamespace collowner collencoding", 0)
@@ -109,14 +104,6 @@ final class AbsentFeatures {
                   .nulls("polname polqual polwithcheck polcmd")
                   .fixed("polpermissive", false)
                   .nulls("polroles", OIDS))
-          .put(
-              "pg_proc",
-              SystemTable.empty()
-                  .fixed("oid pronamespace prorettype proowner prolang pronargs", 0)
-                  .nulls("proname prokind")
-                  .nulls("proargnames proargmodes proacl", TEXTS)
-                  .nulls("proargtypes", Type.OIDVECTOR)
-                  .nulls("proallargtypes", OIDS))
           .put(
               "pg_publication",
               SystemTable.empty()

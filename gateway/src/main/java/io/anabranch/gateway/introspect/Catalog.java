@@ -1,5 +1,8 @@
 package io.anabranch.gateway.introspect;
 
+import io.anabranch.model.type.Type;
+import io.anabranch.model.type.TextFormat;
+import io.anabranch.model.type.Zone;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -88,7 +91,8 @@ final class Catalog {
       int number,
       Column column,
       long typeOid,
-      @Nullable String sequenceName) {
+      @Nullable String sequenceName,
+ Zone zone) {
     /** Returns the default or the generating expression, as pg_attrdef holds both. */
     @Nullable String definition() {
       if (isSerial()) {
@@ -105,11 +109,20 @@ final class Catalog {
       String printed =
           column.generated() != null
               ? SqlPrinter.assigned(value, table)
-              : SqlPrinter.defaultValue(value, table);
+              : printDefault(value);
       // Tools tell a literal from an expression by the cast that PostgreSQL prints after it.
       return value instanceof Expr.Constant && printed.endsWith("'")
           ? printed + "::" + FullNames.of(value.type().unlimited())
           : printed;
+    }
+
+    /** A client reads an interval here as it does in a row, in the session's style. */
+    private String printDefault(Expr value) {
+      return value instanceof Expr.Constant constant
+              && constant.type().scalar().kind() == Type.Kind.INTERVAL
+              && Exprs.value(constant) instanceof Object interval
+          ? SqlPrinter.literal(TextFormat.format(constant.type(), interval, zone))
+          : SqlPrinter.defaultValue(value, table);
     }
 
     /** A column holds a copy of its domain's NOT NULL, which is not its own. */
@@ -157,6 +170,11 @@ final class Catalog {
 
     boolean isCheck() {
       return kind.startsWith("CHECK");
+    }
+
+    /** Unless it is to be pretty, a condition of several words has parentheses of its own. Tools look for them. */
+    String printed(boolean pretty) {
+      return pretty || !isCheck() ? definition : definition.replaceFirst("(?s)\\(.* .*\\)", "($0)");
     }
 
     /** Its table then has the domain's id, and the one column VALUE. */
@@ -313,7 +331,8 @@ final class Catalog {
                 i + 1,
                 columns.get(i),
                 typeOid(columns.get(i)),
-                sequenceNames.get().get(columns.get(i).id())));
+                sequenceNames.get().get(columns.get(i).id()),
+ session.settings().zone()));
   }
 
   private long typeOid(Column column) {

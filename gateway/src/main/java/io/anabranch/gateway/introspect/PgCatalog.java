@@ -107,7 +107,8 @@ final class PgCatalog {
                       .name("indexname", key -> key.index().name())
                       .nulls("tablespace")
                       .text("indexdef", key -> SqlPrinter.createIndex(key.table(), key.index())))
-              .putAll(AbsentFeatures.TABLES)
+              .putAll(RoutineCatalogs.TABLES)
+.putAll(AbsentFeatures.TABLES)
               .buildOrThrow());
 
   private PgCatalog() {}

@@ -280,7 +280,7 @@ public final class SystemFunctions {
         call ->
             call.catalog()
                 .constraint(call.number(0))
-                .map(Catalog.Constraint::definition)
+                .map(constraint -> constraint.printed(call.arguments().contains(true)))
                 .orElse(null));
     define(
         "pg_get_viewdef",

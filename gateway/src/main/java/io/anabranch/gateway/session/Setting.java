@@ -48,7 +48,7 @@ public enum Setting {
       "idle_in_transaction_session_timeout", "0", false, Setting::time),
   IN_HOT_STANDBY("in_hot_standby", "off", true, null),
   INTEGER_DATETIMES("integer_datetimes", "on", true, null),
-  INTERVAL_STYLE("IntervalStyle", "postgres", true, only("postgres")),
+  INTERVAL_STYLE("IntervalStyle", "postgres", true, only("postgres", "iso_8601")),
   IS_SUPERUSER("is_superuser", "off", true, null),
   LOADING("anabranch.loading", "off", false, Setting::onOrOff),
   LOCK_TIMEOUT("lock_timeout", "0", false, Setting::time),

@@ -1,5 +1,6 @@
 package io.anabranch.gateway.session;
 
+import io.anabranch.model.type.IsoIntervals;
 import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.model.type.TimeZones;
 import io.anabranch.model.type.Zone;
@@ -20,7 +21,8 @@ public final class Settings {
 
   private Settings(Map<Setting, String> changed) {
     this.changed = changed;
-    this.zone = TimeZones.ofSession(get(Setting.TIME_ZONE));
+    Zone named = TimeZones.ofSession(get(Setting.TIME_ZONE));
+    this.zone = isoIntervals() ? new IsoIntervals(named) : named;
     this.statementTimeout = Setting.duration(get(Setting.STATEMENT_TIMEOUT));
     this.lockTimeout = Setting.duration(get(Setting.LOCK_TIMEOUT));
     this.idleInTransactionTimeout =
@@ -63,6 +65,10 @@ public final class Settings {
         TablePlacement.named(get(Setting.PLACEMENT)),
         migration(),
         loading());
+  }
+
+  boolean isoIntervals() {
+    return get(Setting.INTERVAL_STYLE).equals("iso_8601");
   }
 
   boolean loading() {

@@ -150,9 +150,8 @@ public final class Work {
     String zone = current.get(Setting.TIME_ZONE);
     if (environment == null) {
       environment = Environment.at(commandStart(), zone);
-    } else if (!environment.timeZone().equals(zone)) {
-      environment = new Environment(environment.now(), zone);
     }
+    environment = environment.withSettings(zone, current.isoIntervals());
     return environment;
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.model.expr;
 
+import io.anabranch.model.type.IsoIntervals;
 import io.anabranch.model.type.DateTimes;
 import io.anabranch.model.type.OriginalTimes;
 import io.anabranch.model.type.TimeZones;
@@ -14,14 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param now the timestamp that now() gives
  * @param revision of the rules by which zones and times are read; see {@link Revisions}
  * @param statementStart what statement_timestamp() gives, or null for the same as now()
+ * @param isoIntervals true if intervals print as in ISO 8601. It is null otherwise, and in all that is stored
  */
 public record Environment(
-    long now, String timeZone, @Nullable Integer revision, @Nullable Long statementStart) {
+    long now, String timeZone, @Nullable Integer revision, @Nullable Long statementStart, @Nullable Boolean isoIntervals) {
   /** For expressions that are immutable, and so never look. */
   public static final Environment DEFAULT = new Environment(0, "UTC");
 
   public Environment(long now, String timeZone) {
-    this(now, timeZone, Revisions.CURRENT, null);
+    this(now, timeZone, Revisions.CURRENT, null, null);
   }
 
   public static Environment at(long epochMillis, String timeZone) {
@@ -31,7 +33,14 @@ public record Environment(
   /** Returns the environment of a statement that starts now, within this one's transaction. */
   public Environment ofStatement(long epochMillis) {
     return new Environment(
-        now, timeZone, revision, Math.max(now, DateTimes.ofEpochMillis(epochMillis)));
+        now, timeZone, revision, Math.max(now, DateTimes.ofEpochMillis(epochMillis)), isoIntervals);
+  }
+
+  /** Returns the same moment under a session's present settings. */
+  public Environment withSettings(String zone, boolean iso) {
+    return timeZone.equals(zone) && iso == (isoIntervals != null)
+        ? this
+        : new Environment(now, zone, revision, statementStart, iso ? Boolean.TRUE : null);
   }
 
   /**
@@ -47,9 +56,10 @@ public record Environment(
   }
 
   public Zone zone() {
-    return revision == null
+    Zone zone = revision == null
         ? new OriginalTimes(OriginalTimes.zoneNamed(timeZone))
         : TimeZones.ofSession(timeZone);
+    return isoIntervals == null ? zone : new IsoIntervals(zone);
   }
 
   /** Returns the name under which a session gets this zone today. */

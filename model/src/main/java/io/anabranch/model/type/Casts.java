@@ -113,7 +113,7 @@ public final class Casts {
   /** Returns whether every value converts, and keeps its stored bytes and its key bytes. */
   public static boolean keepsBytes(Type from, Type to) {
     if (from.isArray() && to.isArray()) {
-      return keepsBytes(from.scalar(), to.scalar());
+      return to.equals(Type.OIDVECTOR) ? from.equals(to) : keepsBytes(from.scalar(), to.scalar());
     }
     if (to.alias() != null) {
       return from.equals(to);
@@ -144,8 +144,9 @@ public final class Casts {
       return to.asEnum().adopt((EnumType.Label) value);
     }
     if (from.isArray() && to.isArray()) {
-      return ((ArrayValue) value)
+      ArrayValue array = ((ArrayValue) value)
           .map(element -> convert(from.scalar(), to.scalar(), element, explicit, zone));
+      return to.equals(Type.OIDVECTOR) ? new ArrayValue(array.elements(), 0) : array;
     }
     Object changed =
         from.kind() == to.kind() ? value : changeKind(from, to.unlimited(), value, zone);

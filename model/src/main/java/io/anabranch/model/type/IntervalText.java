@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Reads intervals in PostgreSQL's own style or ISO 8601's, and prints them in the first. */
+/** Reads and prints intervals, in PostgreSQL's own style or ISO 8601's. */
 final class IntervalText {
   private static final String NUMBER = "[+-]?(?:\\d{1,20}(?:\\.\\d{0,20})?|\\.\\d{1,20})";
   private static final Pattern ITEM =
@@ -196,6 +196,21 @@ final class IntervalText {
   private static SqlException fieldOverflow(String text) {
     return new SqlException(
         SqlState.INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"" + text + "\"");
+  }
+
+  static String formatIso(Interval interval) {
+    long minute = 60 * DateTimes.MICROS_PER_SECOND;
+    long minutes = interval.micros() / minute;
+    String date = isoPart(interval.months() / 12, 0, "Y") + isoPart(interval.months() % 12, 0, "M") + isoPart(interval.days(), 0, "D");
+    String time = isoPart(minutes / 60, 0, "H") + isoPart(minutes % 60, 0, "M") + isoPart(interval.micros() % minute, 6, "S");
+    if (time.isEmpty()) {
+      return date.isEmpty() ? "PT0S" : "P" + date;
+    }
+    return "P" + date + "T" + time;
+  }
+
+  private static String isoPart(long amount, int scale, String unit) {
+    return amount == 0 ? "" : BigDecimal.valueOf(amount, scale).stripTrailingZeros().toPlainString() + unit;
   }
 
   static String format(Interval interval) {

@@ -171,6 +171,9 @@ final class GatewayTerms {
     }
     return switch (cast.type().name()) {
       case "oid" -> castTo(Type.OID, Type.BIGINT, asOid(cast.operand()));
+      case "oidvector" ->
+          cast.operand() instanceof Term.Text ? null :
+          new Expr.Cast(Type.OIDVECTOR, binder.castToArray(cast.operand(), Type.OID.array()), true);
       case "name" -> castTo(Type.NAME, Type.TEXT, cast.operand());
       // The binder takes other letters as char(1), to which a space is nothing.
       case "char" ->
@@ -182,6 +185,11 @@ final class GatewayTerms {
                   Typing.cast(binder.bind(cast.operand()), Type.TEXT),
                   Exprs.literal("pg_catalog."),
                   Exprs.literal("")));
+      // The catalogs hold a function as its bare name.
+      case "regprocedure" ->
+          names.binding().readsCatalogs() && cast.operand() instanceof Term.Text(String signature)
+              ? Exprs.constant(Type.TEXT, signature.replaceAll("^pg_catalog\\.|\\(.*", ""))
+              : null;
       // A name stands for its number, to be compared; a number for its name, to be shown.
       case String type when OBJECT_TYPES.contains(type) ->
           call(

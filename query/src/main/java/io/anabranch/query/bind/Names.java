@@ -173,17 +173,23 @@ public final class Names implements Scope {
 
   /** Finds a column of this level or of one around it, or fails. */
   Attribute attribute(Term.Name name) {
-    Optional<Attribute> own = find(name);
-    if (own.isPresent()) {
-      return own.get();
+    boolean namesTable = false;
+    for (Names level = this; level != null; level = level.outer) {
+      Optional<Attribute> found = level.find(name);
+      if (found.isPresent()) {
+        return found.get();
+      }
+      if (name.qualifier() != null && level.range(name.qualifier()).isPresent()) {
+        throw Scope.undefined(name);
+      }
+      namesTable |= level.range(name.name()).isPresent();
     }
-    if (name.qualifier() != null && range(name.qualifier()).isPresent()) {
-      throw Scope.undefined(name);
+    if (name.qualifier() != null) {
+      throw missingTable(name.qualifier());
     }
-    if (outer == null) {
-      throw name.qualifier() == null ? Scope.undefined(name) : missingTable(name.qualifier());
-    }
-    return outer.attribute(name);
+    throw namesTable
+        ? SqlException.unsupported("the whole row of \"" + name.name() + "\" as a value")
+        : Scope.undefined(name);
   }
 
   @Override

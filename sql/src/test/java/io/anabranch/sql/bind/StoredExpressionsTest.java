@@ -100,7 +100,7 @@ class StoredExpressionsTest {
                       new Expr.Cast(cast.type(), cast.operand(), cast.explicit(), null);
                   default -> node;
                 });
-    assertThat(result(Exprs.pin(stored, new Environment(0, "UTC", null, null), 0, List.of())))
+    assertThat(result(Exprs.pin(stored, new Environment(0, "UTC", null, null, null), 0, List.of())))
         .isEqualTo(before);
     assertThat(result(bound)).isEqualTo(today);
   }
@@ -126,9 +126,9 @@ class StoredExpressionsTest {
 
   @Test
   void nameTheZoneThatTheyReallyUse() {
-    assertThat(new Environment(0, "CET", null, null).zoneName()).isEqualTo("<+01>-01");
-    assertThat(new Environment(0, "PST", null, null).zoneName()).isEqualTo("<-08>+08");
-    assertThat(new Environment(0, "UTC", null, null).zoneName()).isEqualTo("UTC");
+    assertThat(new Environment(0, "CET", null, null, null).zoneName()).isEqualTo("<+01>-01");
+    assertThat(new Environment(0, "PST", null, null, null).zoneName()).isEqualTo("<-08>+08");
+    assertThat(new Environment(0, "UTC", null, null, null).zoneName()).isEqualTo("UTC");
     assertThat(new Environment(0, "CET").zoneName()).isEqualTo("CET");
   }
 

@@ -67,6 +67,7 @@ class StatementsMatchPostgresTest {
           List.of(
               with + "SELECT (SELECT sum(l.id)) FROM l",
               with + "SELECT DISTINCT ON (id) id, generate_series(1, 2) FROM l",
+              "SELECT (SELECT to_jsonb(r)) FROM refusing r",
               "SELECT ARRAY[ARRAY[1]]",
               "SELECT '{{1}}'::int[]",
               "SELECT array_agg(ARRAY[1])",
