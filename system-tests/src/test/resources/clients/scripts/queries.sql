@@ -61,3 +61,4 @@ SELECT DISTINCT ON (g % 3) g FROM generate_series(1, 9) g ORDER BY g % 3, g DESC
 SELECT DISTINCT ON (a) a FROM q ORDER BY b;
 SELECT * FROM unnest(('{a,NULL,"b c"}')::varchar[], (ARRAY[1, 2])::bigint[], '{}'::date[]) WITH ORDINALITY;
 SELECT unnest(ARRAY[1, 2.5]) * 2;
+SELECT N'it''s ', n'ab '::varchar || '.', N'a ' = 'a';

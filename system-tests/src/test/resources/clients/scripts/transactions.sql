@@ -102,3 +102,21 @@ INSERT INTO emptied VALUES ('007');
 SELECT * FROM emptied WHERE k = '007';
 ROLLBACK;
 SELECT * FROM emptied WHERE k = 7;
+
+-- A chained transaction has the modes of the last one, even if that failed, and no other setting of it.
+CREATE TABLE chained (id int PRIMARY KEY);
+COMMIT AND CHAIN;
+ROLLBACK AND CHAIN;
+BEGIN ISOLATION LEVEL REPEATABLE READ;
+SET LOCAL lock_timeout = '7s';
+INSERT INTO chained VALUES (1);
+COMMIT AND CHAIN;
+INSERT INTO chained VALUES (2);
+INSERT INTO chained VALUES (1);
+ROLLBACK AND CHAIN;
+INSERT INTO chained VALUES (3);
+SET TRANSACTION READ ONLY;
+ROLLBACK AND CHAIN;
+SELECT id, current_setting('transaction_isolation'), current_setting('transaction_read_only'), current_setting('lock_timeout') FROM chained;
+COMMIT AND NO CHAIN;
+SELECT current_setting('transaction_isolation'), current_setting('transaction_read_only');

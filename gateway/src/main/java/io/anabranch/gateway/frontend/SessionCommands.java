@@ -32,8 +32,8 @@ final class SessionCommands {
     }
     return switch (statement) {
       case SessionStatement.Begin begin -> begin(begin);
-      case SessionStatement.Commit _ -> end(work.status() != Work.Status.FAILED);
-      case SessionStatement.Rollback _ -> end(false);
+      case SessionStatement.Commit(boolean chain) -> end(work.status() != Work.Status.FAILED, chain);
+      case SessionStatement.Rollback(boolean chain) -> end(false, chain);
       case SessionStatement.Savepoint savepoint ->
           tagged("SAVEPOINT", () -> work.savepoint(savepoint.name()));
       case SessionStatement.Release release -> release(release.name());
@@ -96,6 +96,13 @@ final class SessionCommands {
     }
     work.begin();
     return begin.tag();
+  }
+
+  private String end(boolean commit, boolean chain) {
+    Runnable next = chain ? work.chainer(commit ? "COMMIT" : "ROLLBACK") : () -> {};
+    String tag = end(commit);
+    next.run();
+    return tag;
   }
 
   private String end(boolean commit) {

@@ -49,6 +49,12 @@ public final class Settings {
     return new Settings(copy);
   }
 
+  /** Takes the isolation level and the access mode from other settings. */
+  Settings withModesOf(Settings other) {
+    return with(Setting.TRANSACTION_ISOLATION, other.get(Setting.TRANSACTION_ISOLATION))
+        .with(Setting.TRANSACTION_READ_ONLY, other.get(Setting.TRANSACTION_READ_ONLY));
+  }
+
   /** Returns the length of the values that differ from the earlier ones. */
   long charactersBeyond(Settings earlier) {
     return changed.entrySet().stream()

@@ -141,8 +141,7 @@ public final class Work {
    * A change of the default level or access mode must not reach the transaction that is under way.
    */
   private Settings keepingModes(Settings next) {
-    return next.with(Setting.TRANSACTION_ISOLATION, current.get(Setting.TRANSACTION_ISOLATION))
-        .with(Setting.TRANSACTION_READ_ONLY, current.get(Setting.TRANSACTION_READ_ONLY));
+    return next.withModesOf(current);
   }
 
   /** Returns the time zone, and what now() gives until the transaction ends. */
@@ -391,6 +390,16 @@ public final class Work {
     status = Status.IN_BLOCK;
   }
 
+  /** Returns what begins a block with the modes of this one, once this has ended. */
+  public Runnable chainer(String command) {
+    requireBlock(command + " AND CHAIN");
+    Settings ended = current;
+    return () -> {
+      use(current.withModesOf(ended));
+      begin();
+    };
+  }
+
   public void commit() {
     try {
       if (!ddl.isEmpty()) {
@@ -426,7 +435,11 @@ public final class Work {
   public void fail() {
     boolean inBlock = status != Status.IDLE;
     if (savepoints.isEmpty()) {
+      Settings failed = current;
       rollback();
+      if (inBlock) {
+        use(current.withModesOf(failed));
+      }
     } else {
       undoTo(savepoints.getLast().mark());
       use(savepoints.getLast().current());

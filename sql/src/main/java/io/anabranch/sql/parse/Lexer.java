@@ -158,7 +158,11 @@ final class Lexer {
         yield token(Kind.STRING, string(true), start);
       }
       case 'b', 'B', 'x', 'X' -> throw SqlException.unsupported("a bit string");
-      case 'n', 'N' -> throw SqlException.unsupported("a national character string");
+      // A national string is read as bpchar '...'.
+      case 'n', 'N' -> {
+        at++;
+        yield token(Kind.WORD, "bpchar", start);
+      }
       default -> word();
     };
   }

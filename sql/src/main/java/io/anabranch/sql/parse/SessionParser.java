@@ -40,12 +40,12 @@ final class SessionParser {
 
   SessionStatement commit() {
     ending();
-    return new Commit();
+    return new Commit(chain());
   }
 
   SessionStatement rollback() {
     ending();
-    return in.accept("to") ? new RollbackTo(savepoint()) : new Rollback();
+    return in.accept("to") ? new RollbackTo(savepoint()) : new Rollback(chain());
   }
 
   SessionStatement release() {
@@ -172,8 +172,10 @@ final class SessionParser {
     if (in.at("prepared")) {
       throw SqlException.unsupported("a prepared transaction");
     }
-    in.refuse("AND CHAIN");
-    in.accept("and", "no", "chain");
+  }
+
+  private boolean chain() {
+    return !in.accept("and", "no", "chain") && in.accept("and", "chain");
   }
 
   private Modes modes() {

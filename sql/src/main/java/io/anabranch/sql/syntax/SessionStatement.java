@@ -10,10 +10,10 @@ public sealed interface SessionStatement extends Statement {
   record Begin(String tag, Modes modes) implements SessionStatement {}
 
   /** COMMIT or END. */
-  record Commit() implements SessionStatement {}
+  record Commit(boolean chain) implements SessionStatement {}
 
   /** ROLLBACK or ABORT. */
-  record Rollback() implements SessionStatement {}
+  record Rollback(boolean chain) implements SessionStatement {}
 
   /** SAVEPOINT. */
   record Savepoint(String name) implements SessionStatement {}

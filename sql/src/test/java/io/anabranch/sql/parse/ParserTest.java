@@ -66,7 +66,6 @@ class ParserTest {
           ALTER TABLE t ADD UNIQUE (a) NOT VALID | NOT VALID
           WITH RECURSIVE r AS (SELECT 1) CYCLE a SET b USING c SELECT 1 | CYCLE
           SELECT a::interval day to second | list of fields
-          SELECT N'a' | national
           SELECT substring(a SIMILAR 'b' ESCAPE '#') | SIMILAR
           SELECT a IS NOT NFKC NORMALIZED | NORMALIZED
           SELECT COLLATION FOR (a) | COLLATION FOR
@@ -88,7 +87,6 @@ class ParserTest {
           SELECT * FROM t FOR UPDATE OF t FOR SHARE | locking
           UPDATE t SET (a, b) = (SELECT 1, 2) | several columns
           COPY t FROM '/etc/passwd' | file
-          COMMIT AND CHAIN | AND CHAIN
           """)
   void namesWhatItDoesNotSupport(String sql, String construct) {
     assertFails(sql, SqlState.FEATURE_NOT_SUPPORTED, construct);
