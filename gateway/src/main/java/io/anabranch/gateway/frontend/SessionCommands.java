@@ -32,7 +32,8 @@ final class SessionCommands {
     }
     return switch (statement) {
       case SessionStatement.Begin begin -> begin(begin);
-      case SessionStatement.Commit(boolean chain) -> end(work.status() != Work.Status.FAILED, chain);
+      case SessionStatement.Commit(boolean chain) ->
+          end(work.status() != Work.Status.FAILED, chain);
       case SessionStatement.Rollback(boolean chain) -> end(false, chain);
       case SessionStatement.Savepoint savepoint ->
           tagged("SAVEPOINT", () -> work.savepoint(savepoint.name()));

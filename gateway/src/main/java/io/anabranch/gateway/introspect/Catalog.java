@@ -1,8 +1,5 @@
 package io.anabranch.gateway.introspect;
 
-import io.anabranch.model.type.Type;
-import io.anabranch.model.type.TextFormat;
-import io.anabranch.model.type.Zone;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -21,6 +18,9 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.schema.View;
+import io.anabranch.model.type.TextFormat;
+import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Zone;
 import io.anabranch.query.run.Execution;
 import io.anabranch.sql.edit.DefaultNames;
 import io.anabranch.sql.print.FullNames;
@@ -92,7 +92,7 @@ final class Catalog {
       Column column,
       long typeOid,
       @Nullable String sequenceName,
- Zone zone) {
+      Zone zone) {
     /** Returns the default or the generating expression, as pg_attrdef holds both. */
     @Nullable String definition() {
       if (isSerial()) {
@@ -107,9 +107,7 @@ final class Catalog {
         return null;
       }
       String printed =
-          column.generated() != null
-              ? SqlPrinter.assigned(value, table)
-              : printDefault(value);
+          column.generated() != null ? SqlPrinter.assigned(value, table) : printDefault(value);
       // Tools tell a literal from an expression by the cast that PostgreSQL prints after it.
       return value instanceof Expr.Constant && printed.endsWith("'")
           ? printed + "::" + FullNames.of(value.type().unlimited())
@@ -172,7 +170,10 @@ final class Catalog {
       return kind.startsWith("CHECK");
     }
 
-    /** Unless it is to be pretty, a condition of several words has parentheses of its own. Tools look for them. */
+    /**
+     * Unless it is to be pretty, a condition of several words has parentheses of its own. Tools
+     * look for them.
+     */
     String printed(boolean pretty) {
       return pretty || !isCheck() ? definition : definition.replaceFirst("(?s)\\(.* .*\\)", "($0)");
     }
@@ -332,7 +333,7 @@ final class Catalog {
                 columns.get(i),
                 typeOid(columns.get(i)),
                 sequenceNames.get().get(columns.get(i).id()),
- session.settings().zone()));
+                session.settings().zone()));
   }
 
   private long typeOid(Column column) {

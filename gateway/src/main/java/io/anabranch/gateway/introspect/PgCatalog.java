@@ -108,7 +108,7 @@ final class PgCatalog {
                       .nulls("tablespace")
                       .text("indexdef", key -> SqlPrinter.createIndex(key.table(), key.index())))
               .putAll(RoutineCatalogs.TABLES)
-.putAll(AbsentFeatures.TABLES)
+              .putAll(AbsentFeatures.TABLES)
               .buildOrThrow());
 
   private PgCatalog() {}

@@ -1,7 +1,7 @@
 package io.anabranch.gateway.session;
 
-import io.anabranch.model.type.IsoIntervals;
 import io.anabranch.model.schema.TablePlacement;
+import io.anabranch.model.type.IsoIntervals;
 import io.anabranch.model.type.TimeZones;
 import io.anabranch.model.type.Zone;
 import io.anabranch.protocol.control.DdlRequests;

@@ -1,7 +1,7 @@
 package io.anabranch.model.expr;
 
-import io.anabranch.model.type.IsoIntervals;
 import io.anabranch.model.type.DateTimes;
+import io.anabranch.model.type.IsoIntervals;
 import io.anabranch.model.type.OriginalTimes;
 import io.anabranch.model.type.TimeZones;
 import io.anabranch.model.type.Zone;
@@ -15,10 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param now the timestamp that now() gives
  * @param revision of the rules by which zones and times are read; see {@link Revisions}
  * @param statementStart what statement_timestamp() gives, or null for the same as now()
- * @param isoIntervals true if intervals print as in ISO 8601. It is null otherwise, and in all that is stored
+ * @param isoIntervals true if intervals print as in ISO 8601. It is null otherwise, and in all that
+ *     is stored
  */
 public record Environment(
-    long now, String timeZone, @Nullable Integer revision, @Nullable Long statementStart, @Nullable Boolean isoIntervals) {
+    long now,
+    String timeZone,
+    @Nullable Integer revision,
+    @Nullable Long statementStart,
+    @Nullable Boolean isoIntervals) {
   /** For expressions that are immutable, and so never look. */
   public static final Environment DEFAULT = new Environment(0, "UTC");
 
@@ -56,9 +61,10 @@ public record Environment(
   }
 
   public Zone zone() {
-    Zone zone = revision == null
-        ? new OriginalTimes(OriginalTimes.zoneNamed(timeZone))
-        : TimeZones.ofSession(timeZone);
+    Zone zone =
+        revision == null
+            ? new OriginalTimes(OriginalTimes.zoneNamed(timeZone))
+            : TimeZones.ofSession(timeZone);
     return isoIntervals == null ? zone : new IsoIntervals(zone);
   }
 

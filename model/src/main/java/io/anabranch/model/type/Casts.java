@@ -144,8 +144,9 @@ public final class Casts {
       return to.asEnum().adopt((EnumType.Label) value);
     }
     if (from.isArray() && to.isArray()) {
-      ArrayValue array = ((ArrayValue) value)
-          .map(element -> convert(from.scalar(), to.scalar(), element, explicit, zone));
+      ArrayValue array =
+          ((ArrayValue) value)
+              .map(element -> convert(from.scalar(), to.scalar(), element, explicit, zone));
       return to.equals(Type.OIDVECTOR) ? new ArrayValue(array.elements(), 0) : array;
     }
     Object changed =

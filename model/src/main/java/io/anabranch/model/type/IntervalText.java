@@ -201,8 +201,14 @@ final class IntervalText {
   static String formatIso(Interval interval) {
     long minute = 60 * DateTimes.MICROS_PER_SECOND;
     long minutes = interval.micros() / minute;
-    String date = isoPart(interval.months() / 12, 0, "Y") + isoPart(interval.months() % 12, 0, "M") + isoPart(interval.days(), 0, "D");
-    String time = isoPart(minutes / 60, 0, "H") + isoPart(minutes % 60, 0, "M") + isoPart(interval.micros() % minute, 6, "S");
+    String date =
+        isoPart(interval.months() / 12, 0, "Y")
+            + isoPart(interval.months() % 12, 0, "M")
+            + isoPart(interval.days(), 0, "D");
+    String time =
+        isoPart(minutes / 60, 0, "H")
+            + isoPart(minutes % 60, 0, "M")
+            + isoPart(interval.micros() % minute, 6, "S");
     if (time.isEmpty()) {
       return date.isEmpty() ? "PT0S" : "P" + date;
     }
@@ -210,7 +216,9 @@ final class IntervalText {
   }
 
   private static String isoPart(long amount, int scale, String unit) {
-    return amount == 0 ? "" : BigDecimal.valueOf(amount, scale).stripTrailingZeros().toPlainString() + unit;
+    return amount == 0
+        ? ""
+        : BigDecimal.valueOf(amount, scale).stripTrailingZeros().toPlainString() + unit;
   }
 
   static String format(Interval interval) {

@@ -64,7 +64,10 @@ public final class TextFormat {
       case BYTEA -> "\\x" + HexFormat.of().formatHex(((Bytes) value).array());
       case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
           DateTimeText.format(type.kind(), (Long) value, zone);
-      case INTERVAL -> zone instanceof IsoIntervals ? IntervalText.formatIso((Interval) value) : IntervalText.format((Interval) value);
+      case INTERVAL ->
+          zone instanceof IsoIntervals
+              ? IntervalText.formatIso((Interval) value)
+              : IntervalText.format((Interval) value);
       case ARRAY -> ArrayText.format(type, (ArrayValue) value, zone);
     };
   }

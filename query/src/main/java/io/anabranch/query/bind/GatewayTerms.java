@@ -172,8 +172,10 @@ final class GatewayTerms {
     return switch (cast.type().name()) {
       case "oid" -> castTo(Type.OID, Type.BIGINT, asOid(cast.operand()));
       case "oidvector" ->
-          cast.operand() instanceof Term.Text ? null :
-          new Expr.Cast(Type.OIDVECTOR, binder.castToArray(cast.operand(), Type.OID.array()), true);
+          cast.operand() instanceof Term.Text
+              ? null
+              : new Expr.Cast(
+                  Type.OIDVECTOR, binder.castToArray(cast.operand(), Type.OID.array()), true);
       case "name" -> castTo(Type.NAME, Type.TEXT, cast.operand());
       // The binder takes other letters as char(1), to which a space is nothing.
       case "char" ->
