@@ -116,10 +116,9 @@ final class Catalog {
 
     /** A client reads an interval here as it does in a row, in the session's style. */
     private String printDefault(Expr value) {
-      return value instanceof Expr.Constant constant
-              && constant.type().scalar().kind() == Type.Kind.INTERVAL
-              && Exprs.value(constant) instanceof Object interval
-          ? SqlPrinter.literal(TextFormat.format(constant.type(), interval, zone))
+      Object given = value instanceof Expr.Constant constant ? Exprs.value(constant) : null;
+      return given != null && value.type().scalar().kind() == Type.Kind.INTERVAL
+          ? SqlPrinter.literal(TextFormat.format(value.type(), given, zone))
           : SqlPrinter.defaultValue(value, table);
     }
 
