@@ -32,3 +32,8 @@ The planner narrows a scan by only one list of alternatives, so a range between 
 
 The first rule failed on joins. One took 15 ms for 50 rows and 37 ms for 500, so it never grew past the least size. Under the second, plain batches seem to have grown until writes felt them.
 The third is kept. The rows differ in machine and shards, so they show a direction and no more.
+
+## Across reverts, renames and restores
+
+Model-run testing held `SET n = n + 1` at a locked row, and then made five merges of names and enums, six reverts, and a restore with four such backfills. No row was changed twice.
+Two fills of a column that was added again [skipped rows](bugs/backfill-skips-rows-of-a-column-added-again.md), and three renames ended the command with the wrong error. Reverting a wider key loses the place, though no row moves. That is safe, and stays.

@@ -53,6 +53,20 @@ Model-run testing dumped production, wrote and merged, and compared a branch of 
 
 A first version of the test for sweeps' turns, after moments delayed them, checked only the deletion. It checks the flush again too.
 
+## A third look
+
+Model-run testing drew four random histories of writes, merges, reverts, kills and moved replicas, on two shards. One had three replicas, and was stopped early for lack of time. The tables had foreign keys, views, enums and a domain; some had no key, or were on a single shard.
+Each branch or restore was compared with a dump of its time, and by reads through indexes and views. It found no wrong answer.
+
+| tried | result |
+| --- | --- |
+| 40 branches, with and without a mirror, most beside transfers across shards | Equal to their dumps. At least seven were then rebased and resumed, and equalled production |
+| 20 other times | Refused, for a new key or for dropped or rewritten values. The second message is also given for a reverted merge that only added a column |
+| 15 restores | 12 equal to their dumps; three from amid a kill or a move, checked only by sums |
+| Six times around two commits of 40,000 rows and the loss of a leader of production, with three replicas | No transfer or commit was torn |
+| A branch asked for while a first branch's large table was held back, and written meanwhile | It waited for the table, and was right |
+| The manual's recipe through `psql`, on 14 columns with quotes, line ends, `jsonb`, `bytea` and arrays | Every value came back. The manual lacked the rows that a foreign key's action deletes |
+
 ## Speed
 
 The aim was a branch of ten minutes ago within 10 s, at peak load.
