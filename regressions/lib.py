@@ -260,6 +260,28 @@ class Postgres:
         shutil.rmtree(self.dir, ignore_errors=True)
 
 
+def compare_with_postgres(setup, cases):
+    """Each case, whose statements have semicolons between them, must give PostgreSQL's rows or 0A000."""
+
+    def answer(connection, case):
+        try:
+            return [tuple(map(str, row)) for row in rows(connection, *case.split(";"))]
+        except psycopg2.Error as error:
+            return error.pgcode
+
+    ours, theirs = Cluster().connect(), Postgres().connect()
+    rows(ours, *setup), rows(theirs, *setup)
+    wrong = 0
+    for case in cases:
+        got, right = answer(ours, case), answer(theirs, case)
+        assert isinstance(right, list), (case, right)
+        if got != right and got != "0A000":
+            wrong += 1
+            print(f"{case}\n    got {got}, right is {right}")
+    if wrong:
+        raise Bug(f"{wrong} of {len(cases)} statements differ from PostgreSQL")
+
+
 def run(main):
     """Runs `main`, prints the verdict last, and removes what it started."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))

@@ -7,53 +7,14 @@ Right: the merge is applied. With `control` no read fails.
 Status: fixed
 """
 
-import os
-import shutil
 import signal
-import subprocess
-import tempfile
 
-from lib import Bug, CONTROL, Cluster, expect, run, until, _open
-
-SHIM = r"""
-#define _GNU_SOURCE
-#include <errno.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-ssize_t pread(int fd, void *to, size_t size, off_t at) {
-  char link[40], path[900] = {0};
-  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-  if (!access(getenv("FAILING"), F_OK) && readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/data/production-1/")) {
-    errno = EIO;
-    return -1;
-  }
-  return syscall(SYS_pread64, fd, to, size, at);
-}
-ssize_t pread64(int fd, void *to, size_t size, off_t at) { return pread(fd, to, size, at); }
-"""
-
-
-class Disk:
-    def __init__(self):
-        self.dir = tempfile.mkdtemp(prefix="failing-disk-")
-        _open.append(self)
-        subprocess.run(
-            ["gcc", "-shared", "-fPIC", "-xc", "-", "-o", f"{self.dir}/fail.so"], input=SHIM, text=True, check=True
-        )
-        os.environ.update(LD_PRELOAD=f"{self.dir}/fail.so", FAILING=f"{self.dir}/failing")
-
-    def fail(self):
-        open(f"{self.dir}/failing", "w").close()
-
-    def close(self):
-        shutil.rmtree(self.dir, ignore_errors=True)
+from disks import FAILED_READS, Disks
+from lib import Bug, CONTROL, Cluster, expect, run, until
 
 
 def main():
-    disk = Disk()
+    disks = Disks(FAILED_READS)
     cluster = Cluster(shards=1, replicas=3, memory="512MB")
     cluster.sql(
         "production",
@@ -67,7 +28,7 @@ def main():
     cluster.start("production-1")  # Nothing is cached now.
     until(lambda: cluster.leader() == "production-1", 120, "the preferred replica does not lead")
     if not CONTROL:
-        disk.fail()
+        disks.spoil("production-1")
     code, merge = cluster.cli("merge", "apply", "cents", timeout=90)
     if code:
         raise Bug(f"merge apply exited {code}: {merge.get('state')}, {merge.get('problem')}")

@@ -8,55 +8,15 @@ Status: fixed
 """
 
 import glob
-import os
-import shutil
 import signal
-import subprocess
-import tempfile
 import time
 
-from lib import Bug, CONTROL, Cluster, expect, run, _open
-
-
-SHIM = r"""
-#define _GNU_SOURCE
-#include <errno.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-ssize_t pread(int fd, void *to, size_t size, off_t at) {
-  char link[40], path[900] = {0};
-  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-  if (!access(getenv("FAILING"), F_OK) && readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/data/branch-1/")) {
-    errno = EIO;
-    return -1;
-  }
-  return syscall(SYS_pread64, fd, to, size, at);
-}
-ssize_t pread64(int fd, void *to, size_t size, off_t at) { return pread(fd, to, size, at); }
-"""
-
-
-class Disk:
-    def __init__(self):
-        self.dir = tempfile.mkdtemp(prefix="failing-disk-")
-        _open.append(self)
-        subprocess.run(
-            ["gcc", "-shared", "-fPIC", "-xc", "-", "-o", f"{self.dir}/fail.so"], input=SHIM, text=True, check=True
-        )
-        os.environ.update(LD_PRELOAD=f"{self.dir}/fail.so", FAILING=f"{self.dir}/failing")
-
-    def fail(self, failing):
-        open(f"{self.dir}/failing", "w").close() if failing else os.remove(f"{self.dir}/failing")
-
-    def close(self):
-        shutil.rmtree(self.dir, ignore_errors=True)
+from disks import FAILED_READS, Disks
+from lib import Bug, CONTROL, Cluster, expect, run
 
 
 def main():
-    disk = Disk()
+    disks = Disks(FAILED_READS)
     cluster = Cluster(shards=1)
     cluster.sql(
         "production",
@@ -75,10 +35,10 @@ def main():
         cluster.sql("other", "INSERT INTO t VALUES (0, 0)")
         cluster.must("branch", "drop", "other")  # its sweep flushes the store, so the newest records are in a file
         time.sleep(2)
-        CONTROL or disk.fail(True)
+        CONTROL or disks.spoil("branch-1")
         cluster.sql("production", f"UPDATE t SET n = n + 1 WHERE id % 700 = {n}")
         time.sleep(1)
-        CONTROL or disk.fail(False)
+        CONTROL or disks.mend("branch-1")
         time.sleep(1)
         if not cluster.pids("branch-1"):
             break

@@ -8,23 +8,10 @@ With `control` the transaction writes nothing.
 Status: fixed, checked
 """
 
-import os
-import socket
-import struct
-
-import psycopg2
-
 from lib import CONTROL, Cluster, expect, run
+from wire import PortalClient
 
-QUERY = b"SELECT (SELECT v FROM t x WHERE x.id = s.id) FROM (SELECT id FROM t ORDER BY id) s"
-
-
-def message(kind, body):
-    return kind + struct.pack("!i", len(body) + 4) + body
-
-
-def fetch(count):
-    return message(b"E", b"cursor\0" + struct.pack("!i", count)) + message(b"S", b"")
+QUERY = "SELECT (SELECT v FROM t x WHERE x.id = s.id) FROM (SELECT id FROM t ORDER BY id) s"
 
 
 def main():
@@ -36,33 +23,12 @@ def main():
         "INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)",
     )
     cluster.branch("b", "ALTER TABLE t ADD note text")
-    connection = psycopg2.connect(cluster.url(), sslmode="disable", connect_timeout=30)
-    wire = socket.socket(fileno=os.dup(connection.fileno()))
-    wire.settimeout(60)
-    replies = wire.makefile("rb")
-
-    def ask(request):
-        wire.sendall(request)
-        found = []
-        while True:
-            kind, length = struct.unpack("!ci", replies.read(5))
-            body = replies.read(length - 4)
-            if kind == b"E":
-                found.append(body)
-            if kind == b"D":
-                found.append(body[6:])
-            if kind == b"Z":
-                return found
-
-    def query(text):
-        return ask(message(b"Q", text.encode() + b"\0"))
-
-    query("BEGIN")
-    query("SELECT 1" if CONTROL else "INSERT INTO log VALUES (1)")
-    parse = message(b"P", b"\0" + QUERY + b"\0\0\0")
-    found = ask(parse + message(b"B", b"cursor\0\0" + struct.pack("!hhh", 0, 0, 0)) + fetch(1))
+    client = PortalClient(cluster.url())
+    client.query("BEGIN")
+    client.query("SELECT 1" if CONTROL else "INSERT INTO log VALUES (1)")
+    found = client.open(QUERY, fetch=1)
     cluster.merge("b")
-    expect(found + ask(fetch(0)), [b"1", b"2", b"3"], "the cursor's rows")
+    expect(found + client.fetch_rest(), [1, 2, 3], "the cursor's rows")
 
 
 run(main)

@@ -10,19 +10,10 @@ With `control` the queries use random().
 Status: fixed, checked
 """
 
-import os
-import socket
-import struct
-
-import psycopg2
-
 from lib import CONTROL, Cluster, expect, run
+from wire import PortalClient
 
 KEY = "md5(random()::text)" if CONTROL else "gen_random_uuid()::text"
-
-
-def message(kind, body):
-    return kind + struct.pack("!i", len(body) + 4) + body
 
 
 def main():
@@ -32,48 +23,23 @@ def main():
         "CREATE TABLE t (id int PRIMARY KEY, k text)",
         "INSERT INTO t SELECT g, md5(g::text) FROM generate_series(1, 2000) g",
     )
-    connection = psycopg2.connect(cluster.url(), sslmode="disable", connect_timeout=30)
-    wire = socket.socket(fileno=os.dup(connection.fileno()))
-    wire.settimeout(60)
-    replies = wire.makefile("rb")
-
-    def ask(request):
-        wire.sendall(request)
-        found = []
-        while True:
-            kind, length = struct.unpack("!ci", replies.read(5))
-            body = replies.read(length - 4)
-            if kind == b"E":
-                raise RuntimeError(body)
-            if kind == b"D":
-                found.append(body[6:])
-            if kind == b"Z":
-                return found
-
-    def query(text):
-        return ask(message(b"Q", text.encode() + b"\0"))
+    client = PortalClient(cluster.url())
 
     def cursor(text):
-        query("BEGIN")
-        found = ask(
-            message(b"P", b"\0" + text.encode() + b"\0\0\0")
-            + message(b"B", b"cursor\0\0" + struct.pack("!hhh", 0, 0, 0))
-            + message(b"E", b"cursor\0" + struct.pack("!i", 100))
-            + message(b"S", b"")
-        )
-        return found
+        client.query("BEGIN")
+        return client.open(text, fetch=100)
 
     picked = cursor(f"SELECT id FROM t WHERE k > (SELECT {KEY}) ORDER BY k LIMIT 3 FOR UPDATE SKIP LOCKED")
     locked = 2000 - len(cluster.sql("production", "SELECT id FROM t FOR UPDATE SKIP LOCKED"))
-    query("COMMIT")
+    client.query("COMMIT")
     cursor(
         "SELECT pg_try_advisory_lock(id) FROM"
         f" (SELECT id FROM (SELECT id FROM t WHERE id <= 10 FOR UPDATE) jobs ORDER BY {KEY}) shuffled"
     )
-    query("COMMIT")
-    unlock = "SELECT pg_advisory_unlock(g) FROM generate_series(1, 10) g"
-    query(unlock)
-    held = query(unlock).count(b"t")
+    client.query("COMMIT")
+    unlock = "SELECT pg_advisory_unlock(g)::int FROM generate_series(1, 10) g"
+    client.query(unlock)
+    held = client.query(unlock).count(1)
     expect((locked, held), (len(picked), 0), "the rows locked, and the advisory locks held after their unlock")
 
 

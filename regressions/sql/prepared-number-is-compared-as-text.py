@@ -9,30 +9,8 @@ In the control the columns are widened.
 Status: fixed
 """
 
-import ctypes
-
 from lib import CONTROL, Cluster, expect, run
-
-pq = ctypes.CDLL("libpq.so.5")
-for name in "PQconnectdb", "PQprepare", "PQdescribePrepared", "PQexecPrepared":
-    getattr(pq, name).restype = ctypes.c_void_p
-pq.PQgetvalue.restype = ctypes.c_char_p
-
-
-def prepare(client, text):
-    """Gives a function that runs the statement, and returns one column of its rows, or None for an error."""
-    name = str(hash(text)).encode()
-    pq.PQprepare(client, name, text, 0, None)
-    pq.PQdescribePrepared(client, name)
-
-    def execute(column, *values):
-        sent = (ctypes.c_char_p * len(values))(*(str(value).encode() for value in values))
-        result = ctypes.c_void_p(pq.PQexecPrepared(client, name, len(values), sent, None, None, 0))
-        if pq.PQresultStatus(result) != 2:
-            return None
-        return [int(pq.PQgetvalue(result, row, column)) for row in range(pq.PQntuples(result))]
-
-    return execute
+from wire import PreparingClient
 
 
 def main():
@@ -42,9 +20,9 @@ def main():
         "CREATE TABLE items (id int PRIMARY KEY, price numeric(8,2), qty int)",
         "INSERT INTO items VALUES (1, 1.5, 9), (2, 2, 10), (3, 3, 100)",
     )
-    client = ctypes.c_void_p(pq.PQconnectdb(cluster.url().encode()))
-    find = prepare(client, b"SELECT id FROM items WHERE price = $1")
-    delete = prepare(client, b"DELETE FROM items WHERE qty < $1 RETURNING id")
+    client = PreparingClient(cluster.url())
+    find = client.prepare(b"SELECT id FROM items WHERE price = $1")
+    delete = client.prepare(b"DELETE FROM items WHERE qty < $1 RETURNING id")
     before = [find(0, 1.5), delete(0, 9)]
     assert before == [[1], []], before
     price, qty = ("numeric(12,2)", "bigint") if CONTROL else ("text", "text")

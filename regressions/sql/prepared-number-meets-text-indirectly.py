@@ -8,30 +8,8 @@ In the control the columns stay numbers.
 Status: fixed
 """
 
-import ctypes
-
 from lib import CONTROL, Cluster, expect, run
-
-pq = ctypes.CDLL("libpq.so.5")
-for name in "PQconnectdb", "PQprepare", "PQdescribePrepared", "PQexecPrepared":
-    getattr(pq, name).restype = ctypes.c_void_p
-pq.PQgetvalue.restype = ctypes.c_char_p
-
-
-def prepare(client, text):
-    """Gives a function that runs the statement, and returns one column of its rows, or None for an error."""
-    name = str(hash(text)).encode()
-    pq.PQprepare(client, name, text, 0, None)
-    pq.PQdescribePrepared(client, name)
-
-    def execute(column, *values):
-        sent = (ctypes.c_char_p * len(values))(*(str(value).encode() for value in values))
-        result = ctypes.c_void_p(pq.PQexecPrepared(client, name, len(values), sent, None, None, 0))
-        if pq.PQresultStatus(result) != 2:
-            return None
-        return [int(pq.PQgetvalue(result, row, column)) for row in range(pq.PQntuples(result))]
-
-    return execute
+from wire import PreparingClient
 
 
 def main():
@@ -43,9 +21,9 @@ def main():
         "INSERT INTO rates VALUES (1, 1.50, 1)",
         "INSERT INTO lots VALUES (1, 1.50)",
     )
-    client = ctypes.c_void_p(pq.PQconnectdb(cluster.url().encode()))
+    client = PreparingClient(cluster.url())
     statements = [
-        prepare(client, text)
+        client.prepare(text)
         for text in (
             b"SELECT count(*) FROM lots WHERE n = (SELECT coalesce($1, n) FROM lots)",
             b"SELECT count(*) FROM (SELECT n FROM lots UNION SELECT $1) s",

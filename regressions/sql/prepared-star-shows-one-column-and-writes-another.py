@@ -10,30 +10,8 @@ In the control the new column has another name.
 Status: fixed
 """
 
-import ctypes
-
 from lib import CONTROL, Cluster, expect, run
-
-pq = ctypes.CDLL("libpq.so.5")
-for name in "PQconnectdb", "PQprepare", "PQdescribePrepared", "PQexecPrepared":
-    getattr(pq, name).restype = ctypes.c_void_p
-pq.PQgetvalue.restype = ctypes.c_char_p
-
-
-def prepare(client, text):
-    """Gives a function that runs the statement, and returns one column of its rows, or None for an error."""
-    name = str(hash(text)).encode()
-    pq.PQprepare(client, name, text, 0, None)
-    pq.PQdescribePrepared(client, name)
-
-    def execute(column, *values):
-        sent = (ctypes.c_char_p * len(values))(*(str(value).encode() for value in values))
-        result = ctypes.c_void_p(pq.PQexecPrepared(client, name, len(values), sent, None, None, 0))
-        if pq.PQresultStatus(result) != 2:
-            return None
-        return [int(pq.PQgetvalue(result, row, column)) for row in range(pq.PQntuples(result))]
-
-    return execute
+from wire import PreparingClient
 
 
 def main():
@@ -41,9 +19,9 @@ def main():
     cluster.sql(
         "production", "CREATE TABLE accounts (id int PRIMARY KEY, balance int)", "INSERT INTO accounts VALUES (1, 100)"
     )
-    client = ctypes.c_void_p(pq.PQconnectdb(cluster.url().encode()))
-    read = prepare(client, b"SELECT * FROM accounts WHERE id = 1 FOR UPDATE")
-    write = prepare(client, b"UPDATE accounts SET balance = $1 WHERE id = 1 RETURNING *")
+    client = PreparingClient(cluster.url())
+    read = client.prepare(b"SELECT * FROM accounts WHERE id = 1 FOR UPDATE")
+    write = client.prepare(b"UPDATE accounts SET balance = $1 WHERE id = 1 RETURNING *")
     edits = ["RENAME balance TO old_balance", "ADD balance bigint USING old_balance"]
     cluster.branch(
         "b", *(f"ALTER TABLE accounts {edit}" for edit in (["ADD other bigint USING balance"] if CONTROL else edits))

@@ -6,9 +6,7 @@ Right: PostgreSQL's rows, or 0A000. Each case is a statement and its control.
 Status: fixed
 """
 
-import psycopg2
-
-from lib import Bug, CONTROL, Cluster, Postgres, rows, run
+from lib import CONTROL, compare_with_postgres, run
 
 
 SETUP = [
@@ -38,25 +36,8 @@ CASES = [
 ]
 
 
-def answer(db, statements):
-    try:
-        return [tuple(map(str, row)) for row in rows(db, *statements.split(";"))]
-    except psycopg2.Error as error:
-        return error.pgcode
-
-
 def main():
-    ours, theirs = Cluster(shards=2).connect(), Postgres().connect()
-    rows(ours, *SETUP), rows(theirs, *SETUP)
-    wrong = 0
-    for case in CASES:
-        got, right = answer(ours, case[CONTROL]), answer(theirs, case[CONTROL])
-        assert isinstance(right, list), (case, right)
-        if got != right and got != "0A000":
-            wrong += 1
-            print(f"{case[CONTROL]}\n    got {got}, right is {right}")
-    if wrong:
-        raise Bug(f"{wrong} of {len(CASES)} statements differ from PostgreSQL")
+    compare_with_postgres(SETUP, [case[CONTROL] for case in CASES])
 
 
 run(main)
