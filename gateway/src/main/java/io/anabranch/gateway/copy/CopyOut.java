@@ -59,21 +59,7 @@ public final class CopyOut {
         CopyColumns.of(Planner.table(schema, copy.table()), copy.columns()).stream()
             .map(column -> new Query.Output(new Term.Name(null, column.name()), column.name()))
             .toList();
-    return new Query(
-        List.of(),
-        false,
-        List.of(),
-        outputs,
-        new Query.FromTable(copy.table(), copy.table().name()),
-        null,
-        List.of(),
-        null,
-        List.of(),
-        List.of(),
-        List.of(),
-        null,
-        null,
-        null);
+    return Query.of(outputs, new Query.FromTable(copy.table(), copy.table().name()));
   }
 
   /** Sends all of the rows, and returns how many there were. */

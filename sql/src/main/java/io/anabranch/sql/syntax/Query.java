@@ -33,11 +33,16 @@ public record Query(
 
   /** Returns {@code SELECT * FROM} the source. */
   public static Query allOf(Source source) {
+    return of(List.of(new Output(new Term.Star(null), "*")), source);
+  }
+
+  /** Returns a query with no clause but {@code FROM}. */
+  public static Query of(List<Output> outputs, Source source) {
     return new Query(
         List.of(),
         false,
         List.of(),
-        List.of(new Output(new Term.Star(null), "*")),
+        outputs,
         source,
         null,
         List.of(),
