@@ -1,7 +1,6 @@
 package io.anabranch.cli;
 
 import io.anabranch.api.ApiClient;
-import io.anabranch.api.BranchState;
 import io.anabranch.api.Operation;
 import io.anabranch.api.Verification;
 import java.time.Duration;
@@ -36,7 +35,7 @@ final class BranchCommand extends Subcommand {
           @Nullable Instant at,
       @Option(
               names = "--expires",
-              paramLabel = "TIME",
+              paramLabel = "DURATION",
               description = "Drop it after this long, such as 12h or 7d.")
           @Nullable Duration expires,
       @Option(names = "--no-wait", description = "Return at once.") boolean noWait) {
@@ -88,12 +87,12 @@ final class BranchCommand extends Subcommand {
     tool.print(tool.client().waitForBranch(name), _ -> name + " has caught up.");
   }
 
-  @Command(name = "pause", description = "Hold the branch still at one consistent cut.")
+  @Command(name = "pause", description = "Hold the branch still, at a point that splits no transaction.")
   void pause(@Parameters(paramLabel = "NAME") String name) {
     change(name, ApiClient::pauseBranch);
   }
 
-  @Command(name = "resume", description = "Feed a paused branch again.")
+  @Command(name = "resume", description = "Let a paused branch follow production again.")
   void resume(@Parameters(paramLabel = "NAME") String name) {
     change(name, ApiClient::resumeBranch);
   }
@@ -116,17 +115,14 @@ final class BranchCommand extends Subcommand {
               paramLabel = "TABLE",
               description = "Discard only this table's. May be repeated.")
           @Nullable List<String> tables) {
-    change(
-        name,
-        (client, branch) ->
-            tables == null ? client.resetBranch(branch) : client.resetTables(branch, tables));
+    ApiClient client = tool.client();
+    follow(client, tables == null ? client.resetBranch(name) : client.resetTables(name, tables));
+    tool.print(client.branchStatus(name), status -> Reports.reset(status, tables));
   }
 
   @Command(name = "rebase", description = "Take production's newer schema changes into the branch.")
   void rebase(@Parameters(paramLabel = "NAME") String name) {
-    ApiClient client = tool.client();
-    follow(client, client.rebaseBranch(name));
-    printState(client, name);
+    change(name, ApiClient::rebaseBranch);
   }
 
   @Command(
@@ -160,17 +156,6 @@ final class BranchCommand extends Subcommand {
   }
 
   private void printState(ApiClient client, String name) {
-    tool.print(
-        client.branchStatus(name),
-        status ->
-            status.state() == BranchState.NEEDS_REBASE
-                ? name
-                    + " is held before a merge that rewrote values.\nNext: anabranch branch rebase "
-                    + name
-                : name
-                    + " is "
-                    + Words.name(status.state())
-                    + (status.at() == null ? "." : " at " + status.at() + ".")
-                    + (status.copy() == null ? "" : "\n" + Reports.toCome(status.copy())));
+    tool.print(client.branchStatus(name), Reports::state);
   }
 }

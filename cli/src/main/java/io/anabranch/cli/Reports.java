@@ -1,5 +1,6 @@
 package io.anabranch.cli;
 
+import io.anabranch.api.BranchState;
 import io.anabranch.api.BranchStatus;
 import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.Diff;
@@ -41,7 +42,38 @@ final class Reports {
                 node.describe()));
   }
 
-  static String toCome(BranchStatus.Copy copy) {
+  /** Says where a command has left a branch. */
+  static String state(BranchStatus status) {
+    if (status.state() == BranchState.NEEDS_REBASE) {
+      return "%s cannot follow a merge that rewrote values%s.\nNext: anabranch branch %s %s"
+          .formatted(
+              status.name(),
+              status.locked() ? ", and is locked" : "",
+              status.locked() ? "unlock" : "rebase",
+              status.name());
+    }
+    return status.name()
+        + " is "
+        + Words.name(status.state())
+        + (status.at() == null ? "" : " at " + status.at())
+        + (status.locked() ? ", and locked." : ".")
+        + (status.copy() == null ? "" : "\n" + toCome(status.copy()));
+  }
+
+  /** Says what a reset discarded: the own rows of the tables, or all of them if that is null. */
+  static String reset(BranchStatus status, @Nullable List<String> tables) {
+    String discarded =
+        tables == null
+            ? "Discarded all rows written on %s.".formatted(status.name())
+            : "Discarded the rows written to %s on %s. It has %s of its own left."
+                .formatted(
+                    Words.plain(String.join(", ", tables)),
+                    status.name(),
+                    Words.counted(status.ownRows(), "row"));
+    return discarded + "\n" + state(status);
+  }
+
+  private static String toCome(BranchStatus.Copy copy) {
     return "Still to come: %s (%s of %s copied%s).\nA statement on such a table waits, and has it copied next."
         .formatted(
             Words.plain(copy.describeTables()),
@@ -56,12 +88,12 @@ final class Reports {
 
   static String branch(BranchStatus status) {
     BranchStatus.Rebased rebased = status.rebased();
-    return "%s is %s, with %s misfit rows and %s rows of its own.\n"
+    return "%s is %s, with %s and %s of its own.\n"
             .formatted(
                 status.name(),
                 Words.name(status.state()),
-                Words.count(status.misfitRows()),
-                Words.count(status.ownRows()))
+                Words.counted(status.misfitRows(), "misfit row"),
+                Words.counted(status.ownRows(), "row"))
         + (status.counting()
             ? "That count of misfits is from an earlier search. For the present one: anabranch branch misfits %s\n"
                 .formatted(status.name())
@@ -100,7 +132,7 @@ final class Reports {
             ? ""
             : "Production's rows cannot be taken back to the branch's position, so the mirror was compared with production, and the branch with the mirror.\n";
     if (result.equal()) {
-      return method + "Equal: " + Words.count(result.rowsChecked()) + " rows checked.";
+      return method + "Equal: " + Words.counted(result.rowsChecked(), "row") + " checked.";
     }
     return method
         + Words.count(result.differenceCount())

@@ -35,7 +35,7 @@ final class RestartCommand extends Subcommand implements Callable<Integer> {
 
   @Option(
       names = "--patience",
-      paramLabel = "TIME",
+      paramLabel = "DURATION",
       description = "How long a node may take to catch up. Default: 10m.")
   Duration patience = Duration.ofMinutes(10);
 

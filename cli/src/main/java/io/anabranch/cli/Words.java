@@ -44,6 +44,10 @@ final class Words {
     return String.format(Locale.ROOT, "%,d", count);
   }
 
+  static String counted(long count, String noun) {
+    return count(count) + " " + noun + (count == 1 ? "" : "s");
+  }
+
   static String bytes(long bytes) {
     int unit = Math.min((63 - Long.numberOfLeadingZeros(bytes | 1)) / 10, 4);
     return unit == 0
