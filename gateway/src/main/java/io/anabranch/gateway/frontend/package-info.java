@@ -1,2 +1,6 @@
-/** A client's conversation: logging in, prepared statements, portals and cursors. */
+/**
+ * A client's side of a gateway. The {@code Listener} gives each {@code Connection} a virtual
+ * thread. After the login, a {@code Conversation} answers its messages, with the prepared
+ * statements and portals of its {@code NamedObjects}.
+ */
 package io.anabranch.gateway.frontend;

@@ -1,2 +1,6 @@
-/** A leader's open transactions, with their locks and their uncommitted writes. */
+/**
+ * A leader's open transactions. {@code Transactions} has those of one term, and {@code LockTable}
+ * their locks. Each keeps its uncommitted writes in a {@code WriteSet}, until the {@code Stager}
+ * moves them to disk.
+ */
 package io.anabranch.shard.txn;
