@@ -7,6 +7,7 @@ import java.math.MathContext;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -75,7 +76,7 @@ final class Words {
   static Instant parseTime(String text) {
     try {
       return DURATION.matcher(text).matches()
-          ? Instant.now().minus(parseDuration(text))
+          ? Instant.now().truncatedTo(ChronoUnit.MILLIS).minus(parseDuration(text))
           : Instant.parse(text.replace(' ', 'T'));
     } catch (DateTimeParseException _) {
       throw new ConfigException(
