@@ -21,6 +21,7 @@ SELECT ARRAY[1] + ARRAY[1]
 SELECT ARRAY[1] || 'a'::text
 SELECT cardinality('{1}')
 SELECT pg_typeof(ARRAY[1])::text, pg_typeof('{a}'::varchar(3)[])::text, '{1,4294967295}'::oid[]::int[]
+SELECT '{-1}'::oid[]::text, '{xxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxx}'::name[]::text
 SELECT x::int FROM (SELECT (-1)::oid AS x) wrapped
 -- Columns.
 CREATE TABLE tagged (id int PRIMARY KEY, tags varchar(5)[] NOT NULL DEFAULT '{}', ns integer ARRAY DEFAULT ARRAY[1, 2], at timestamptz[], n int GENERATED ALWAYS AS (cardinality(tags)) STORED, CHECK (0 < ALL (ns)), CHECK (tags[1] <> 'no'))

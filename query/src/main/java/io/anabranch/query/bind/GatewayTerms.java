@@ -162,8 +162,8 @@ final class GatewayTerms {
   private @Nullable Expr cast(Term.Cast cast) {
     if (cast.type().array()) {
       return switch (cast.type().name()) {
-        case "oid" -> binder.castToArray(cast.operand(), Type.OID.array());
-        case "name" -> binder.castToArray(cast.operand(), Type.NAME.array());
+        case "oid" -> castToArrayOf(Type.OID, cast.operand());
+        case "name" -> castToArrayOf(Type.NAME, cast.operand());
         case String type when OBJECT_TYPES.contains(type) ->
             throw SqlException.unsupported("an array of " + type);
         default -> null;
@@ -214,6 +214,13 @@ final class GatewayTerms {
             ? binder.bindAs(value, ofParameter, "a cast")
             : binder.bind(value),
         type);
+  }
+
+  /** A literal is read as texts first, since only a cast wraps or cuts an element. */
+  private Expr castToArrayOf(Type element, Term value) {
+    return value instanceof Term.Text
+        ? Typing.cast(binder.castToArray(value, Type.TEXT.array()), element.array())
+        : binder.castToArray(value, element.array());
   }
 
   /** Returns whether the cast turns an object's name into its number. */
