@@ -21,3 +21,7 @@ changed row of production's. The gateway now notes such a statement, as it does 
 
 **A table without a key.** A row that was deleted and inserted again with its new column filled passed, since it gets a new hidden id and so meets no row of production's. There the delete alone now counts as the fill.
 That also refuses a test's delete before the request, which is the safer mistake.
+
+**Through a tool's own table.** `DELETE FROM auth_permission` cascaded into an application's table, in the transaction that wrote the history, and the request passed. The gateway named only each
+statement's own table in its note, and that one is exempt. It now adds the tables that the shard's actions wrote. A migration session let the same statement through, and now refuses it.
+These were 6 of 184 model-written forms, each of which joined a kind of write to an order of DDL and history.

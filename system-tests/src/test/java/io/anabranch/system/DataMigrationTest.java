@@ -49,6 +49,9 @@ class DataMigrationTest {
         "CREATE TABLE django_migrations (id serial PRIMARY KEY, name text)",
         "CREATE TABLE django_content_type (id serial PRIMARY KEY)",
         "CREATE TABLE auth_permission (id serial PRIMARY KEY)",
+        "CREATE TABLE grants (id int PRIMARY KEY REFERENCES auth_permission ON DELETE CASCADE)",
+        "INSERT INTO auth_permission VALUES (1)",
+        "INSERT INTO grants VALUES (1)",
         "CREATE TABLE knex_migrations_lock (id serial PRIMARY KEY)",
         "CREATE TABLE migrations (id int PRIMARY KEY, bird text)",
         "CREATE TABLE our_log (name text PRIMARY KEY)",
@@ -81,6 +84,7 @@ class DataMigrationTest {
         ADD + "|INSERT INTO plans VALUES (2)|" + RAN,
         ADD + "|INSERT INTO plans VALUES (3)|" + RAN + "|ALTER TABLE plans RENAME TO offers",
         "BEGIN|" + RAN + "|" + WRITE + "|COMMIT",
+        ADD + "|BEGIN|DELETE FROM auth_permission|" + RAN + "|COMMIT",
         "BEGIN|" + ADD + "|INSERT INTO plans VALUES (1)|COMMIT",
         "BEGIN|CREATE TABLE seeds (id int PRIMARY KEY)|INSERT INTO seeds VALUES (1)|COMMIT",
         "BEGIN|" + RAN + "|INSERT INTO plans SELECT generate_series(1, 100000)|COMMIT",
@@ -120,6 +124,7 @@ class DataMigrationTest {
         "ALTER TABLE @ ADD doc jsonb DEFAULT '{}', ADD raw bytea DEFAULT 'x'|" + WRITE,
         "ALTER TABLE @ ADD twice int GENERATED ALWAYS AS (n * 2) STORED|" + WRITE,
         "BEGIN|" + WRITE + "|ROLLBACK|" + ADD,
+        ADD + "|BEGIN|INSERT INTO auth_permission VALUES (2)|DELETE FROM auth_permission WHERE id = 2|" + RAN + "|COMMIT",
         "BEGIN|SAVEPOINT s|"
             + WRITE
             + "|ROLLBACK TO s|DELETE FROM @ WHERE n < 0|"

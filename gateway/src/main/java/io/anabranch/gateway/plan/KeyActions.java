@@ -6,13 +6,11 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.session.Work;
-import io.anabranch.model.schema.Cascades;
-import io.anabranch.model.schema.Column;
-import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.sql.bind.WriteCascades;
 import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.Write;
 import java.util.List;
@@ -24,7 +22,7 @@ final class KeyActions {
 
   /** Returns the tables that actions may write because of a statement. */
   static Set<TableId> writtenAfter(Write.OfTable write, Table table, Schema schema) {
-    return cascadesOf(write, table, schema).written();
+    return WriteCascades.of(write, table, schema).written();
   }
 
   /** Has a write refused if it meets a key that its transaction's DDL is yet to change. */
@@ -39,32 +37,10 @@ final class KeyActions {
         execution -> {
           Work work = Exchange.of(execution).session().work();
           if (work.hasDdl()) {
-            work.requireSettledKeys(cascadesOf(write, table, schema));
+            work.requireSettledKeys(WriteCascades.of(write, table, schema));
           }
           return plan.command().run(execution);
         });
-  }
-
-  private static Cascades cascadesOf(Write.OfTable write, Table table, Schema schema) {
-    return switch (write) {
-      case Write.Delete _ -> Cascades.ofDelete(schema, table.id());
-      case Write.Update update ->
-          Cascades.ofUpdate(schema, table, ids(table, update.assignments()));
-      case Write.Insert insert ->
-          Cascades.ofUpdate(
-              schema,
-              table,
-              insert.onConflict() == null
-                  ? List.of()
-                  : ids(table, insert.onConflict().assignments()));
-    };
-  }
-
-  private static List<ColumnId> ids(Table table, List<Write.Assignment> assignments) {
-    return assignments.stream()
-        .flatMap(set -> table.findColumn(set.column()).stream())
-        .map(Column::id)
-        .toList();
   }
 
   /**

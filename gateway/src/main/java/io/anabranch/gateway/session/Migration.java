@@ -3,9 +3,11 @@ package io.anabranch.gateway.session;
 import com.google.common.base.Splitter;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TablePurpose;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.sql.bind.WriteCascades;
 import io.anabranch.sql.edit.UpdateRules;
 import io.anabranch.sql.syntax.Copy;
 import io.anabranch.sql.syntax.Query;
@@ -34,8 +36,10 @@ public final class Migration {
     }
     if (statement instanceof Write.Update update) {
       Optional<Table> table = dataTable(update.table().name(), session);
-      table.ifPresent(found -> UpdateRules.requireEdit(update, found));
-      return table.isPresent();
+      if (table.isPresent()) {
+        UpdateRules.requireEdit(update, table.get());
+        return true;
+      }
     }
     refuseWrites(statement, session);
     return false;
@@ -54,6 +58,9 @@ public final class Migration {
   }
 
   private static void refuseWrites(Statement statement, Session session) {
+    if (statement instanceof Write.OfTable write) {
+      refuseActions(write, session);
+    }
     switch (statement) {
       case Write.Insert insert ->
           refuse("INSERT into", insert.table().name(), UpdateRules.ON_PRODUCTION, session);
@@ -62,6 +69,8 @@ public final class Migration {
       case Write.Delete delete ->
           refuse("DELETE from", delete.table().name(), UpdateRules.BACKFILL, session);
       case Copy.In copy -> refuse("COPY into", copy.table(), UpdateRules.ON_PRODUCTION, session);
+      case Write.Truncate truncate when truncate.cascade() ->
+          throw UpdateRules.refusal("TRUNCATE ... CASCADE", UpdateRules.ON_PRODUCTION);
       case Write.Truncate truncate ->
           truncate
               .tables()
@@ -86,16 +95,31 @@ public final class Migration {
     }
   }
 
+  /** A tool may write its own tables, but not the application's through their foreign keys. */
+  private static void refuseActions(Write.OfTable write, Session session) {
+    Schema schema = session.work().visibleSchema();
+    Optional<Table> reached =
+        find(write.table().name(), session).filter(table -> !holdsData(table, session)).stream()
+            .flatMap(table -> WriteCascades.of(write, table, schema).written().stream())
+            .map(schema::table)
+            .filter(table -> holdsData(table, session))
+            .findFirst();
+    if (reached.isPresent()) {
+      throw UpdateRules.refusal(
+          "a foreign key's action on \"" + reached.get().name() + "\"", UpdateRules.ON_PRODUCTION);
+    }
+  }
+
   private static Optional<Table> dataTable(RelationName name, Session session) {
-    return session
-        .work()
-        .visibleSchema()
-        .findTable(name.name())
-        .filter(name::standsFor)
-        .filter(table -> TablePurpose.of(table) == TablePurpose.DATA)
-        .filter(table ->
-            !NAMES
-                .splitToList(session.settings().get(Setting.HISTORY_TABLES))
-                .contains(table.name()));
+    return find(name, session).filter(table -> holdsData(table, session));
+  }
+
+  private static Optional<Table> find(RelationName name, Session session) {
+    return session.work().visibleSchema().findTable(name.name()).filter(name::standsFor);
+  }
+
+  private static boolean holdsData(Table table, Session session) {
+    return TablePurpose.of(table) == TablePurpose.DATA
+        && !NAMES.splitToList(session.settings().get(Setting.HISTORY_TABLES)).contains(table.name());
   }
 }

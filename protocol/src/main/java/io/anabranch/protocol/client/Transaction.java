@@ -561,10 +561,10 @@ public final class Transaction {
     keys.note(shard, answer.keys());
     if (answer.keys() != null) {
       environment = request.statement().arguments().environment();
-      answer
-          .keys()
-          .written()
-          .forEach(table -> written.merge(table, Range.singleton(part.keepThrough), Range::span));
+      for (TableId table : answer.keys().written()) {
+        written.merge(table, Range.singleton(part.keepThrough), Range::span);
+        notes.cascaded(part.keepThrough, table);
+      }
     }
     if (page.count() > 0) {
       notes.matched(part.keepThrough, plan.operation());

@@ -70,6 +70,13 @@ final class WriteNotes {
     }
   }
 
+  /** Notes a table in which a foreign key's action has changed rows. */
+  void cascaded(int step, TableId table) {
+    if (!database.id().equals(DatabaseId.PRODUCTION)) {
+      written.putIfAbsent(table, step);
+    }
+  }
+
   void add(int step, int shard, KeylessUpdate update) {
     if (update.addsTo(updates())) {
       noted.add(new Noted(step, shard, update));

@@ -300,6 +300,28 @@ class MigrationSessionsTest {
   }
 
   @Test
+  void aToolsTableCannotCascadeIntoTheApplications() throws SQLException {
+    String named = "SET anabranch.history_tables = '@_log'";
+    migrate(
+        name,
+        named,
+        "CREATE TABLE @_log (id int PRIMARY KEY, note text)",
+        "CREATE TABLE @_child (id int REFERENCES @_log ON DELETE CASCADE ON UPDATE CASCADE)",
+        "INSERT INTO @_log VALUES (1)",
+        "UPDATE @_log SET note = 'no key changes'");
+    for (String write :
+        List.of(
+            "DELETE FROM @_log",
+            "UPDATE @_log SET id = 2",
+            "INSERT INTO @_log VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 2",
+            "WITH gone AS (DELETE FROM @_log) SELECT 1",
+            "TRUNCATE @_log CASCADE")) {
+      assertThatThrownBy(() -> migrate(name, named, write))
+          .hasMessageContaining("is not supported in a migration");
+    }
+  }
+
+  @Test
   void parametersAreWrittenIntoTheEditOfAStatementPreparedBeforeTheSetting() throws SQLException {
     try (Connection connection = cluster.connect(name);
         Statement plain = connection.createStatement();
