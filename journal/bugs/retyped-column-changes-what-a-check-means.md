@@ -21,3 +21,6 @@ PostgreSQL casts a compared `varchar` to `text` and we do not, so that cast is a
 A check that 0.3.0 has retyped has lost its casts for good, and the changelog says to look at those.
 
 **Tests.** `TypeChangesMatchPostgresTest` changes 18 types to each other, and back within a family, under about 110 expressions. It compares values and refusals with PostgreSQL's, for the stored expression and for its printed form. Without the fix, 757 cases differ.
+
+**A second form.** Columns of a domain came later. PostgreSQL keeps their cast to the base type, so `refunded / paid` over a domain of `numeric` stays a numeric division when both become `bigint`. Ours became one of integers.
+Keeping that cast would also turn `x > 0` into `x::integer > 0`, and PostgreSQL leaves it out in some places. So the change is refused where the cast would matter. A widening passes, and lifts the old type's range.

@@ -87,7 +87,9 @@ final class BranchCommand extends Subcommand {
     tool.print(tool.client().waitForBranch(name), _ -> name + " has caught up.");
   }
 
-  @Command(name = "pause", description = "Hold the branch still, at a point that splits no transaction.")
+  @Command(
+      name = "pause",
+      description = "Hold the branch still, at a point that splits no transaction.")
   void pause(@Parameters(paramLabel = "NAME") String name) {
     change(name, ApiClient::pauseBranch);
   }

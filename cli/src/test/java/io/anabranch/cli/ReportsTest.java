@@ -13,17 +13,23 @@ class ReportsTest {
     assertThat(Reports.reset(status(BranchState.LIVE, 0, false), null))
         .isEqualTo("Discarded all rows written on tax.\ntax is live.");
     assertThat(Reports.reset(status(BranchState.PAUSED, 1, false), List.of("a", "b")))
-        .isEqualTo("Discarded the rows written to a, b on tax. It has 1 row of its own left.\ntax is paused.");
+        .isEqualTo(
+            "Discarded the rows written to a, b on tax. It has 1 row of its own left.\ntax is paused.");
   }
 
   @Test
   void aLockShowsInTheStateAndComesBeforeARebase() {
-    assertThat(Reports.state(status(BranchState.LIVE, 0, true))).isEqualTo("tax is live, and locked.");
-    assertThat(Reports.state(status(BranchState.NEEDS_REBASE, 0, true))).endsWith("branch unlock tax");
-    assertThat(Reports.state(status(BranchState.NEEDS_REBASE, 0, false))).endsWith("branch rebase tax");
+    assertThat(Reports.state(status(BranchState.LIVE, 0, true)))
+        .isEqualTo("tax is live, and locked.");
+    assertThat(Reports.state(status(BranchState.NEEDS_REBASE, 0, true)))
+        .endsWith("branch unlock tax");
+    assertThat(Reports.state(status(BranchState.NEEDS_REBASE, 0, false)))
+        .endsWith("branch rebase tax");
   }
 
   private static BranchStatus status(BranchState state, long ownRows, boolean locked) {
-    return new BranchStatus("tax", state, false, 0, false, ownRows, List.of(), "ana", null, 0, null, null, locked, null, null);
+    return new BranchStatus(
+        "tax", state, false, 0, false, ownRows, List.of(), "ana", null, 0, null, null, locked, null,
+        null);
   }
 }

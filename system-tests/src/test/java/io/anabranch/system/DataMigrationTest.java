@@ -124,7 +124,10 @@ class DataMigrationTest {
         "ALTER TABLE @ ADD doc jsonb DEFAULT '{}', ADD raw bytea DEFAULT 'x'|" + WRITE,
         "ALTER TABLE @ ADD twice int GENERATED ALWAYS AS (n * 2) STORED|" + WRITE,
         "BEGIN|" + WRITE + "|ROLLBACK|" + ADD,
-        ADD + "|BEGIN|INSERT INTO auth_permission VALUES (2)|DELETE FROM auth_permission WHERE id = 2|" + RAN + "|COMMIT",
+        ADD
+            + "|BEGIN|INSERT INTO auth_permission VALUES (2)|DELETE FROM auth_permission WHERE id = 2|"
+            + RAN
+            + "|COMMIT",
         "BEGIN|SAVEPOINT s|"
             + WRITE
             + "|ROLLBACK TO s|DELETE FROM @ WHERE n < 0|"

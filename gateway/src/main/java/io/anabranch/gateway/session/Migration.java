@@ -120,6 +120,8 @@ public final class Migration {
 
   private static boolean holdsData(Table table, Session session) {
     return TablePurpose.of(table) == TablePurpose.DATA
-        && !NAMES.splitToList(session.settings().get(Setting.HISTORY_TABLES)).contains(table.name());
+        && !NAMES
+            .splitToList(session.settings().get(Setting.HISTORY_TABLES))
+            .contains(table.name());
   }
 }

@@ -34,6 +34,9 @@ final class ColumnEdits {
   private final StoredExpressions expressions;
   private final Map<ColumnId, Expr> retyped = new HashMap<>();
 
+  /** For each column that leaves a domain for another kind of type, the domain's base type. */
+  private final Map<ColumnId, Type> domainBases = new HashMap<>();
+
   ColumnEdits(SchemaDraft schema, TableDraft table) {
     this.schema = schema;
     this.table = table;
@@ -226,6 +229,9 @@ final class ColumnEdits {
     }
     boolean widens = Conversions.isWidening(conversion, old.id());
     new ShardKeys(schema, table).requireSameShards(old, column.type(), widens);
+    if (left != null && changesKind(old.type().scalar(), column.type().scalar())) {
+      domainBases.put(column.id(), old.type().unlimited());
+    }
     Expr defaultValue = Retyping.defaultOf(old, column.type());
     // PostgreSQL refuses even a widening here, which would make the order of two edits matter.
     if (!widens && !table.generatedFrom(old.id()).isEmpty()) {
@@ -243,8 +249,13 @@ final class ColumnEdits {
     new DomainEdits(schema).enforce(table, column);
   }
 
+  private static boolean changesKind(Type from, Type to) {
+    return from.kind() != to.kind() && !Conversions.widens(from, to);
+  }
+
   /** Types again the expressions that read the columns whose types this statement changed. */
   void followNewTypes() {
+    DomainEdits.requireSameRules(table, retyped, domainBases);
     table.indexes.replaceAll(index ->
         index.map(expr ->
             StoredExpressions.requireImmutable(

@@ -1,20 +1,26 @@
 package io.anabranch.sql.edit;
 
+import com.google.common.collect.Maps;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Typing;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Dependencies;
 import io.anabranch.model.schema.Domain;
 import io.anabranch.model.schema.SchemaObject;
+import io.anabranch.model.type.Type;
 import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.bind.KeptCasts;
 import io.anabranch.sql.parse.Names;
 import io.anabranch.sql.print.DefinitionPrinter;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.RelationName;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +123,38 @@ record DomainEdits(SchemaDraft schema) {
                 condition,
                 null,
                 origin)));
+  }
+
+  /**
+   * Refuses new types under which a check or an index would compute otherwise. PostgreSQL keeps the
+   * cast from a column's domain to its base type in those, and ours never had one.
+   */
+  static void requireSameRules(
+      TableDraft table, Map<ColumnId, Expr> retyped, Map<ColumnId, Type> bases) {
+    if (bases.isEmpty()) {
+      return;
+    }
+    Stream.concat(
+            table.checks.stream().filter(Check::isOfTable).map(Check::condition),
+            table.indexes.stream().flatMap(index -> index.expressions().stream()))
+        .filter(rule -> !(rule instanceof Expr.ColumnRef))
+        .forEach(rule -> requireSameRule(rule, retyped, bases));
+  }
+
+  private static void requireSameRule(
+      Expr rule, Map<ColumnId, Expr> retyped, Map<ColumnId, Type> bases) {
+    Map<ColumnId, Expr> castBack = new HashMap<>(retyped);
+    Maps.filterKeys(bases, Exprs.columns(rule)::contains)
+        .forEach(
+            (id, base) -> castBack.computeIfPresent(id, (_, value) -> Typing.cast(value, base)));
+    if (!KeptCasts.meaning(KeptCasts.follow(rule, retyped))
+        .equals(KeptCasts.meaning(KeptCasts.follow(rule, castBack)))) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "converting a column from a domain is not supported while a check or an index computes with it",
+          null,
+          "Drop the check or index, change the type, and add it again.");
+    }
   }
 
   private void put(Domain domain) {

@@ -39,20 +39,8 @@ public record Query(
   /** Returns a query with no clause but {@code FROM}. */
   public static Query of(List<Output> outputs, Source source) {
     return new Query(
-        List.of(),
-        false,
-        List.of(),
-        outputs,
-        source,
-        null,
-        List.of(),
-        null,
-        List.of(),
-        List.of(),
-        List.of(),
-        null,
-        null,
-        null);
+        List.of(), false, List.of(), outputs, source, null, List.of(), null, List.of(), List.of(),
+        List.of(), null, null, null);
   }
 
   /** Returns the query inside, if this one is nothing but that in parentheses. */

@@ -20,6 +20,18 @@ class DefinitionsTest {
   private final Tables t = new Tables(cluster);
 
   @Test
+  void aColumnLeavesItsDomainOnlyIfItsChecksKeepTheirMeaning() throws SQLException {
+    String convert = "ALTER TABLE @ ALTER paid TYPE bigint, ALTER refunded TYPE bigint";
+    t.run(
+        PRODUCTION,
+        "CREATE DOMAIN @_amount AS numeric",
+        "CREATE TABLE @ (id int PRIMARY KEY, paid @_amount CHECK (paid > 0), refunded @_amount, CONSTRAINT share CHECK (refunded / paid <= 1), UNIQUE (id, paid))");
+    t.fails(PRODUCTION, convert, "0A000", "from a domain");
+    t.run(PRODUCTION, "ALTER TABLE @ DROP CONSTRAINT share", convert);
+    t.fails(PRODUCTION, "INSERT INTO @ VALUES (1, 0, 0)", "23514", "paid_check");
+  }
+
+  @Test
   void noValueRepeatsAcrossBranchesAMergeAndACrash() throws SQLException {
     String merged = t.branch("merged", CREATE, INSERT);
     String twin = t.branch("twin", CREATE, INSERT);
