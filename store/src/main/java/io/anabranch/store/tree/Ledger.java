@@ -200,10 +200,22 @@ public final class Ledger {
   }
 
   /**
-   * Brings a few pending keys of a loaded build up to date. Returns the key to go on from, or null
-   * at the end.
+   * Brings a few pending keys of a loaded build up to date, and reads back what that wrote. Returns
+   * the key to go on from, or null at the end.
    */
   public @Nullable Bytes catchUp(Build build, Bytes from, BooleanSupplier goOn) {
+    var entries = new WrittenEntries();
+    writer.noteIn(entries);
+    try {
+      Bytes next = followPending(build, from, goOn);
+      entries.requireIn(rocks);
+      return next;
+    } finally {
+      writer.noteIn(null);
+    }
+  }
+
+  private @Nullable Bytes followPending(Build build, Bytes from, BooleanSupplier goOn) {
     Frozen input = build.input();
     try (View view = rocks.view();
         Scan scan = view.scan(input.images(), new KeyRange(from, null), SpaceScan.Order.FORWARD)) {

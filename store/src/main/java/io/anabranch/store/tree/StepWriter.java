@@ -20,6 +20,7 @@ final class StepWriter extends Writer implements ShapeEditor.Ground {
   private final Map<Space, Tally> committedTallies = new HashMap<>();
   private Set<Bytes> watchedKeys = new HashSet<>();
   private @Nullable Space watched;
+  private @Nullable WrittenEntries noted;
   private long nextSlot;
 
   /**
@@ -56,6 +57,19 @@ final class StepWriter extends Writer implements ShapeEditor.Ground {
 
   Set<Bytes> watchedKeys() {
     return watchedKeys;
+  }
+
+  /** Adds every later change of an entry to these, or for null stops. */
+  void noteIn(@Nullable WrittenEntries entries) {
+    noted = entries;
+  }
+
+  @Override
+  void set(Space space, Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
+    super.set(space, key, before, after);
+    if (noted != null) {
+      noted.add(space, key, after);
+    }
   }
 
   @Override
