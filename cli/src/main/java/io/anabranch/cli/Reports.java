@@ -275,7 +275,7 @@ final class Reports {
     if (merge.stalled() != null) {
       text.append(
               merge.state() == MergeStatus.State.MERGED
-                  ? " The branch takes production's schema once its cluster answers: "
+                  ? " The branch takes production's schema once its cluster is ready: "
                   : " It is held up: ")
           .append(Words.plain(merge.stalled()));
     }

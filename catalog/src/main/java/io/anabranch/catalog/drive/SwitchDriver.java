@@ -413,6 +413,12 @@ final class SwitchDriver {
             .mapToLong(Progress::longestBlockMicros)
             .reduce(change.longestBlockMicros(), Math::max);
     var report = new SwitchReport(perShard, change.attempts(), longestBlock);
+    if (task.command() instanceof Task.Adopt
+        && reports.stream().map(Progress::awaited).anyMatch(SwitchRequests.Wait.FIRST_COPY::equals)) {
+      // That can take hours, and whoever follows a merge leaves one that is merged and held up.
+      leader.board().explain(task, "production's tables are still arriving");
+      return report;
+    }
     leader.board().forecast(task, forecast.update(reports, leader.scheduler().nanos()));
     boolean verifying = !any(reports, Phase.BUILDING) && any(reports, Phase.VERIFYING);
     leader

@@ -1,6 +1,7 @@
 package io.anabranch.simulation.cluster;
 
 import io.anabranch.api.Endpoint;
+import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Messages;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.net.NodeId;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,50 @@ class ArrivingTablesSimulationTest {
   @Test
   void aLongBuildAtASwapDoesNotCostTheMirrorWhenTheLenderIsLost() {
     Seeds.runInForks(2, LongBuild.class, "seed.lender-replaced", "long build");
+  }
+
+  @Test
+  void aMergeSaysThatItsBranchWaitsForTheCopy() {
+    Seeds.runInForks(2, MergeAheadOfTheCopy.class);
+  }
+
+  private static final class MergeAheadOfTheCopy implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      try (var cluster = new Cluster(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
+        var held = new AtomicBoolean(true);
+        for (Machine each : cluster.machines()) {
+          each.onFailpoint((machine, step) -> {
+            while (step.equals("seed.part-begun") && held.get()) {
+              machine.process().sleep(Duration.ofSeconds(1));
+            }
+          });
+        }
+        world.run(
+            Duration.ofMinutes(2),
+            director -> {
+              var client = new Client(world, cluster, director);
+              var archives = new Archives(world, client);
+              createBranch(client);
+              client.insist(Developer.CHANGED, sql -> sql.run("ALTER TABLE letters ALTER n TYPE text"));
+              merge(client, Developer.CHANGED);
+              MergeStatus merge = follow(client, now -> now.settled() || now.stalled() != null);
+              world.check(
+                  merge.state() == MergeStatus.State.MERGED
+                      && "production's tables are still arriving".equals(merge.stalled()),
+                  "the merge names what its branch waits for",
+                  merge);
+              held.set(false);
+              merge = follow(client, MergeStatus::settled);
+              world.check(merge.stalled() == null, "the branch then follows", merge);
+              archives.audit();
+            });
+      }
+    }
+
+    private static MergeStatus follow(Client client, Predicate<MergeStatus> until) {
+      return client.callUntil(Endpoint.MERGE_WAIT, Developer.CHANGED, Messages.Empty.EMPTY, until);
+    }
   }
 
   private static final class SilentLender implements Consumer<World> {
@@ -111,9 +157,7 @@ class ArrivingTablesSimulationTest {
                   client.call(Endpoint.CREATE, "index", new Messages.CreateBranch(false, null)));
               held.add("build.started");
               client.insist("index", sql -> sql.run("CREATE INDEX ON tags (n)"));
-              client.call(Endpoint.MERGE_REQUEST, "index", new Messages.RequestMerge(true, false));
-              client.call(Endpoint.MERGE_APPROVE, "index", new Messages.Approve(null));
-              client.call(Endpoint.MERGE_APPLY, "index", new Messages.Apply(false));
+              merge(client, "index");
               director.sleep(Duration.ofSeconds(10));
               cluster.machines().stream()
                   .filter(machine -> machine.kind == NodeKind.PRODUCTION_SHARD)
@@ -125,6 +169,12 @@ class ArrivingTablesSimulationTest {
             });
       }
     }
+  }
+
+  private static void merge(Client client, String branch) {
+    client.call(Endpoint.MERGE_REQUEST, branch, new Messages.RequestMerge(true, false));
+    client.call(Endpoint.MERGE_APPROVE, branch, new Messages.Approve(null));
+    client.call(Endpoint.MERGE_APPLY, branch, new Messages.Apply(false));
   }
 
   private static void createBranch(Client client) {
