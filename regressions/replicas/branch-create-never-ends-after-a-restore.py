@@ -4,7 +4,7 @@ Promise (commands.md): `branch create` returns when the branch answers. operatin
 with every branch dropped, the next one copies production afresh.
 Trigger: production and the catalog are copied while stopped, branches are created and dropped, and both copies are put
 back. The branch cluster, which is empty, keeps its folders. `status` says that all is up.
-Cause: the catalog counts its steps again from the copy's number, and `MirrorMachine.want` ignores a step that is not above
+Cause: the catalog counts its steps again from the copy's number, and `MirrorSeeding.want` ignores a step that is not above
 the last one. `BranchDriver.seedMirror` repeats that one step for ever. `StalenessCheck` compares numbers with production only.
 Right: the branch is created. The control puts the branch node back too.
 

@@ -414,7 +414,9 @@ final class SwitchDriver {
             .reduce(change.longestBlockMicros(), Math::max);
     var report = new SwitchReport(perShard, change.attempts(), longestBlock);
     if (task.command() instanceof Task.Adopt
-        && reports.stream().map(Progress::awaited).anyMatch(SwitchRequests.Wait.FIRST_COPY::equals)) {
+        && reports.stream()
+            .map(Progress::awaited)
+            .anyMatch(SwitchRequests.Wait.FIRST_COPY::equals)) {
       // That can take hours, and whoever follows a merge leaves one that is merged and held up.
       leader.board().explain(task, "production's tables are still arriving");
       return report;

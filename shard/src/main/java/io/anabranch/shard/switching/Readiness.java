@@ -114,7 +114,8 @@ final class Readiness {
     } else if (phase != Phase.BUILDING && phase != Phase.VERIFYING) {
       outlook = new Outlook(TreeProgress.of(store, trees), null);
     } else if (!database.switchPlanned()) {
-      Wait awaited = store.absentTrees().isEmpty() ? new Wait(0, "the feed to catch up") : Wait.FIRST_COPY;
+      Wait awaited =
+          store.absentTrees().isEmpty() ? new Wait(0, "the feed to catch up") : Wait.FIRST_COPY;
       outlook = new Outlook(TreeProgress.of(store, trees), awaited);
     } else {
       outlook = shadows(key, trees).peers.look(quorum());

@@ -73,7 +73,8 @@ class ArrivingTablesSimulationTest {
               var client = new Client(world, cluster, director);
               var archives = new Archives(world, client);
               createBranch(client);
-              client.insist(Developer.CHANGED, sql -> sql.run("ALTER TABLE letters ALTER n TYPE text"));
+              client.insist(
+                  Developer.CHANGED, sql -> sql.run("ALTER TABLE letters ALTER n TYPE text"));
               merge(client, Developer.CHANGED);
               MergeStatus merge = follow(client, now -> now.settled() || now.stalled() != null);
               world.check(
