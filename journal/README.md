@@ -64,6 +64,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [one-instant](one-instant.md) | Logical stamps let a query read all shards at one instant |
 | [branches of the past](branches-of-the-past.md) | Pause at the present, and undo the log in the freeze |
 | [backups](backups.md) | The catalog orders, followers send, and a restore rebuilds beside the store |
+| [cuts-beside-slow-shards](cuts-beside-slow-shards.md) | A cut waits for one round of the slowest shard's log |
 | [moments](moments.md) | The change log is cut at a stamp, and a time only labels it |
 | [locking-cursors](locking-cursors.md) | A cursor that locks runs once, and only the plain form skips changed rows |
 | [hot-rows](hot-rows.md) | A lock passes on before its commit is applied |

@@ -20,6 +20,9 @@ and after catching up the digest of the rows consumed is the source's.
 The price: the few rows that catching up writes are no longer read back. They take the path of every later write, and those never were. A file that is damaged between its read-back and the swap
 is now found by its checksum when it is read, as one is that is damaged after the swap.
 
+Later, catching up got a read-back of its own: each slice notes the last value of every entry that it changes, and asks the store for them once it has committed (`CatchUpTest`). Doing that in the same task of the loop
+needs no snapshot and no list of keys that must outlive a crash. It checks the encoding of the batch and that the store took it, but not the disk, since those entries are still in the write buffer. Its cost was not timed.
+
 A build that is loaded but has no record of its read-back, as after an upgrade or a snapshot, is read through RocksDB.
 
 ## What it gains

@@ -46,8 +46,15 @@ No wrong answer. These were fixed:
 
 These held, on one shard of three replicas: 19 kinds of reads, writes, `COPY` and DDL and a dump of the schema that waited for 75 s, over rows that the feed had changed meanwhile; a `TRUNCATE` with the loss of every lender; dropping the last branch in a join; and a restart of the branch shard.
 
-Open: with a second branch that had written to the rewritten table, `merge apply` returned only when the copy had ended, though production swapped at once. That was not traced.
-By reading, a trial measures only the rival's largest piece, so a rival that sends it within half a second may seem slow.
+Two more were mended later:
+
+- `merge apply` returned only when the copy had ended, though production swapped at once. We had blamed a second branch, but one is enough. The command waits for its branch to take the new schema, the mirror must pass the swap for that, and that needs the changed table.
+  The merge now says that it is held up, so the command leaves after 10 s, as it does when the branch cluster is down (`ArrivingTablesSimulationTest`). It still waits for the mirror's build once the tables are there.
+- Before a seed is adopted, a trial fetches the rival's whole checkpoint into the folder that becomes the head's. If it got everything and won, the head held the files of the later tables too. Seed 140 of `ClusterSimulationTest` failed on that.
+  `Piece.checkRest` now deletes what its manifest does not name (`PieceTest`). A second reading found no other user of those files: peers ask only for a manifest's names, and a donor works in a folder of its own.
+  They are fetched again, and so is all of an unfinished trial at that stage, whose manifest is not the head's. That wastes at most 1.5 s of copying.
+
+Open: by reading, a trial measures only the rival's largest piece, so a rival that sends it within half a second may seem slow.
 
 ## Two lenders at once: not built
 
