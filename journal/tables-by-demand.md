@@ -48,8 +48,10 @@ These held, on one shard of three replicas: 19 kinds of reads, writes, `COPY` an
 
 Two more were mended later:
 
-- `merge apply` returned only when the copy had ended, though production swapped at once. We had blamed a second branch, but one is enough. The command waits for its branch to take the new schema, the mirror must pass the swap for that, and that needs the changed table.
-  The merge now says that it is held up, so the command leaves after 10 s, as it does when the branch cluster is down (`ArrivingTablesSimulationTest`). It still waits for the mirror's build once the tables are there.
+- `merge apply` returned only when the copy had ended, though production swapped at once. We had blamed a second branch, but one is enough. The command waits for its branch to take the new schema.
+  Our next guess was that the mirror lacked the altered table, but the branch's DDL had waited for that. It holds only for a dropped table. After a rewrite, the branch's switch names the trees of every table, and waits for them all.
+  We left that so: the replicas compare digests of those trees, so the list cannot depend on what one of them lacks.
+  The merge now says that it is held up, so the command leaves after 10 s, as it does when the branch cluster is down (`ArrivingTablesSimulationTest`).
 - Before a seed is adopted, a trial fetches the rival's whole checkpoint into the folder that becomes the head's. If it got everything and won, the head held the files of the later tables too. Seed 140 of `ClusterSimulationTest` failed on that.
   `Piece.checkRest` now deletes what its manifest does not name (`PieceTest`). A second reading found no other user of those files: peers ask only for a manifest's names, and a donor works in a folder of its own.
   They are fetched again, and so is all of an unfinished trial at that stage, whose manifest is not the head's. That wastes at most 1.5 s of copying.

@@ -65,7 +65,7 @@ public final class SwitchRequests {
     /** Said once each time that writes have made the search for orphans start again. */
     public static final Wait NEW_SEARCH = new Wait(1, "a new search for orphans");
 
-    /** A branch's switch cannot be planned yet, and its shard is still copying its first seed. */
+    /** A branch's switch, or the feed before it, may need tables that are still being copied. */
     public static final Wait FIRST_COPY = new Wait(0, "production's tables to arrive");
   }
 

@@ -117,6 +117,8 @@ final class Readiness {
       Wait awaited =
           store.absentTrees().isEmpty() ? new Wait(0, "the feed to catch up") : Wait.FIRST_COPY;
       outlook = new Outlook(TreeProgress.of(store, trees), awaited);
+    } else if (trees.stream().anyMatch(store.absentTrees()::contains)) {
+      outlook = new Outlook(TreeProgress.of(store, trees), Wait.FIRST_COPY);
     } else {
       outlook = shadows(key, trees).peers.look(quorum());
       shown = outlook.copied() ? Phase.VERIFYING : Phase.BUILDING;

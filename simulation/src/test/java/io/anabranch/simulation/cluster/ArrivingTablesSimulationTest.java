@@ -72,9 +72,15 @@ class ArrivingTablesSimulationTest {
             director -> {
               var client = new Client(world, cluster, director);
               var archives = new Archives(world, client);
+              archives.run("CREATE TABLE tags (id int PRIMARY KEY, n int)");
+              archives.run("INSERT INTO tags SELECT i, i FROM generate_series(1, 30) i");
               createBranch(client);
-              client.insist(
-                  Developer.CHANGED, sql -> sql.run("ALTER TABLE letters ALTER n TYPE text"));
+              // The mirror waits at the swap for a dropped table, and a held branch for all tables.
+              String edit =
+                  world.seed() % 2 == 0
+                      ? "DROP TABLE letters"
+                      : "ALTER TABLE tags ALTER n TYPE bigint USING n / 2";
+              client.insist(Developer.CHANGED, sql -> sql.run(edit));
               merge(client, Developer.CHANGED);
               MergeStatus merge = follow(client, now -> now.settled() || now.stalled() != null);
               world.check(
@@ -85,7 +91,7 @@ class ArrivingTablesSimulationTest {
               held.set(false);
               merge = follow(client, MergeStatus::settled);
               world.check(merge.stalled() == null, "the branch then follows", merge);
-              archives.audit();
+              archives.audit(List.of("tags", "receipts"));
             });
       }
     }
@@ -252,7 +258,11 @@ class ArrivingTablesSimulationTest {
     }
 
     void audit() {
-      for (String table : TABLES) {
+      audit(TABLES);
+    }
+
+    void audit(List<String> tables) {
+      for (String table : tables) {
         String all = "SELECT * FROM " + table + " ORDER BY id";
         world.check(
             client
