@@ -64,3 +64,41 @@ These come from reading the code. None was timed.
 - **A bulk load goes around that pricing.** `Load` sizes its pieces by trees and bytes, and makes their entries off the loop. Whether their drain can then stall a neighbour was not tried.
 - **The stories were narrowed after a failure.** The earlier, exact P is right, but letting branches catch up first leaves merges and reverts beside a shed branch untested. The model should keep production's rows by position, and judge each shard at the P that it reports.
 - `LongKeys` keeps its reflection. In RocksDB 11.8.1 the constructors of the options and of their builder are private, and the setters by name are protected.
+
+## What a tester found
+
+This was model-run, and not by the author.
+
+**Positions and rows held.** [A script](../regressions/branches/shed-branch-stands-at-its-position.py) records each commit's position, and compares a branch's rows, also by an index, with the record at the P that it reports.
+On two shards of three replicas, the branch was shed before each of 14 steps: DDL, a reset, a pause, a drop, merges with rebases or reverts, lost leaders and others. All 92 comparisons held, 64 of them on a shard that stood behind.
+That run broke after its last step, a restart of all branch nodes, as the tester changed the checkout under its command line. That step then passed alone.
+
+**The stories shed beside merges again.** Their model keeps production's rows by position. All 62 shedding seeds of a 32-core CI passed, but in only two did a merge stop a branch that was behind. A P that is early but exact passes there; the other seeds still demand the latest.
+
+**[Bulk loads](bugs/bulk-load-under-a-costly-index-stalls-other-branches.md) did stall a neighbour.**
+
+**jsonb.** Processor time divided by price, for six documents of 20 or 2,000 members, in one short run on busy cores:
+
+| Work | Times its price |
+| --- | --- |
+| Concatenating, deleting a key, stripping nulls | 0.1 to 2.1 |
+| Parsing, containment | 0.1 to 4.9 |
+| Casting to text | 2.4 to 12. It was priced as fast work, and now costs ten times as much a step |
+| Extracting a field | 2.4 to 18, of a price of about 2 µs that does not grow with the document. Left |
+
+**The neighbour again.** One shard of one replica on three cores, one run of 20 s each, with 200 updates a second in production. The neighbour reads and then writes a key 50 times a second, both timed from when the read was due. Each drop took 0.4 to 0.6 s.
+
+| The other branch has | Longest lag, ms | p99 of reads, ms | p99 of writes, ms |
+| --- | --- | --- | --- |
+| No edit, two runs | 75, 74 | 11.0, 6.0 | 19.2, 12.7 |
+| An index that hashes 6 MB a row, and is shed | 171 | 10.0 | 20.5 |
+| One that hashes 36 KB, and is shed | 62 | 7.8 | 15.3 |
+| One that parses 100 numbers as jsonb, and is fed | 64 | 6.7 | 14.0 |
+| Own inserts that hash 6 MB each | 90 | 38 | 52 |
+| Own inserts that hash 360 KB each, which earns no rest | 95 | 83 | 93 |
+| The bulk load above, after its fix, as the first case on new nodes | 292 | 1,143 | 1,153 |
+
+So lag meets its target, and so does the p99 beside a costly feed. Beside own writes it is missed. The earlier guess, that only the rows before the first rest cause that, was incomplete: rows just under 5 ms are free, however many come.
+Charging a branch's share of the loop, and not single rows, would cover them. The bulk load's remaining 1.2 s was not traced.
+
+From reading only: a drain sizes its slices by the average row, so a run of costly rows among millions of cheap ones can still hold the loop.

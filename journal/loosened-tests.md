@@ -23,3 +23,4 @@ A whole run on a machine that was 1.45 times slower, at a load of 165, failed tw
 | --- | --- | --- |
 | `ShortFaultSuiteTest` | A fault aimed at `seed.copied` gave up after 90 s, which was meant as several cycles. One took 75 s, and the seed began a second before the aim ended. Every rule held, but 11 faults of 12 had struck | An aim now also waits until a whole cycle has run. All twelve must still strike |
 | `one-costly-branch-stalls-the-others` | Its 3 s included the start of the tool's JVM for `branch wait`, and commands took 2 to 4 s in that run | The limit stays. It now ends when the other branch shows production's last rows |
+| `StorySimulationTest` | Branches caught up before each merge or revert, so none was shed then | Restored. The model judges a branch that a merge has stopped [by the P that it reports](each-branch-pays.md#what-a-tester-found) |
