@@ -2,7 +2,7 @@
 
 ## The problem
 
-Twelve shards took 118 and 121 s after [the direct builds](direct-builds.md). The 48 shards of [the docs](../docs/scale.md) took 292 s. Most shards were as quick as at twelve: had each phase ended with
+Twelve shards took 118 and 121 s after [the direct builds](direct-builds.md). The 48 shards of [this run](runs-at-scale-before.md#forty-eight-shards-at-301eb0d5) took 292 s. Most shards were as quick as at twelve: had each phase ended with
 its 44th shard, the alter would have taken 36 s and the merge under 51. With four times the machines, something rare happens in every phase, and the cycle waits for it. The run was of `301eb0d5`. [What has changed since](#what-has-changed-since) has run only on twelve shards.
 
 | Phase | Cause | How we know | What might mend it |

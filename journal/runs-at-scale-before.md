@@ -96,7 +96,7 @@ These faults were run at full size, at `1f47bb2`:
 
 ## Twelve shards, at `4f3657ca`
 
-A quarter of [the reference layout](../docs/scale.md#forty-eight-shards-at-301eb0d5): 55 virtual machines, 375 million rows and 3,750 writes/s. Four cycles ran once each, in this order, on one load of data, which took 9 minutes.
+A quarter of [the reference layout](#forty-eight-shards-at-301eb0d5): 55 virtual machines, 375 million rows and 3,750 writes/s. Four cycles ran once each, in this order, on one load of data, which took 9 minutes.
 No request failed, and afterwards all 380,980,259 rows were right. Misses are in bold.
 
 | The standard cycle | Seconds | Target | Write p99, ms | Against idle | Slowest, ms | Over 300 ms |
@@ -139,3 +139,101 @@ The first swapped in production after 7 s. For the rest, `merge apply` waited fo
 | Two branch machines lose their disks as the alter begins, each with a shard's only whole copy | Other replicas copied those shards, and the alter took about a minute longer | 129 |
 
 **No cycle ran at the peak.** Its share of 8,750 writes/s ran for 45 s, while the last cycle settled. The cluster completed 8,675 a second, but with a p99 of **1.0 s**. Most slow writes came in the first 16 s after the rate jumped.
+
+## Twelve shards, at `a8082264`
+
+A quarter of [the layout below](#forty-eight-shards-at-301eb0d5): 55 virtual machines and 375 million rows. The standard cycle ran once at 3,750 writes/s, and once at these shards' share of the peak.
+No request failed, and afterwards all 380,084,335 rows were right. Misses are in bold.
+
+| Phase | 3,750 writes/s: seconds | Write p99, ms | Slowest | Over 300 ms | 8,750 writes/s: seconds | Write p99, ms | Slowest | Over 300 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Idle | 60 | 53 | 194 | 0 | 60 | **45** | 250 | 0 |
+| First branch | 33.6 | 44 | 136 | 0 | 43.8 | **631** | **1,229** | **25,420** |
+| Alter | 37.2 | 43 | 151 | 0 | 32.5 | 55 | 297 | 0 |
+| Merge | 40.8 | 52 | 295 | 0 | 48.6 | **2,720** | **3,523** | **130,075 of 426,111** |
+| Swap | 0.5 | 66 | 139 | 0 | 0.9 | **119** | 281 | 0 |
+| The 10 s after | 11 | 41 | 146 | 0 | 11 | **62** | 207 | 0 |
+| Until settled | 121 | 41 | 154 | 0 | 95 | **59** | **436** | **77** |
+| The cycle; its target | **112**; 80 | | | | **126**; 120 | | | |
+| Settled, from the start; its target | **244**; 180 | | | | 231 | | | |
+
+The hosts matter. On other machines, [four trial cycles at the peak](twelve-shards-with-workers.md) held no write for a second, and each still held some for over 300 ms.
+[Earlier code](runs-at-scale-before.md#twelve-shards-at-4f3657ca) also ran with 25 branches and under faults.
+
+## Forty-eight shards, at `301eb0d5`
+
+One run of the [standard cycle](../docs/benchmarks.md) at `301eb0d5`, and then the other cycles below on the same rows. The load was 15,000 writes/s on Zipf keys, of which 5% are transfers between two accounts, and a point
+read for every four writes. Loading took 12 minutes. Each shard kept 512 MB of log, and all else was at its default. That commit acknowledged a transfer after one Raft round. Later ones take two, so their transfers are slower than here.
+
+| Machines | Each has |
+| --- | --- |
+| 144 | One production replica |
+| 48 | Three branch replicas |
+| 24 | A gateway and a load generator. Three also hold the catalog |
+| 1 | The cycle and a branch gateway |
+
+They were virtual, with 2 cores and 8 GB, but for the last, which had twice that. They were about 3 ms apart, and their traffic ran through tunnels that use their own cores. Their speeds differ by
+two times or more, and their hosts took up to half of some. Release 0.1 ran once on the same layout on another day, with 25 branches live through its alter and merge, where this run had one.
+
+### The standard cycle
+
+| Phase | Seconds | Target | In 0.1 | Write p99, ms | Against idle | In 0.1, ms | Slowest, ms | Over 300 ms | In 0.1 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Idle | 25 | | | 24.5 | | 54.8 | 91 | 0 | 5 |
+| First branch | **53** | 45 | 152 | 24.7 | 1.01 | 52.5 | 140 | 0 | 24 |
+| Alter | **102** | 30 | 160 | 20.2 | 0.83 | 57.3 | **410** | **1** | 441 |
+| Merge | **137** | 45 | 410 | 24.2 | 0.99 | 79.9 | **365** | **3** | 5,482 |
+| Swap | 0.5 | | 1.4 | **150** | **6.1** | 130 | 237 | 0 | 8 |
+| The 10 s after | 10 | | | **33.3** | **1.36** | 101 | **358** | **3** | 24 |
+| The next 203 s | | | | 27.5 | 1.13 | | **438** | **41** | |
+| **The cycle** | **292** | 120 | 724 | | | | | | |
+| Settled, from the start | **Over 506** | 360 | | | | | | | |
+
+Misses are in bold. The p99 may be 1.25 times idle and 30 ms, and no write may take over 300 ms. When idle, the p99 was 21 ms for single rows and 39 for transfers. The swap held no write over 33 ms on the shards,
+and no request failed. We stopped waiting for one machine to settle, so the phases' bounds come from the logs, to within a second.
+
+![Write latency through the cycle](forty-eight-shards.svg)
+
+**Each phase waited for one to four shards.**
+
+| Phase | The rest | The last |
+| --- | --- | --- |
+| Branch and alter | 44 shards had built after 36 s | Two branch leaders lost an election as the copy began, so two machines served two shards each. Both also took in a snapshot beside their builds |
+| Merge | 47 shards were ready after 51 s | The hosts took 30 to 48% of two of that shard's three machines |
+| Settling | All but 14 machines after 395 s, and all but two after 468 | The worse of those two machines |
+
+Most of the slow writes came after the swap, on three leaders. The one that we looked at was compacting. [The journal](full-size.md) has the causes, and what has changed since.
+
+### Under faults
+
+A second cycle undid the change under the same load, while these faults came. It took 257 s, and no request failed.
+
+| Fault | During | Slowest write, ms |
+| --- | --- | --- |
+| A leader loses two thirds of its processors. It was replaced in 3.7 s | Branch | 137 |
+| Two leaders die without closing their connections, and restart. Their unsynced writes were not dropped | Branch | 469 |
+| A branch machine that serves a shard loses its disk. A peer had just got its copy, so this was not the only one | Alter | 89 |
+| Three leaders are cut off for 15 s | Alter | 844 |
+| A follower's machine is destroyed and replaced | Alter, merge | 197 |
+| The catalog's leader dies between arm and decide. The second attempt swapped, after 12 s | Swap | 252, and 786 through a gateway that shares a machine with a catalog node |
+| Not planned: one load machine loses packets | Branch | 1,909 |
+
+### At the peak
+
+**The peak of 35,000 writes/s is missed.** The cluster completed 20,000 to 25,000 a second, and fell behind before any branch existed. One leader after another ran out of processor, and connections queued behind that
+shard. After four minutes the slowest write had waited 140 s, and some failed with `57P03`. The branch had its copies after 108 s, but could not start until the rate was lowered, since it needs every shard to answer within 100 ms.
+
+### Small merges beside the large one
+
+These ran at 15,000 writes/s again. The first three were on tables of 1.5 million rows, while the large table was rebuilt. Each time is from `branch create` until `merge apply` returned.
+
+| Change | Seconds | Write p99, ms | Slowest write, ms |
+| --- | --- | --- | --- |
+| Add a column | 5.4 | **51** | 235 |
+| Add an index | 6.8 | **44** | **328** |
+| Change a type | 8.5 | **39** | 133 |
+| Add a column to the table of 1.5 billion rows, after its merge | 4.2 | **30.2** | 99 |
+| Revert that, with `merge revert` alone | 0.95 | 28 | 69 |
+
+After all of the above, every one of the 1,522,282,804 rows was read back and found right.
+The cycle with 25 branches was not run at this size.
