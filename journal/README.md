@@ -119,6 +119,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | --- | --- |
 | [sql-parser](sql-parser.md) | A parser written by hand |
 | [one-algebra](one-algebra.md) | Queries are trees over variables, placed by rules |
+| [applications-accepted](applications-accepted.md) | Rails, TPC-C, public schemas and prepared joins, checked independently |
 | [arrays](arrays.md) | Arrays are types, and the catalogs' types are aliases |
 | [linked-reads](linked-reads.md) | A join within one shard key is one request, whose rows the gateway pairs |
 | [scans-from-files](scans-from-files.md) | Long scans read the files, under the entries still in memory |
