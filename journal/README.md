@@ -127,6 +127,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [ddl-in-transactions](ddl-in-transactions.md) | DDL and rows in one transaction |
 | [seeing-sessions](seeing-sessions.md) | Gateways ask each other about their sessions |
 | [rows-that-stay-behind](rows-that-stay-behind.md) | A merge request judges a branch's writes by their effect |
+| [accepting-the-data-fixes](accepting-the-data-fixes.md) | Other forms of the bugs that 0.4.0 fixed, and the three that showed |
 | [migration-tools](migration-tools.md) | What eight migration tools needed to run with their defaults |
 | [enum-types](enum-types.md) | Adding or renaming an enum's value rewrites nothing |
 | [array-parameters](array-parameters.md) | Array parameters without an array type |
