@@ -245,3 +245,23 @@ Some faults cost more than losing a leader does, and have no limit:
 | Clean restart of everything at once | 11.2 s |
 | Overload with 4 MB rows | 7.1 s |
 | The only gateway paused or cut off, for up to 6 s | 6.8 s |
+
+## The runs of 0.3.0
+
+Under 101 faults on `4ec638ed`, no write was lost, no row was wrong and every node recovered. **Two rules were broken: 4 writes took over 300 ms, and four of six clean restarts held a write for over 100 ms.**
+
+| Lane | Shards | Faults | Acknowledged writes | Merges | Longest write with no fault in production | Loss of a production leader | Clean restart in production |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Goal | | | | | 300 ms | 1 s | 100 ms |
+| `plain` | 2 | 19 | 43,488 | 8 | 95 ms | | |
+| `tls` | 2 | 17 | 53,006 | 8 | 98 ms | | |
+| `uneven` | 1 | 13 | 47,139 | 13 | 83 ms | | |
+| `large` | 1 | 4 | 50,988 | 4 | 120 ms | | 90 ms |
+| `everyday` | 2 | 13 | 39,576 | 13, and 9 reverts | 157 ms | 463 ms | 98 ms |
+| `bulk` | 2 | 17 | 52,486 | 2 | **349 ms** | 460 ms | **200 ms** |
+| `reverts` | 2 | 9 | 42,457 | 6, and 6 reverts | **339 ms** | | **144 ms**, all three in turn |
+| `peak`, at 804 writes/s a shard | 2 | 9 | 354,242 | 2 | **310 and 313 ms** | 396 to 509 ms, 3 times | **266 and 372 ms** |
+
+Each lane ran once, with its disk images in memory, on 8 reserved cores of a virtual machine with 32 EPYC cores whose others were full. So `peak` had half of its cores. The slow writes were not traced.
+
+Each ran for three to five minutes, with no overload, replaced machine or resumed copy.
