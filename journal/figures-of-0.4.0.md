@@ -17,11 +17,23 @@ By medians the cycle takes 0.82 of the time, and the ranges do not overlap. The 
 The first branch did not gain. It has got slower over the releases: 6.13 million rows/s in one run of 0.1.0, 1.7 to 2.0 in 0.2.0, and 1.3 to 1.6 here, on another machine. That run of 0.1.0 had a cycle of 13.1 s, as short as today's best.
 The swap phase is 20 to 70 ms longer than in 0.3.0. Write p99 in the phases is about the same, and its ratio to idle is worse, since idle is lower.
 
+## Again, with three replicas and the baseline
+
+The baseline (`f57480c`), 0.3.0 (`a7eaf504`) and 0.4.0 (`4493f262`) then ran in turn, each with one replica and with three, three times over. The release's last fixes came after that commit.
+[The manual](../docs/performance.md#the-cycle) has every run's phases, in place of the better figures above. These are the medians and ranges of the cycle, in seconds.
+
+| replicas | baseline | 0.3.0 | 0.4.0 | against the baseline | against 0.3.0 |
+| --- | --- | --- | --- | --- | --- |
+| one | 20.7 (20.6-21.7) | 18.5 (16.6-19.7) | 15.4 (13.8-20.7) | 0.74 | 0.83 |
+| three | 64.8 (61.9-74.5) | 40.0 (31.9-61.0) | 34.5 (27.8-41.5) | 0.53 | 0.86 |
+
+The host held up the three rounds of the older versions by 202, 2 and 3 processor-seconds, and those of 0.4.0 by 15, 190 and 0.5. The gain on 0.3.0 is no larger than its spread, though with one replica it repeats the 0.82 above.
+With three replicas, the alter and the settling are shorter in every run. The first branch takes 13 s where 0.3.0 took 6 to 9, which is not traced. Branch and alter together are about as long as before.
+The [slower merge](slower-merge.md) that we had feared did not show.
+
 ## Not measured
 
-- Three replicas. Their merge went from 10-14 s at `09c198ae` to [27-41 s at `6b8813a2`](read-back.md#tracing-the-slower-alter), on different hosts. The merge of one replica, 7 to 15 s there, takes 3.1 to 3.3 here, but on warm nodes and with the load on other cores, so that settles nothing.
-  The suspects are `eeac765d` (the compiler's flags), `af53a2f0` (less batching), `60a61e31` (seeds by table) and the brake. None was tested. The next step is `scripts/build-speed` with both commits on one host.
-- The baseline (`f57480c`), the peers, and the other sections of the page. Their commits were:
+The peers, and the other sections of the page. Their commits were:
 
 | section | commit |
 | --- | --- |
