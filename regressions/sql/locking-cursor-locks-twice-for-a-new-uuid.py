@@ -33,7 +33,7 @@ def main():
     locked = 2000 - len(cluster.sql("production", "SELECT id FROM t FOR UPDATE SKIP LOCKED"))
     client.query("COMMIT")
     cursor(
-        "SELECT pg_try_advisory_lock(id) FROM"
+        "SELECT pg_try_advisory_lock(id)::int FROM"
         f" (SELECT id FROM (SELECT id FROM t WHERE id <= 10 FOR UPDATE) jobs ORDER BY {KEY}) shuffled"
     )
     client.query("COMMIT")
