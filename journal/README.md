@@ -165,4 +165,4 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [runs-at-scale-before](runs-at-scale-before.md) | The first release's figures on many machines |
 | [settling](settling.md) | Why settling took half a minute more |
 | [full-size](full-size.md) | Why 48 shards took 292 s where twelve took 120, and what a later run on twelve still missed |
-| [full-size-with-workers](full-size-with-workers.md) | Release 0.4.0 on 48 shards: 145 s, the peak carried, and why some writes are still slow |
+| [full-size-with-workers](full-size-with-workers.md) | Release 0.4.0 on 48 shards: 145 s, the peak carried, and why some writes are still slow. On twelve: 25 branches, and a backup beside faults |

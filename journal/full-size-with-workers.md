@@ -63,3 +63,57 @@ Leads moved 110 times in the two cycles: 63 for unfinished work, and 47 for slow
 
 Both shards had a new leader 0.43 s after the fault began, yet single writes waited for 1.2 s. The dead machines answered again, with resets, after about 1 s. We guess that gateways waited for the old leader until then, but did not trace it.
 At 15,000 writes/s, `301eb0d5` held them for 469 ms.
+
+## What it left open, on twelve shards
+
+The budget allowed a quarter of the size: `01ae2d65`, 375 million rows and 3,750 writes/s, on 55 machines for 39 minutes. Four more ran SeaweedFS, behind an S3 server on each node's loopback. It ran once, and no node logged a warning.
+
+| | With 25 branches | The next, which undid it, beside a base and faults |
+| --- | --- | --- |
+| Branch, alter and merge, s | 47.6, 57.2, 32.3 | 45.9, 41.9, 28.5 |
+| The cycle, s | 137.6 | 116.9 |
+| Write p99 when idle, and in those phases, ms | 39; 43, 49, 39 | 50; 46, 51, 49 |
+| Longest hold at the swap, ms | 8.7 | 12.9 |
+| A small table's first answer, s | 7.3 | 7.0 |
+| Settled | Not 41 s after the swap | Not awaited |
+
+### 25 branches
+
+The other 24 took 171 s, which the cycle does not count. Each answered within 766 ms, and the last 110 s were spent waiting for builds: one branch rewrites the large table. All were live after the merge.
+Seventeen writes took over 300 ms, and up to 401, all before the alter and on one leader whose host took 35%.
+
+**Lag had a p99 of 95 to 103 ms until the swap, and of 30 s after it.** Six probes failed after 30 s or more, which is when a probe gives up. At the swap every branch replica began one more build of the large table, which took 27 to 98 s, three at once on two cores.
+We guess that this was the copy of the branch that rewrites the merged column, and that only it lagged. The probe does not record its branch, so we do not know.
+The branches were dropped 74 s after the swap. Two followers that were still building then said that they "cannot apply the command" yet, and finished their builds first, for up to 25 s more.
+
+### A backup, faults and a lost machine
+
+Shard 0's leader was destroyed 94 s before the second cycle's branch, and the backup began with that branch. So the whole cycle and most of the base ran with two replicas of that shard. Killed nodes kept their unsynced writes.
+
+| Fault, in order | During | Slowest write, ms | Over 300 ms |
+| --- | --- | --- | --- |
+| A leader's machine destroyed | | 655 | 91 |
+| A follower killed | First copy, base | 207 | 0 |
+| A leader cut off for 15 s | First copy, base | 477 | 38 |
+| A branch shard's leader killed | Alter, base | 112 | 0 |
+| A follower of the catalog killed | Merge, base | 121 | 0 |
+| A leader killed | Base, 13 s after the swap | 590 | 82 |
+| A follower killed | Base | 141 | 0 |
+| None, for 325 s | Base | 545 | 32, nearly all from one load machine whose host took 39 to 52% |
+| The lost replica rebuilt | Base | 477 | 13, as the receiver gave up the lead of its own shard |
+| A follower that had sent a base killed | Running backup | 131 | 0 |
+| The catalog's leader killed | Running backup | 156 | 0 |
+
+The first two followers were meant to be leaders, but the leads had moved. No fault hit a replica while it sent a base, or the catalog's leader during a base or the ten minutes.
+
+No write of the load failed, and all 380,192,782 of its rows were right. `config.rebuild` came 607 s after the loss, and 66 s later the shard had three replicas again, from a snapshot of 4.3 GB.
+
+**`backup start` took 599 s** for about 26 GB, which is 4 MB/s a shard. A sender puts one piece of 2 MB at a time, and `curl` took 0.15 to 0.7 s to put such a piece from the senders' machines. That explains the rate.
+The store was slow: its master used most of its machine, even before the backup. Several pieces at once might hide such waits, and were not tried.
+`backup status`, asked every 3 s, never named a problem. Once it ran, its latest time was about 3 s old, and about 6 s when the catalog's leader died.
+
+### The restore
+
+Every node was killed and its data deleted, without `backup stop`. A new cluster on the same machines restored the latest moment in 130 s. Each of the 36 replicas fetched its own copy, most at 30 to 40 MB/s.
+The base was older than the second merge, so each then built that table again, in 14 to 27 s.
+All eleven tables had the same count, two sums and latest time as before, and the large one the same columns and indexes. Rows were not compared one by one.
