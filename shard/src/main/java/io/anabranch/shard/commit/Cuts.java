@@ -26,6 +26,7 @@ public final class Cuts {
   private @Nullable OpenCut hold;
   private long newestHeld;
   private long newestWaitedFor;
+  private long newestSettled;
   private long newestMarked;
 
   public Cuts(ShardTerm term) {
@@ -73,6 +74,18 @@ public final class Cuts {
     return hold != null && hold.cutId() == cutId;
   }
 
+  /**
+   * Notes that a hold has nothing left to wait for, and returns whether it stands. No marker counts
+   * before that, since a late copy of the request may start a hold that another leader answered.
+   */
+  public boolean settleHold(long cutId) {
+    if (!stands(cutId)) {
+      return false;
+    }
+    newestSettled = cutId;
+    return true;
+  }
+
   /** Starts a hold, once for each id. It replaces an earlier one, whose waiters go first. */
   public CompletableFuture<Void> startHold(long cutId, BooleanSupplier allowed) {
     if (cutId <= Math.max(newestHeld, newestMarked)) {
@@ -108,7 +121,8 @@ public final class Cuts {
   public void observe(long cutId) {
     if (cutId > newestMarked) {
       newestMarked = cutId;
-      term.propose(new ShardCommand.Mark(cutId, stands(cutId), term.epochMillis()))
+      boolean valid = stands(cutId) && newestSettled == cutId;
+      term.propose(new ShardCommand.Mark(cutId, valid, term.epochMillis()))
           .thenRun(() -> Failpoints.reach("cut.marked"));
       if (hold != null && hold.cutId() <= cutId) {
         release();

@@ -396,7 +396,7 @@ public final class LeaderEndpoints {
                     leader.outcomes.settleBeforeCut(request.cutId()),
                     Objects.requireNonNull(leader.cuts.hold()))
                 : CompletableFuture.completedFuture(null))
-        .thenApply(_ -> new CutRequests.Held(leader.cuts.stands(request.cutId())));
+        .thenApply(_ -> new CutRequests.Held(leader.cuts.settleHold(request.cutId())));
   }
 
   /** A commit that another shard shows already has no position here until it is concluded. */

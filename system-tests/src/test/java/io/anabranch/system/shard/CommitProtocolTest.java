@@ -449,6 +449,27 @@ class CommitProtocolTest extends ShardsFixture {
   }
 
   @Test
+  void aMarkerThatOvertakesItsHoldIsVoid() {
+    var cutId = new AtomicLong();
+    shards.until(() -> {
+      long id = cutId.incrementAndGet();
+      var commit = voteAndFallSilent();
+      var marking = new CompletableFuture<CompletableFuture<CutRequests.Marked>>();
+      Failpoints.listen(name -> {
+        if (name.equals("cut.held") && !marking.isDone()) {
+          marking.complete(shards.catalog.call(0, new CutRequests.Mark(id)));
+          shards.scheduler.sleep(Duration.ofMillis(30));
+        }
+      });
+      shards.catalog.call(0, new CutRequests.Hold(id)).join();
+      boolean voided = marking.isDone() && !marking.join().join().valid();
+      shards.heal();
+      commit.join();
+      return voided;
+    });
+  }
+
+  @Test
   void aRowThatAVotedCommitOnlyLockedIsNotReportedAsLocked() {
     voteAndFallSilent(t.lock(0, 2));
 
