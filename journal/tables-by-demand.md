@@ -61,3 +61,17 @@ Open: by reading, a trial measures only the rival's largest piece, so a rival th
 ## Two lenders at once: not built
 
 Different tables could now come from different lenders, but the cycle waits for one table. Splitting that by key still needs [a clip](copies.md). On twelve shards the receiver's worker had 0.5 to 1.0 cores and used 0.7, so a second lender would have met that limit first.
+
+## The crowded cycle against the standard one
+
+These ran in turn at `01ae2d65`, each on a new cluster just after its load: four shards of one replica on 8 cores, 2.5 million rows in `charges`, and 1,000 writes/s. The crowded one has 12.5 million in all. Every row was right.
+
+| | Standard | Crowded |
+| --- | --- | --- |
+| The cycle, s | 14.0 on a busy host, 13.3, 10.5 | 18.4, 25.1, 17.4 |
+| Its branch phase | 3.1, 4.6, 2.1 | 11.9, 13.6, 10.5 |
+| A small table's first answer | 3.0, 4.3, 1.8 | 10.1, 9.8, 9.4 |
+| Slowest write, ms | 53, 80, 27 | 34, 51, 46 |
+
+The medians differ by 1.38 times, where the target is 1.3. **The first answer misses its 5 s, and took three times as long with five times the data,** which this design was meant to prevent. That is not traced.
+The time passes before the small table answers, so look first at the checkpoints, and at how much of a fresh load goes into the seed's head. A try at twice the size gave no figure, since we had allowed only 200 s for a whole run.

@@ -1,14 +1,26 @@
-"""A default turns an interval into text in the `postgres` style, whatever the session's IntervalStyle.
+"""A conversion turns an interval into text in the `postgres` style, whatever the session's IntervalStyle.
 
-Right: PostgreSQL's text, or a refusal. With `control` the style is `postgres`.
+Right: the text that a query gives in that session, or a refusal. With `control` the style is `postgres`.
 
 Status: open
 """
 
-from lib import CONTROL, compare_with_postgres, run
+import psycopg2
 
-STYLE = "postgres" if CONTROL else "iso_8601"
-SETUP = ["CREATE TABLE t (id int PRIMARY KEY)", f"SET IntervalStyle = {STYLE}"]
-CASE = "ALTER TABLE t ADD span text DEFAULT (interval '1 day')::text;INSERT INTO t VALUES (1) RETURNING span"
+from lib import CONTROL, Cluster, expect, rows, run
 
-run(lambda: compare_with_postgres(SETUP, [CASE]))
+
+def main():
+    cluster = Cluster()
+    cluster.sql("production", "CREATE TABLE t (id int PRIMARY KEY, span interval)", "INSERT INTO t VALUES (1, '1 day')")
+    cluster.branch("b")
+    branch, style = cluster.connect("b"), "postgres" if CONTROL else "iso_8601"
+    right = rows(branch, f"SET IntervalStyle = {style}", "SELECT span::text FROM t")
+    try:
+        rows(branch, "ALTER TABLE t ALTER span TYPE text")
+    except psycopg2.errors.FeatureNotSupported:
+        return
+    expect(rows(branch, "SELECT span FROM t"), right, "the converted value")
+
+
+run(main)
