@@ -39,6 +39,11 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [write-pressure](write-pressure.md) | Pacing by commit latency |
 | [short-builds](short-builds.md) | Gentle starts for flushes and compactions |
 | [stalls-under-a-quota](stalls-under-a-quota.md) | Pacing by stalls, where low priority protects nothing |
+| [admission](admission.md) | A saturated shard refuses new work |
+| [brake](brake.md) | A brake for all background work |
+| [prompt-or-thrifty](prompt-or-thrifty.md) | Prompt where processors are idle |
+| [scan-priorities](scan-priorities.md) | Scans take turns by kind |
+| [what-holds-a-write](what-holds-a-write.md) | What holds a write |
 
 ## Replication
 
@@ -53,6 +58,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [handshakes-at-failover](handshakes-at-failover.md) | Nodes stay connected, so a new leader needs no handshake |
 | [idle-connections](idle-connections.md) | Those connections need no pings |
 | [node-transport](node-transport.md) | How nodes prove who they are, and copy files |
+| [refusals-behind-slow-followers](refusals-behind-slow-followers.md) | Refusals behind slow followers |
 
 ## Transactions
 
@@ -77,6 +83,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [shared-row-locks](shared-row-locks.md) | A lock's mode is its kind, and a row has one queue |
 | [views](views.md) | A view is normal text, with ids where the names go |
 | [foreign-keys](foreign-keys.md) | Checks that can be worked out again from the writes, and a search for orphans that no write starts over |
+| [writes-in-a-snapshot](writes-in-a-snapshot.md) | Writes at REPEATABLE READ |
 
 ## Branches
 
@@ -112,6 +119,8 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [reverts](reverts.md) | What a merge destroys stays in hidden columns, and a revert is one more switch |
 | [many-tables](many-tables.md) | A merge of 2,000 tables |
 | [catalog-drivers](catalog-drivers.md) | The catalog's drivers restart from the top |
+| [backfills-in-batches](backfills-in-batches.md) | Backfills in batches |
+| [updates-as-edits](updates-as-edits.md) | A migration's UPDATE as an edit |
 
 ## SQL and clients
 
@@ -140,6 +149,11 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [memory-of-a-node](memory-of-a-node.md) | A node's memory counts the JVM and malloc's gaps |
 | [command-line-start-up](command-line-start-up.md) | Starting the command line quickly |
 | [placement-and-row-ids](placement-and-row-ids.md) | Tables on a single shard, and random ids where there is no key |
+| [cost-of-the-first-features](cost-of-the-first-features.md) | What the new planner, locks and history marks cost a plain statement |
+| [dumps](dumps.md) | Letting pg_dump read a cluster |
+| [json-time-and-inet](json-time-and-inet.md) | json, time and inet |
+| [loading-a-dump](loading-a-dump.md) | Loading a dump |
+| [sequences-and-domains](sequences-and-domains.md) | Sequences and domains |
 
 ## Tests and runs
 
@@ -165,4 +179,8 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [runs-at-scale-before](runs-at-scale-before.md) | The first release's figures on many machines |
 | [settling](settling.md) | Why settling took half a minute more |
 | [full-size](full-size.md) | Why 48 shards took 292 s where twelve took 120, and what a later run on twelve still missed |
+| [documents-that-disagreed](documents-that-disagreed.md) | Twenty places where the documents of 0.2.0 disagreed |
+| [loosened-tests](loosened-tests.md) | Tests that had been loosened |
+| [midway-check-of-the-promises](midway-check-of-the-promises.md) | The midway check of 0.4.0's promises |
+| [twelve-shards-with-a-brake](twelve-shards-with-a-brake.md) | Twelve shards, with a brake |
 | [full-size-with-workers](full-size-with-workers.md) | Release 0.4.0 on 48 shards: 145 s, the peak carried, and why some writes are still slow. On twelve: 25 branches, and a backup beside faults |
