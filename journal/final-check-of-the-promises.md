@@ -61,3 +61,16 @@ In that try a build of 499 rows took 23 to 27 s to verify on all three branch re
 - Old and damaged disks, clean restarts, and S3.
 - Backfills, shed branches, moves under faults and overload, which only the midway check has played.
 - Whether the killed worker held a task at that instant.
+
+## Again, after the last fixes
+
+These ran at `44e9ced0`, two at a time, on a machine that the simulation's suite kept full. Times were not judged. They cover some of the list above.
+
+| Run | Seed | Faults | Acknowledged | Verdict |
+| --- | --- | --- | --- | --- |
+| `plain`: lost leaders, old and empty disks, power losses and crashes in swaps were drawn from | 1082244 | 13 | 23,074 writes and 10 merges | Every rule held. 24 writes took over 300 ms with no fault in production, up to 559 |
+| Features: `backup seed merge past backfill restore shed move` | 1082244 | Not counted | | Every answer was right |
+| `bulk` | 1082245 | 5 | 5,419 writes | Every rule held. 349 slow writes, up to 2.6 s |
+| `reverts` | 1082245 | 2 | 4,029 writes | **`ONLY_ALLOWED_ERRORS` broke once.** 425 slow writes, up to 4.4 s |
+
+In the last, the first `COPY` ended with `08006` after 60.3 s, before any fault had struck. That looks like the client's own time limit. Whether it was only starved or was stuck was not traced, and the run was not repeated. No row was wrong.
