@@ -6,6 +6,6 @@
 
 **Cause.** The counter holds the next value, with the old step already added.
 
-**Fix.** A gateway leaves out the first value of a block unless it knows that the counter was left under a step as large. Sequences with a step of 1 lose nothing. Others lose one value when a gateway starts or takes over from another, also after another's `setval`. Storing the last step beside the counter would be exact, but changes the log and the disk format. A dump that is made between the `ALTER` and the next `nextval` still goes on from 101.
+**Fix.** A gateway leaves out the first value of a block unless it knows that the counter was left under a step as large. Sequences with a step of 1 lose nothing. Others lose one value when a gateway starts or takes over from another, also after another's `setval`. Storing the last step beside the counter would be exact, but changes the log and the disk format. Dumps needed [a fix of their own](dump-after-a-raised-step.md).
 
 **Test.** `sequences.sql` in `StatementsMatchPostgresTest`.

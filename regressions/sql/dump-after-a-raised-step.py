@@ -2,7 +2,7 @@
 
 Right: loaded into PostgreSQL, it gives 150 next. With `control` the step is 50 from the start.
 
-Status: open
+Status: fixed
 """
 
 import subprocess

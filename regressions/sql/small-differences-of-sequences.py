@@ -2,7 +2,7 @@
 
 Right: each ends as in PostgreSQL, or with 0A000. With `control` each leaves out its last statement.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

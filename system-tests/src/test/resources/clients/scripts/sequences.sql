@@ -101,7 +101,17 @@ ROLLBACK;
 CREATE SEQUENCE pooled;
 SELECT setval('pooled', 100);
 ALTER SEQUENCE pooled INCREMENT 50;
+SELECT last_value, is_called FROM pooled;
 SELECT nextval('pooled') >= 150;
+BEGIN;
+CREATE SEQUENCE widened;
+SELECT setval('widened', 100);
+ALTER SEQUENCE widened INCREMENT 50;
+SELECT nextval('widened');
+ALTER SEQUENCE widened INCREMENT 500;
+COMMIT;
+SELECT last_value FROM widened;
+SELECT nextval('widened');
 CREATE SEQUENCE drawn;
 SELECT nextval('drawn');
 ALTER SEQUENCE drawn INCREMENT 50;
@@ -124,6 +134,51 @@ SELECT nextval('passing');
 DROP SEQUENCE passing;
 COMMIT;
 
+-- lastval ends with its sequence.
+SELECT lastval();
+SELECT nextval('newborn');
+BEGIN;
+DROP SEQUENCE newborn;
+SELECT lastval();
+ROLLBACK;
+SELECT lastval();
+DROP SEQUENCE newborn;
+SELECT lastval();
+BEGIN;
+CREATE TABLE brief (id serial PRIMARY KEY);
+INSERT INTO brief DEFAULT VALUES;
+SELECT lastval();
+CREATE SEQUENCE briefer START 9;
+SELECT nextval('briefer'), lastval();
+ALTER SEQUENCE briefer START 1 MAXVALUE 8;
+ROLLBACK;
+
+-- The maximum stays at or above the current value.
+CREATE SEQUENCE capped INCREMENT 10;
+SELECT setval('capped', 40000);
+ALTER SEQUENCE capped MAXVALUE 39999;
+ALTER SEQUENCE capped AS smallint;
+ALTER SEQUENCE capped INCREMENT 1 MAXVALUE 40000;
+SELECT nextval('capped');
+SELECT nextval('capped');
+ALTER SEQUENCE capped MAXVALUE 40001;
+
+-- An OID stands for a sequence as its name does.
+CREATE SEQUENCE "By Oid";
+SELECT nextval(oid), setval(oid, 70), currval(oid), nextval(oid::regclass) FROM pg_class WHERE relname = 'By Oid';
+SELECT nextval(oid) FROM pg_class WHERE relname = 'planted_id_seq';
+SELECT nextval(oid) FROM pg_class WHERE relname = 'planted';
+SELECT nextval(NULL), nextval(to_regclass('"By Oid"'));
+PREPARE draw AS SELECT nextval($1);
+EXECUTE draw('"By Oid"');
+
 SET client_min_messages = error;
+
+-- Prisma drops a serial column's sequence after its default.
+CREATE TABLE "User" (k int PRIMARY KEY, id serial);
+ALTER TABLE "User" ALTER id DROP DEFAULT, ALTER id SET DATA TYPE text;
+DROP SEQUENCE "User_id_seq";
+DROP SEQUENCE "User_other_seq";
+
 SELECT coalesce(pg_table_size('planted'), pg_table_size('planted'::regclass), 0) >= 0;
 SELECT pg_table_size('passing');

@@ -33,6 +33,10 @@ final class SequenceFunctions {
     return call.session().draws().current(counter(call), name(call).name());
   }
 
+  static long last(SystemFunction.Call call) {
+    return call.session().draws().last(call.catalog().schema());
+  }
+
   static @Nullable Long set(SystemFunction.Call call) {
     if (call.arguments().contains(null)) {
       return null;
@@ -54,7 +58,12 @@ final class SequenceFunctions {
   }
 
   private static RelationName name(SystemFunction.Call call) {
-    return Parser.parseRelation(call.text(0), call.session().databaseName());
+    return call.isOid(0)
+        ? call.catalog()
+            .relation(Long.parseLong(call.text(0)))
+            .map(found -> new RelationName(found.namespace(), found.name()))
+            .orElseThrow(() -> SystemFunctions.missingRelation(call))
+        : Parser.parseRelation(call.text(0), call.session().databaseName());
   }
 
   private static Counter counter(SystemFunction.Call call) {

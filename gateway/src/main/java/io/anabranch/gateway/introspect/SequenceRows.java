@@ -4,7 +4,7 @@ import com.google.common.math.LongMath;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.session.Counter;
-import io.anabranch.gateway.session.DumpCounters;
+import io.anabranch.gateway.session.CounterReads;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Sequence;
@@ -75,7 +75,7 @@ public final class SequenceRows {
         found.counted() == null
             ? Counter.of(DatabaseId.PRODUCTION, found.sequence(), call.catalog().schema())
             : Counter.of(DatabaseId.PRODUCTION, found.counted());
-    long next = DumpCounters.next(call.session(), counter);
+    long next = CounterReads.next(call.session(), counter);
     if (next <= counter.floor()) {
       return null;
     }

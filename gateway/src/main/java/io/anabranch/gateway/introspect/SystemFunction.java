@@ -34,6 +34,11 @@ public record SystemFunction(Type result, List<Type> parameters, int required, B
       return (String) arguments.get(index);
     }
 
+    /** Returns whether a relation is given by its OID, and not by its name. */
+    boolean isOid(int index) {
+      return text(index).matches("\\d{1,10}");
+    }
+
     long number(int index) {
       return (Long) arguments.get(index);
     }

@@ -237,10 +237,10 @@ public final class SystemFunctions {
                   .orElse(null);
           return name == null ? null : SqlPrinter.qualified(table, name);
         });
-    define("setval", BIGINT, List.of(TEXT, BIGINT, BOOLEAN), 2, SequenceFunctions::set);
-    define("nextval", BIGINT, List.of(TEXT), 1, SequenceFunctions::next);
-    define("currval", BIGINT, List.of(TEXT), 1, SequenceFunctions::current);
-    define("lastval", BIGINT, List.of(), 0, call -> call.session().draws().last());
+    define("setval", BIGINT, List.of(Type.UNKNOWN, BIGINT, BOOLEAN), 2, SequenceFunctions::set);
+    define("nextval", BIGINT, List.of(Type.UNKNOWN), 1, SequenceFunctions::next);
+    define("currval", BIGINT, List.of(Type.UNKNOWN), 1, SequenceFunctions::current);
+    define("lastval", BIGINT, List.of(), 0, SequenceFunctions::last);
   }
 
   private static void defineCatalogFunctions() {
@@ -410,7 +410,7 @@ public final class SystemFunctions {
 
   private static long relationOid(SystemFunction.Call call) {
     String name = call.text(0);
-    if (name.matches("\\d{1,10}")) {
+    if (call.isOid(0)) {
       return Long.parseLong(name);
     }
     Long ofCatalog = Oids.CATALOGS.get(name.replace("pg_catalog.", ""));
@@ -428,7 +428,7 @@ public final class SystemFunctions {
         .findFirst();
   }
 
-  private static SqlException missingRelation(SystemFunction.Call call) {
+  static SqlException missingRelation(SystemFunction.Call call) {
     return new SqlException(
         SqlState.UNDEFINED_TABLE, "relation \"" + call.text(0) + "\" does not exist");
   }

@@ -115,6 +115,18 @@ public record Counter(
     return Math.max(0, (branchStart - range.start()) / range.increment() + 1);
   }
 
+  /**
+   * Returns the id of a sequence's second counter, which stands one above the highest value taken.
+   * The first cannot tell that value, since it has added a step that may have changed since.
+   */
+  static long idOfHighest(long sequence) {
+    return sequence + (1L << 40);
+  }
+
+  long stepAbove(long position) {
+    return LongMath.saturatedAdd(position, stride);
+  }
+
   long valueAt(long position) {
     if (position > Math.floorDiv(range.maximum() - origin, unit)) {
       throw new SqlException(
@@ -144,9 +156,7 @@ public record Counter(
               : range.type() + " out of range");
     }
     long distance = LongMath.saturatedSubtract(value, origin);
-    return taken
-        ? LongMath.saturatedAdd(Math.floorDiv(distance, unit), stride)
-        : Math.ceilDiv(distance, unit);
+    return taken ? stepAbove(Math.floorDiv(distance, unit)) : Math.ceilDiv(distance, unit);
   }
 
   /** Returns the most values that one gateway may hold, and lose when it stops. */

@@ -65,10 +65,20 @@ public final class Counters {
           new Id(database, counter.id()),
           new Mark(position, afterValue ? counter.stride() : Long.MAX_VALUE));
     }
+    if (afterValue) {
+      noteHighest(database, counter, position - counter.stride());
+    }
     // An earlier definition may come back, and must not find its block.
     blocks
         .keySet()
         .removeIf(key -> key.counter().id() == counter.id() && key.database().equals(database));
+  }
+
+  private void noteHighest(DatabaseId database, Counter counter, long position) {
+    if (counter.isSequence()) {
+      long highest = Math.min(position, counter.range().maximum());
+      cluster.database(database).lease(Counter.idOfHighest(counter.id()), highest + 1, 0);
+    }
   }
 
   private long nextPosition(Key key, Cancellation cancellation) {
@@ -115,6 +125,7 @@ public final class Counters {
       }
       throw e;
     }
+    noteHighest(key.database(), key.counter(), first + positions - stride);
     Mark left =
         marks.put(new Id(key.database(), key.counter().id()), new Mark(first + positions, stride));
     // The counter may have been left under a smaller step. Clients such as Hibernate take the whole

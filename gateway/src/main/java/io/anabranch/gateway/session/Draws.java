@@ -21,6 +21,9 @@ public final class Draws {
    */
   private final Map<String, Long> unissued = new HashMap<>();
 
+  /** The highest values that were taken from them. */
+  private final Map<String, Long> highestUnissued = new HashMap<>();
+
   /** The key of the counter that was drawn from last. */
   private @Nullable Object last;
 
@@ -31,8 +34,8 @@ public final class Draws {
   public long next(Counter counter) {
     long value;
     if (isUnissued(counter)) {
-      long position = Math.max(counter.floor(), unissued.getOrDefault(counter.name(), 0L));
-      value = counter.valueAt(position);
+      value = counter.valueAt(Math.max(counter.floor(), nextUnissued(counter)));
+      highestUnissued.put(counter.name(), value);
       unissued.put(counter.name(), counter.positionAfter(value, true));
     } else {
       value =
@@ -41,11 +44,20 @@ public final class Draws {
     return note(counter, value);
   }
 
+  private long nextUnissued(Counter counter) {
+    long next = unissued.getOrDefault(counter.name(), 0L);
+    Long highest = highestUnissued.get(counter.name());
+    return highest == null ? next : Math.max(next, counter.stepAbove(highest));
+  }
+
   /** Carries out setval. */
   public void skipTo(Counter counter, long value, boolean taken) {
     long position = counter.positionAfter(value, taken);
     if (isUnissued(counter)) {
       unissued.merge(counter.name(), position, Math::max);
+      if (taken) {
+        highestUnissued.merge(counter.name(), value, Math::max);
+      }
     } else {
       session.services().counters().skipTo(session.databaseId(), counter, position, taken);
     }
@@ -58,8 +70,31 @@ public final class Draws {
     return known(latest.get(keyOf(counter)), "currval of sequence \"" + name + "\"");
   }
 
-  public long last() {
-    return known(latest.get(last), "lastval");
+  /** Carries out lastval, which ends with its sequence. */
+  public long last(Schema schema) {
+    boolean exists =
+        switch (last) {
+          case Long id -> Counter.find(session.databaseId(), id, schema).isPresent();
+          case String name -> schema.find(Sequence.class, name).isPresent();
+          case null, default -> false;
+        };
+    return known(exists ? latest.get(last) : null, "lastval");
+  }
+
+  /** Refuses a definition whose maximum the sequence has passed. */
+  void requireWithinMaximum(Sequence sequence) {
+    long highest =
+        sequence.id() > PendingDdl.UNISSUED_IDS
+            ? highestUnissued.getOrDefault(sequence.name(), -1L)
+            : CounterReads.highest(session, sequence.id());
+    if (highest > sequence.range().maximum()) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "MAXVALUE (%d) cannot be less than the current value of sequence \"%s\" (%d)"
+              .formatted(sequence.range().maximum(), sequence.name(), highest),
+          "That is the end of the last block that a gateway took. A branch takes its blocks from the far end.",
+          null);
+    }
   }
 
   /** Carries out DISCARD SEQUENCES. */
@@ -94,7 +129,7 @@ public final class Draws {
         .skipTo(
             session.databaseId(),
             counter,
-            unissued.getOrDefault(name, 0L),
+            nextUnissued(counter),
             /* afterValue= */ latest.containsKey(name));
     carryOver(name, counter.id());
   }
@@ -109,6 +144,7 @@ public final class Draws {
 
   void ddlEnded() {
     unissued.clear();
+    highestUnissued.clear();
     latest.keySet().removeIf(key -> !(key instanceof Long id) || id > PendingDdl.UNISSUED_IDS);
   }
 

@@ -173,6 +173,13 @@ final class PendingDdl {
     // A statement that fails leaves the editor half changed.
     preview = null;
     List<SqlNotice> notices = statement.runIn(present.editor());
+    if (statement.parsed() instanceof Ddl.AlterSequence alter && alter.options().givesMaximum()) {
+      for (Definition each : present.editor().definitions()) {
+        if (each instanceof Sequence altered && altered.name().equals(alter.name().name())) {
+          session.draws().requireWithinMaximum(altered);
+        }
+      }
+    }
     preview = present;
     return notices;
   }

@@ -325,7 +325,10 @@ public final class Work {
     session.isolation().requireNoSnapshot(((Ddl) statement.statement()).tag(), alone);
     SearchPath.requireHonoured((Ddl) statement.statement(), session, ddl::hasNamespace);
 
-    if (alone) {
+    // The catalog reads no counters, so a sequence's maximum is checked where DDL is collected.
+    boolean readsCounter =
+        statement.statement() instanceof Ddl.AlterSequence alter && alter.options().givesMaximum();
+    if (alone && !readsCounter) {
       applyAlone(current.ddl(statement.text()));
     } else {
       ddl.add(statement, transaction == null ? Set.of() : transaction.writtenTables());

@@ -105,7 +105,11 @@ final class GatewayTerms {
 
   /** Returns the term as it prints: a cast to regclass or the like shows the object's name. */
   static Term shown(Term term) {
-    return isObject(term) ? new Term.Cast(term, new TypeName("text", List.of(), false)) : term;
+    return isObject(term) ? asText(term) : term;
+  }
+
+  private static Term asText(Term term) {
+    return new Term.Cast(term, new TypeName("text", List.of(), false));
   }
 
   private static boolean isObject(Term term) {
@@ -146,7 +150,7 @@ final class GatewayTerms {
               Term argument = call.arguments().get(i);
               Type type = function.parameters().get(i);
               return type.equals(Type.UNKNOWN)
-                  ? Typing.cast(binder.bind(argument), Type.TEXT)
+                  ? binder.bind(asText(asName(argument)))
                   : binder.bindAs(
                       type.isInteger() ? asOid(argument) : asName(argument), type, call.name());
             })

@@ -185,9 +185,21 @@ record SequenceEdits(SchemaDraft schema) {
         throw ofColumn("dropping");
       }
       schema
-          .definition(SchemaObject.Kind.SEQUENCE, name, drop.ifExists())
+          .definition(SchemaObject.Kind.SEQUENCE, name, drop.ifExists() || isNamedAfterColumn(name))
           .ifPresent(found -> drop((Sequence) found, drop.cascade()));
     }
+  }
+
+  /** A serial column's counter ends with its default, where PostgreSQL's waits to be dropped. */
+  private boolean isNamedAfterColumn(RelationName sequence) {
+    return !schema.isRelation(sequence)
+        && schema.tables().stream()
+            .filter(table -> Objects.equals(table.namespace, sequence.namespace()))
+            .flatMap(table ->
+                table.columns.stream()
+                    .map(column ->
+                        DefaultNames.choose(table.name, List.of(column.name()), "seq", _ -> false)))
+            .anyMatch(sequence.name()::equals);
   }
 
   private void drop(Sequence sequence, boolean cascade) {

@@ -29,6 +29,11 @@ public record SequenceOptions(
     RESTART
   }
 
+  /** Returns whether the statement names a maximum, or a type, which has one. */
+  public boolean givesMaximum() {
+    return type != null || numbers.containsKey(Option.MAXVALUE);
+  }
+
   /** Returns an option's number, the usual one if it is named without, or else the present one. */
   public long number(Option option, long usual, long present) {
     return numbers.getOrDefault(option, OptionalLong.of(present)).orElse(usual);

@@ -78,6 +78,13 @@ class DefinitionsTest {
   }
 
   @Test
+  void aBranchCannotPutTheMaximumBelowProductionsValue() throws SQLException {
+    t.run(PRODUCTION, "CREATE SEQUENCE @_ids", "SELECT setval('@_ids', 100)");
+    String branch = t.branch("capped", "ALTER SEQUENCE @_ids MAXVALUE 100");
+    t.fails(branch, "ALTER SEQUENCE @_ids MAXVALUE 99", "22023", "(100)");
+  }
+
+  @Test
   void aRevertLeavesWhatALaterTableUses() throws SQLException {
     String create = t.branch("create", "CREATE SEQUENCE @_ids");
     t.merge(create);
