@@ -225,7 +225,7 @@ final class TestCatalog implements AutoCloseable {
         user,
         Stream.of(statements)
             .map(text ->
-                new DdlRequests.Statement(text, "UTC", TablePlacement.SHARDED, false, false))
+                new DdlRequests.Statement(text, "UTC", false, TablePlacement.SHARDED, false, false))
             .toList(),
         false,
         200);

@@ -307,7 +307,9 @@ final class SchemaDriver implements SwitchDriver.Owner {
     var notices = new ArrayList<SqlNotice>();
     for (int i = 0; i < parsed.size(); i++) {
       for (Parsed statement : parsed.get(i)) {
-        notices.addAll(editor.run(asDdl(statement), ddl.timeZoneOf(i), ddl.placementOf(i)));
+        notices.addAll(
+            editor.run(
+                asDdl(statement), ddl.timeZoneOf(i), ddl.hasIsoIntervals(i), ddl.placementOf(i)));
       }
     }
     SchemaChange change = editor.change();

@@ -158,7 +158,8 @@ public final class DdlService {
                     request.rides(),
                     request.statements().stream().map(Statement::placement).toList(),
                     request.statements().stream().anyMatch(Statement::migration),
-                    loading),
+                    loading,
+                    request.statements().stream().map(Statement::isoIntervals).toList()),
                 false));
   }
 

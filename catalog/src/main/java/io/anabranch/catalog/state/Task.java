@@ -66,6 +66,7 @@ public record Task(
    * @param rides true if rows of its transaction must commit with it
    * @param migration true if a migration session sent it
    * @param loading true if a session that loads a dump sent it
+   * @param isoIntervals for each statement, whether its IntervalStyle was iso_8601
    */
   @WireTag(0x4a2363)
   public record RunDdl(
@@ -75,7 +76,8 @@ public record Task(
       @Nullable Boolean rides,
       @Nullable List<TablePlacement> placements,
       @Nullable Boolean migration,
-      @Nullable Boolean loading)
+      @Nullable Boolean loading,
+      @Nullable List<Boolean> isoIntervals)
       implements SwitchCommand {
     public boolean loads() {
       return Boolean.TRUE.equals(loading);
@@ -83,6 +85,10 @@ public record Task(
 
     public TablePlacement placementOf(int statement) {
       return placements == null ? TablePlacement.SHARDED : placements.get(statement);
+    }
+
+    public boolean hasIsoIntervals(int statement) {
+      return isoIntervals != null && isoIntervals.get(statement);
     }
 
     public String timeZoneOf(int statement) {

@@ -51,7 +51,7 @@ final class PendingDdl {
       if (sent.loading()) {
         editor.load(_ -> false);
       }
-      return editor.run(parsed, sent.timeZone(), sent.placement());
+      return editor.run(parsed, sent.timeZone(), sent.isoIntervals(), sent.placement());
     }
   }
 

@@ -68,6 +68,7 @@ public final class Settings {
     return new DdlRequests.Statement(
         text,
         get(Setting.TIME_ZONE),
+        isoIntervals(),
         TablePlacement.named(get(Setting.PLACEMENT)),
         migration(),
         loading());

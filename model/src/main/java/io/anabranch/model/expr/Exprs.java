@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -225,6 +226,28 @@ public final class Exprs {
       }
     }
     return false;
+  }
+
+  /** Returns whether it turns an interval into text or JSON, and so depends on IntervalStyle. */
+  public static boolean printsInterval(Expr expr) {
+    return walk(expr)
+        .flatMap(Exprs::printedOperands)
+        .anyMatch(operand -> operand.type().scalar().kind() == Type.Kind.INTERVAL);
+  }
+
+  /** A function that takes any type can depend on the session only by printing it. */
+  private static Stream<Expr> printedOperands(Expr node) {
+    if (node instanceof Cast cast && cast.type().scalar().isText()) {
+      return Stream.of(cast.operand());
+    }
+    if (!(node instanceof Call call) || Functions.of(call).volatility() != Volatility.STABLE) {
+      return Stream.empty();
+    }
+    Signature function = Functions.of(call);
+    return IntStream.range(0, call.arguments().size())
+        .filter(
+            i -> function.parameter(i) == Library.ANY || function.parameter(i) == Type.Kind.ARRAY)
+        .mapToObj(call.arguments()::get);
   }
 
   /** Reads, in the session's zone, the timestamptz literals that name none, as DDL does at once. */

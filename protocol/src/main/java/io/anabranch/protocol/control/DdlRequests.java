@@ -26,7 +26,12 @@ public final class DdlRequests {
 
   /** One DDL statement, and the settings that its session had when it ran. */
   public record Statement(
-      String text, String timeZone, TablePlacement placement, boolean migration, boolean loading) {}
+      String text,
+      String timeZone,
+      boolean isoIntervals,
+      TablePlacement placement,
+      boolean migration,
+      boolean loading) {}
 
   /**
    * Runs statements as one atomic change, and reports when it ends or after the wait. Repeat it,

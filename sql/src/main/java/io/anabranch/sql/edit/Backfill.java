@@ -73,6 +73,9 @@ final class Backfill {
   }
 
   void fill(Column column, Expr value) {
+    if (table.origin != null) {
+      IntervalTexts.refuseInFill(value, context);
+    }
     // No two fills at random may get the same values, be they of one column or of two.
     long seed = new SplittableRandom(context.seed() + table.lineage.size()).nextLong();
     Expr pinned =

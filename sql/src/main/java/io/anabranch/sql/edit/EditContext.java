@@ -14,6 +14,7 @@ import java.util.function.LongSupplier;
  * @param now what now() means where existing rows are filled
  * @param seed decides the random values with which existing rows are filled
  * @param timeZone the session's, in which times are read and converted
+ * @param isoIntervals whether the session's IntervalStyle is iso_8601
  * @param placement the session's, for new tables that name none
  * @param oneShard whether the cluster has only one shard, which can then check every constraint
  */
@@ -22,11 +23,12 @@ public record EditContext(
     Instant now,
     long seed,
     String timeZone,
+    boolean isoIntervals,
     TablePlacement placement,
     boolean oneShard) {
   /** Makes the context of a session that shards its tables over several shards. */
   public EditContext(LongSupplier ids, Instant now, long seed, String timeZone) {
-    this(ids, now, seed, timeZone, TablePlacement.SHARDED, false);
+    this(ids, now, seed, timeZone, false, TablePlacement.SHARDED, false);
   }
 
   /** Makes the context of a session in the default time zone. */
@@ -35,11 +37,11 @@ public record EditContext(
   }
 
   public EditContext onShards(int count) {
-    return new EditContext(ids, now, seed, timeZone, placement, count == 1);
+    return new EditContext(ids, now, seed, timeZone, isoIntervals, placement, count == 1);
   }
 
-  EditContext inSession(String zone, TablePlacement usual) {
-    return new EditContext(ids, now, seed, zone, usual, oneShard);
+  EditContext inSession(String zone, boolean iso, TablePlacement usual) {
+    return new EditContext(ids, now, seed, zone, iso, usual, oneShard);
   }
 
   Environment environment() {

@@ -79,8 +79,8 @@ final class SchemaDraft {
     return context;
   }
 
-  void useSettings(String timeZone, TablePlacement placement) {
-    context = context.inSession(timeZone, placement);
+  void useSettings(String timeZone, boolean isoIntervals, TablePlacement placement) {
+    context = context.inSession(timeZone, isoIntervals, placement);
   }
 
   long newId() {

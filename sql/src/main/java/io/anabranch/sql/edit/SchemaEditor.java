@@ -67,8 +67,9 @@ public final class SchemaEditor {
   }
 
   /** Applies one more statement and returns its notices. After a failure the editor is useless. */
-  public List<SqlNotice> run(Ddl statement, String timeZone, TablePlacement placement) {
-    schema.useSettings(timeZone, placement);
+  public List<SqlNotice> run(
+      Ddl statement, String timeZone, boolean isoIntervals, TablePlacement placement) {
+    schema.useSettings(timeZone, isoIntervals, placement);
     run(statement);
     return schema.takeNotices();
   }

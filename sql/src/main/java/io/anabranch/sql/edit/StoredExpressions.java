@@ -81,12 +81,11 @@ final class StoredExpressions {
    * fixed.
    */
   Check retyped(Check check, Map<ColumnId, Expr> columns) {
-    return check.map(condition ->
-        Exprs.pin(
-            Typing.condition(KeptCasts.follow(condition, columns), "CHECK"),
-            new Environment(0, environment.timeZone()),
-            0,
-            List.of()));
+    return check.map(condition -> {
+      Expr retyped = Typing.condition(KeptCasts.follow(condition, columns), "CHECK");
+      IntervalTexts.refuseInCheck(condition, retyped);
+      return Exprs.pin(retyped, new Environment(0, environment.timeZone()), 0, List.of());
+    });
   }
 
   Expr indexPart(Term term) {
