@@ -37,6 +37,10 @@ final class Parts {
     this.id = id;
   }
 
+  TransactionId id() {
+    return id;
+  }
+
   Map<Integer, Part> byShard() {
     return Collections.unmodifiableMap(parts);
   }

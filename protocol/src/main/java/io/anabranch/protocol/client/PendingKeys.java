@@ -1,16 +1,46 @@
 package io.anabranch.protocol.client;
 
+import io.anabranch.model.expr.Environment;
+import io.anabranch.protocol.sql.Deferral;
 import io.anabranch.protocol.sql.StatementRequests;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The shards on which a transaction's foreign keys have work left. */
+/** The shards on which a transaction's foreign keys have work left, and when it is due. */
 final class PendingKeys {
   private final Set<Integer> due = new TreeSet<>();
   private final Set<Integer> pending = new TreeSet<>();
   private final Set<Integer> everPending = new TreeSet<>();
+  private Deferral deferral = Deferral.AS_DECLARED;
+  private boolean severalSteps;
+  private Environment environment = Environment.DEFAULT;
+
+  void defer(Deferral chosen) {
+    deferral = chosen;
+  }
+
+  Deferral deferral() {
+    return deferral;
+  }
+
+  void startWrite(boolean severalSteps) {
+    this.severalSteps = severalSteps;
+  }
+
+  boolean writeHasSeveralSteps() {
+    return severalSteps;
+  }
+
+  void wroteIn(Environment environment) {
+    this.environment = environment;
+  }
+
+  /** Returns that of the last write, for the defaults that its foreign keys may yet set. */
+  Environment environment() {
+    return environment;
+  }
 
   void note(int shard, StatementRequests.@Nullable KeyReport report) {
     due.remove(shard);

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs an update, a delete or a locking select on the rows that its shards had at one instant. */
-record RowSearch(Transaction transaction, ShardSession session, ClusterClient cluster) {
+record RowSearch(Statements statements, Steps steps, ShardSession session) {
   private static final int TRIES_AT_ONE_INSTANT = 3;
 
   Result findAndLock(Plan plan, Map<Integer, Arguments> shards) {
@@ -28,12 +28,12 @@ record RowSearch(Transaction transaction, ShardSession session, ClusterClient cl
 
     // Rows leave their shards faster than an instant is chosen. Taking each shard as it is found
     // catches them, but may meet part of a transaction, so it serves only to hold them still.
-    int before = transaction.mark();
+    int before = steps.last();
     try {
-      transaction.lockInTurn(plan.lockingOnly(), shardByShard(shards));
+      statements.lockInTurn(plan.lockingOnly(), shardByShard(shards));
       return atOneInstant(plan, shards);
     } catch (RuntimeException e) {
-      transaction.rollbackTo(before);
+      steps.rollbackTo(before);
       throw e;
     }
   }
@@ -49,7 +49,7 @@ record RowSearch(Transaction transaction, ShardSession session, ClusterClient cl
     if (shards.size() > 1) {
       point.fenceEarly(session.database(), plan.schemaVersion(), shards.keySet());
     }
-    return transaction.lockInTurn(plan, begun);
+    return statements.lockInTurn(plan, begun);
   }
 
   /** Notes where each later shard stands now, so that it can tell if a row leaves it meanwhile. */
@@ -57,7 +57,7 @@ record RowSearch(Transaction transaction, ShardSession session, ClusterClient cl
     var started = new TreeMap<>(shards);
     var calls = new TreeMap<Integer, CompletableFuture<Seen>>();
     for (int shard : started.tailMap(started.firstKey(), false).keySet()) {
-      calls.put(shard, cluster.router().call(shard, new ReadSeen()));
+      calls.put(shard, session.cluster().router().call(shard, new ReadSeen()));
     }
     calls.forEach((shard, call) -> {
       var begun = new Begun.OnLowerShards(session.cancellation().await(call).logIndex());

@@ -1,0 +1,170 @@
+package io.anabranch.protocol.client;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Futures;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.net.Done;
+import io.anabranch.protocol.sql.CommitRequests.Commit;
+import io.anabranch.protocol.sql.CommitRequests.Turn;
+import io.anabranch.protocol.sql.StatementRequests;
+import io.anabranch.protocol.sql.StatementRequests.AwaitTranslation;
+import io.anabranch.protocol.sql.StatementRequests.Ride;
+import io.anabranch.protocol.sql.StatementRequests.Rollback;
+import io.anabranch.protocol.sql.StatementRequests.Step;
+import io.anabranch.protocol.sql.StatementRequests.Translated;
+import io.anabranch.protocol.sql.TransactionId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Ends a transaction on its shards: by a commit, with a schema switch, or by a rollback. */
+final class Ending {
+  private final ShardSession session;
+  private final Parts parts;
+  private final Steps steps;
+  private final WriteNotes notes;
+  private final ClusterClient cluster;
+  private final TransactionId id;
+  private final Map<Integer, Ride> riding = new HashMap<>(0);
+  private boolean ended;
+
+  Ending(ShardSession session, Parts parts, Steps steps, WriteNotes notes) {
+    this.session = session;
+    this.parts = parts;
+    this.steps = steps;
+    this.notes = notes;
+    this.cluster = session.cluster();
+    this.id = parts.id();
+  }
+
+  void requireOpen() {
+    if (ended) {
+      throw new IllegalStateException("the transaction has ended");
+    }
+  }
+
+  void commit() {
+    int number = steps.next();
+    var participants = new TreeMap<Integer, Step>();
+    parts
+        .byShard()
+        .forEach((shard, part) -> {
+          if (part.hasEffects()) {
+            participants.put(shard, parts.step(shard, number));
+          }
+        });
+    boolean outcomeKnown = false;
+    try {
+      notes.send();
+      if (!participants.isEmpty()) {
+        commit(participants);
+      }
+      outcomeKnown = true;
+    } catch (SqlException e) {
+      outcomeKnown = e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN;
+      throw e;
+    } finally {
+      end(outcomeKnown);
+    }
+  }
+
+  void ride(long switchId, Map<Integer, Map<TableId, List<Bytes>>> firstRows) {
+    int number = steps.next();
+    firstRows.keySet().forEach(parts::join);
+    var calls = new ArrayList<CompletableFuture<Done>>();
+    parts
+        .byShard()
+        .forEach((shard, part) -> {
+          if (part.hasEffects() || firstRows.containsKey(shard)) {
+            var ride =
+                new Ride(
+                    parts.step(shard, number),
+                    session.database().id(),
+                    switchId,
+                    firstRows.getOrDefault(shard, Map.of()),
+                    cluster.seen(shard));
+            riding.put(shard, ride);
+            calls.add(cluster.router().call(shard, ride));
+          }
+        });
+    calls.forEach(cluster::await);
+  }
+
+  void arrived() {
+    var receipts = new ArrayList<CompletableFuture<Map.Entry<Integer, Long>>>();
+    riding.forEach((shard, ride) ->
+        receipts.add(
+            cluster
+                .router()
+                .call(shard, new Commit(ride.step(), List.of(), Turn.LAST, ride.seen(), true))
+                .thenApply(vote -> Map.entry(shard, vote.position()))));
+    // The commit stands whatever these answer, so a shard that has just failed only lacks its
+    // position.
+    var positions = new TreeMap<Integer, Long>();
+    cluster.await(Futures.successes(receipts)).stream()
+        .filter(receipt -> receipt.getValue() != StatementRequests.NO_POSITION)
+        .forEach(receipt -> positions.put(receipt.getKey(), receipt.getValue()));
+    session.committed(positions);
+
+    riding.keySet().forEach(parts::leave);
+    riding.clear();
+    end(true);
+  }
+
+  void rollback() {
+    end(riding.isEmpty());
+  }
+
+  private void commit(SortedMap<Integer, Step> participants) {
+    List<Integer> large =
+        participants.keySet().stream().filter(shard -> parts.join(shard).large).toList();
+    awaitTranslation(large, participants);
+    session.committed(
+        new Coordinator(cluster, id, participants).commit(parts.hottest(participants.keySet())));
+
+    participants.keySet().forEach(parts::leave);
+    large.forEach(shard -> cluster.awaitDrain(shard, id));
+  }
+
+  /**
+   * Translating may take far longer than a vote may, and nothing is in doubt until one is asked.
+   */
+  private void awaitTranslation(List<Integer> shards, Map<Integer, Step> participants) {
+    var busy = new TreeMap<>(participants);
+    busy.keySet().retainAll(shards);
+    while (!busy.isEmpty()) {
+      var calls = new TreeMap<Integer, CompletableFuture<Translated>>();
+      busy.forEach((shard, step) ->
+          calls.put(shard, cluster.router().call(shard, new AwaitTranslation(step))));
+      calls.forEach((shard, call) -> {
+        if (session.cancellation().await(call).done()) {
+          busy.remove(shard);
+        }
+      });
+    }
+  }
+
+  private void end(boolean outcomeKnown) {
+    if (ended) {
+      return;
+    }
+    ended = true;
+    session.ended(id);
+    session.earlierWriters().remove(id);
+    var calls = new ArrayList<CompletableFuture<Done>>();
+    for (int shard : List.copyOf(parts.byShard().keySet())) {
+      calls.add(cluster.router().call(shard, new Rollback(id)));
+      parts.leave(shard);
+    }
+    cluster.awaitAtMost(Transaction.UNDO_WAIT, calls);
+    if (outcomeKnown) {
+      cluster.slots().giveBack(id);
+    }
+  }
+}
