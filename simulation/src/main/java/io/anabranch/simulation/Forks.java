@@ -24,6 +24,9 @@ final class Forks {
   /** With fewer, more is lost to each JVM's own compilers than is won. */
   private static final int THREADS_PER_FORK = Integer.getInteger("threadsPerFork", 4);
 
+  /** A JVM with no more seeds ends before the optimizing compiler has repaid its own time. */
+  private static final int FEW_SEEDS = 16;
+
   private static final List<String> PASSED_ON = List.of("failures", "repeatEvery");
 
   private record Fork(Process process, Path results, Path log) {
@@ -81,6 +84,10 @@ final class Forks {
     PASSED_ON.stream()
         .filter(name -> System.getProperty(name) != null)
         .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
+    if (seeds.size() <= FEW_SEEDS) {
+      // The first option alone would also shrink the room for compiled code to a fifth.
+      command.addAll(List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m"));
+    }
     command.addAll(
         List.of(
             "-ea",
