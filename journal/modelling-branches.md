@@ -21,3 +21,9 @@ orders, and a model that shares the product's code shares its mistakes.
   alone, the first life caught it.
 - **Two failures were the model's.** A paused branch that meets a rewriting merge holds at its pause, not just before the merge. And a
   held branch that drops the rewritten table is fed again. Both are right, and the model now demands them.
+- **It kept an old rule.** Since a branch knows a row [by its own key](../docs/branches.md#which-rows-a-write-hides), a production row
+  whose key value changes is another row. The model still hid by id. Seed 1 puts a written column in the key and updates a row, so it
+  failed only if the writer then changed that column of that row within a few steps: in none of 20 runs on a fairly quiet machine, and in 10 of 12
+  on an overloaded one. The model now hides by the branch's key. Eight overloaded runs passed, and in five of them both rows
+  showed. No seed or draw changed. An `UPDATE` of the key itself now holds the writer, since the model must read the old key.
+  The first report of this failure gave no reason: `./check` printed a failure's first 60 lines, which were all story. It now prints the end too.

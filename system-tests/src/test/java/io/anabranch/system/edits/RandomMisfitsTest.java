@@ -11,9 +11,11 @@ import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.Values;
 import io.anabranch.sql.print.SqlPrinter;
 import io.anabranch.testkit.cluster.TestCluster;
@@ -26,7 +28,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,8 +44,8 @@ class RandomMisfitsTest {
   private static final int STEPS = 60;
   private static final int PRODUCTION_IDS = 9;
 
-  /** The production rows that the branch has changed or deleted, as table and id. */
-  private final Set<List<Object>> hidden = new HashSet<>();
+  /** The keys, in the branch's schema, that it has written or deleted. */
+  private final Map<TableId, Set<Bytes>> hidden = new HashMap<>();
 
   private StoredRows own = new StoredRows(new HashMap<>());
   private TestCluster cluster;
@@ -159,20 +160,47 @@ class RandomMisfitsTest {
     // Rows that the branch inserts have ids that production never uses.
     int id = 1 + random.below(PRODUCTION_IDS + 4);
     String sql = random.write(table, id, id > PRODUCTION_IDS);
-    for (String row : branch.attemptQuery(control.note("branch", sql + " RETURNING *"))) {
-      hidden.add(List.of(table.id(), (long) id));
-      Stream<Bytes> others =
-          own.of(table.id()).stream().filter(each -> StoredRows.id(table.layout(), each) != id);
-      own.byTable()
-          .put(
-              table.id(),
-              Stream.concat(
-                      others,
-                      sql.startsWith("DELETE")
-                          ? Stream.empty()
-                          : Stream.of(StoredRows.parse(table, control.note("gives", row))))
-                  .toList());
+    if (!mayChangeKey(table, sql)) {
+      write(table, id, sql, List.of());
+      return;
     }
+    // RETURNING does not give the old key, so it is read first, while nothing can change it.
+    writer.whileStill(() -> {
+      catchUp();
+      write(table, id, sql, branch.rows(table.name() + RandomSql.whereRow(table, id)));
+    });
+  }
+
+  private static boolean mayChangeKey(Table table, String sql) {
+    return table.keyColumns().stream()
+        .anyMatch(column ->
+            column.generated() != null || sql.contains(" SET " + RandomSql.name(column) + " = "));
+  }
+
+  private void write(Table table, int id, String sql, List<String> before) {
+    List<String> written = branch.attemptQuery(control.note("branch", sql + " RETURNING *"));
+    if (written.isEmpty()) {
+      return;
+    }
+    written.forEach(row -> control.note("gives", row));
+    Stream.concat(before.stream(), written.stream())
+        .map(row -> key(table, StoredRows.parse(table, row)))
+        .forEach(hidden.computeIfAbsent(table.id(), _ -> new HashSet<>())::add);
+    Stream<Bytes> others =
+        own.of(table.id()).stream().filter(each -> StoredRows.id(table.layout(), each) != id);
+    Stream<Bytes> kept =
+        sql.startsWith("DELETE")
+            ? Stream.empty()
+            : written.stream().map(row -> StoredRows.parse(table, row));
+    own.byTable().put(table.id(), Stream.concat(others, kept).toList());
+  }
+
+  private static Bytes key(Table table, Bytes row) {
+    return new RowCodec(table.layout()).key(row);
+  }
+
+  private boolean shows(Table table, Bytes productionRow) {
+    return !hidden.getOrDefault(table.id(), Set.of()).contains(key(table, productionRow));
   }
 
   private void restartBranchShard() {
@@ -289,10 +317,8 @@ class RandomMisfitsTest {
   private void carryOwnRows(SchemaChange change) {
     own = own.after(change);
     for (TableChange table : change.tables()) {
-      if (table instanceof TableChange.Altered altered) {
-        LongStream.rangeClosed(1, PRODUCTION_IDS)
-            .filter(id -> hidden.remove(List.of(table.id(), id)))
-            .forEach(id -> hidden.add(List.of(altered.after().id(), id)));
+      if (table instanceof TableChange.Altered altered && hidden.containsKey(table.id())) {
+        hidden.put(altered.after().id(), hidden.remove(table.id()));
       }
     }
   }
@@ -311,23 +337,24 @@ class RandomMisfitsTest {
     held = null;
   }
 
-  private void check() {
+  private void catchUp() {
     if (paused == null) {
       assertThat(control.catchUp(BRANCH)).as(control::story).isEqualTo(held == null);
     }
+  }
+
+  private void check() {
+    catchUp();
     live.read(production);
     BranchView view = paused != null ? paused : held != null ? held : live;
     List<Misfits.Misfit> listed = control.misfits(BRANCH);
     for (Table table : branchSchema.schema().tables()) {
-      Fit fit =
-          view.fit(table)
-              .under(own.of(table.id()), id -> !hidden.contains(List.of(table.id(), id)), table);
+      Fit alone = view.fit(table);
+      Fit fit = alone.under(own.of(table.id()), id -> shows(table, alone.shown().get(id)), table);
       List<Bytes> rows =
           Stream.concat(
                   own.of(table.id()).stream(),
-                  fit.shown().entrySet().stream()
-                      .filter(row -> !hidden.contains(List.of(table.id(), row.getKey())))
-                      .map(Map.Entry::getValue))
+                  fit.shown().values().stream().filter(row -> shows(table, row)))
               .toList();
       assertThat(branch.rows(table.name()))
           .as(() -> control.story() + "\nrows of " + table.name())
