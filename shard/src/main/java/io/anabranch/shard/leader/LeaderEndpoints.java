@@ -7,7 +7,6 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
-import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
 import io.anabranch.net.Transport;
@@ -443,25 +442,20 @@ public final class LeaderEndpoints {
     registrations.add(
         shard
             .transport()
-            .serve(
-                shard.shard(),
-                type,
-                callers,
-                (from, request) -> dispatch(from.id(), request, handler)));
+            .serve(shard.shard(), type, callers, (_, request) -> dispatch(request, handler)));
   }
 
   private <R, Q extends Request<R>> CompletableFuture<R> dispatch(
-      NodeId from, Q request, BiFunction<Leader, Q, CompletableFuture<R>> handler) {
+      Q request, BiFunction<Leader, Q, CompletableFuture<R>> handler) {
     var answer = new CompletableFuture<R>();
     Executor loop = isBrief(request) ? shard.loop()::executeBrief : shard.loop();
     Runnable task = () -> start(request, handler, answer);
     Stake stake = request instanceof Sheddable work ? work.stake() : Stake.HERE;
-    NodeId resentBy =
-        request instanceof StatementRequests.Autocommit write && write.repeated() ? from : null;
+    boolean resentWrite = request instanceof StatementRequests.Autocommit write && write.repeated();
     Leader asked = leader.get();
     if (asked == null) {
       loop.execute(task);
-    } else if (!asked.term.intake().offer(stake, resentBy, loop, task)) {
+    } else if (!asked.term.intake().offer(stake, resentWrite, loop, task)) {
       answer.completeExceptionally(Sheddable.saturated(shard.shard()));
     }
     if (asked != null && isSmallWrite(request)) {

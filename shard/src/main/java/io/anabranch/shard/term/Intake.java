@@ -1,14 +1,14 @@
 package io.anabranch.shard.term;
 
-import io.anabranch.net.NodeId;
 import io.anabranch.protocol.sql.Sheddable.Stake;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +32,7 @@ public final class Intake {
   private final ShardTerm term;
   private final AtomicInteger backlog = new AtomicInteger();
   private final AtomicInteger queued = new AtomicInteger();
-  private final WaitingLine<Runnable> newcomers = new WaitingLine<>();
+  private final Queue<Runnable> newcomers = new ConcurrentLinkedQueue<>();
   private final AtomicInteger inLine = new AtomicInteger();
   private final AtomicInteger begun = new AtomicInteger();
   private final AtomicInteger done = new AtomicInteger();
@@ -49,10 +49,11 @@ public final class Intake {
   /**
    * Has the loop run a request's task, or returns false if the request is refused.
    *
-   * @param resentBy the sender of a lone write that was sent before. That is new work too, although
-   *     its stake forbids a refusal.
+   * @param resentWrite whether it is a lone write that was sent before. Its stake forbids a
+   *     refusal, but it waits with the new work: a new leader gets hundreds at once, and would
+   *     otherwise start them all before it answered one.
    */
-  public boolean offer(Stake stake, @Nullable NodeId resentBy, Executor loop, Runnable task) {
+  public boolean offer(Stake stake, boolean resentWrite, Executor loop, Runnable task) {
     long most = stake == Stake.NONE ? limit : 2L * limit;
     if (stake != Stake.HERE && backlog.get() >= most) {
       refused.set(true);
@@ -69,8 +70,8 @@ public final class Intake {
           backlog.decrementAndGet();
           task.run();
         };
-    if (queued.incrementAndGet() > NEWCOMERS_A_TURN && (stake == Stake.NONE || resentBy != null)) {
-      newcomers.add(counted, resentBy);
+    if (queued.incrementAndGet() > NEWCOMERS_A_TURN && (stake == Stake.NONE || resentWrite)) {
+      newcomers.add(counted);
       if (inLine.getAndIncrement() == 0) {
         term.shard().loop().execute(this::letSomeIn);
       }
