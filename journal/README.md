@@ -56,6 +56,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [warming-followers](warming-followers.md) | A follower warms up before it leads |
 | [short-outages](short-outages.md) | Outages that Raft does not see |
 | [handshakes-at-failover](handshakes-at-failover.md) | Nodes stay connected, so a new leader needs no handshake |
+| [backlog-at-failover](backlog-at-failover.md) | A new leader takes resent writes a few at a time |
 | [idle-connections](idle-connections.md) | Those connections need no pings |
 | [node-transport](node-transport.md) | How nodes prove who they are, and copy files |
 | [refusals-behind-slow-followers](refusals-behind-slow-followers.md) | Refusals behind slow followers |

@@ -61,7 +61,7 @@ Leads moved 110 times in the two cycles: 63 for unfinished work, and 47 for slow
 
 ### A silent leader
 
-Both shards had a new leader 0.43 s after the fault began, yet single writes waited for 1.2 s. The dead machines answered again, with resets, after about 1 s. We guess that gateways waited for the old leader until then, but did not trace it.
+Both shards had a new leader 0.43 s after the fault began, yet single writes waited for 1.2 s. The dead machines answered again, with resets, after about 1 s. We guessed that gateways waited for the old leader until then. That was wrong: the writes waited in [the new leader's backlog](backlog-at-failover.md).
 At 15,000 writes/s, `301eb0d5` held them for 469 ms.
 
 ## What it left open, on twelve shards
