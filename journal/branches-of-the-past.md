@@ -51,8 +51,7 @@ Model-run testing dumped production, wrote and merged, and compared a branch of 
 | Faults | Killing a leader of the branch shards or the catalog, or every node, just after the command; an emptied replica; a new seed afterwards |
 | Restores | A base taken amid a backfill and a head start. The backfill then finished there, and changed each row once |
 
-Open: one of 16 further random stories (seed 72005) widened a key column from `smallint` to `bigint`, reverted that, and was then refused an earlier time. By reading, the revert's cast could fail, so `Undoing` takes it for a new key.
-The model is right to expect a branch. The refusal is safe, and was left for a later release.
+One of 16 further random stories (seed 72005) widened a key column from `smallint` to `bigint`, reverted that, and was then refused an earlier time. The model was right to expect a branch, and [that is fixed](bugs/reverted-key-refuses-the-past.md).
 
 A first version of the test for sweeps' turns, after moments delayed them, checked only the deletion. It checks the flush again too.
 

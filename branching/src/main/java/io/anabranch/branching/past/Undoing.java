@@ -6,8 +6,10 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.Translator;
+import io.anabranch.model.expr.Expr;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.type.Casts;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -56,7 +58,7 @@ final class Undoing {
 
   private static UnaryOperator<Bytes> conversion(TableChange.Altered change) {
     var translator = new Translator(change.rows());
-    boolean keepsKey = change.rows().keepsKey();
+    boolean keepsKey = change.rows().map(Undoing::unnarrowed).keepsKey();
     return row -> {
       if (!keepsKey) {
         throw unfit(change, "was written and then given another primary key");
@@ -67,6 +69,21 @@ final class Undoing {
         throw unfit(change, "had a value that its present types cannot hold");
       }
     };
+  }
+
+  /** Leaves out the casts that either keep a value's bytes or fail, as a reverted widening does. */
+  private static Expr unnarrowed(Expr value) {
+    return switch (value) {
+      case Expr.Cast cast when cast.type().isInteger() && undoesWidening(cast.operand(), cast) ->
+          unnarrowed(cast.operand());
+      case Expr.ExactCast cast when undoesWidening(cast.operand(), cast) ->
+          unnarrowed(cast.operand());
+      default -> value;
+    };
+  }
+
+  private static boolean undoesWidening(Expr wide, Expr narrow) {
+    return narrow.type().alias() == null && Casts.keepsBytes(narrow.type(), wide.type());
   }
 
   private static SqlException unfit(TableChange.Altered change, String what) {
