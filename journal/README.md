@@ -140,6 +140,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [accepting-the-data-fixes](accepting-the-data-fixes.md) | Other forms of the bugs that 0.4.0 fixed, and the three that showed |
 | [migration-tools](migration-tools.md) | What eight migration tools needed to run with their defaults |
 | [enum-types](enum-types.md) | Adding or renaming an enum's value rewrites nothing |
+| [enums-encoded-once](enums-encoded-once.md) | A schema or change holds a long enum once, and why the limit still counts it for each column |
 | [array-parameters](array-parameters.md) | Array parameters without an array type |
 | [corrections-and-stored-expressions](corrections-and-stored-expressions.md) | Stored expressions keep their meaning when a function is corrected |
 | [passwords](passwords.md) | One token gives two SQL passwords |

@@ -17,7 +17,7 @@ and a value that halves a gap adds a byte every eighth time. So a new version of
 the rest followed from what widenings already do: an older branch undoes it with an exact cast, and a value that it lacks is a misfit.
 
 The whole definition travels in each `Type`. Evaluators, the translator and stored tree definitions stay pure functions, with no schema to look in. The cost is
-that a plan repeats the definition for each constant, hence the limit of 1,000 values.
+that a plan holds the definition ([now only once](enums-encoded-once.md)), hence the limit of 1,000 values.
 
 A value also has an id, hashed from its first text. Two branches that run one migration agree on it without having met. Shards are chosen by the id and not by
 the position, because a merge may move a branch's new value behind production's, and the branch's own rows must not change shards.

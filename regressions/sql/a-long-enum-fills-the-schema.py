@@ -1,11 +1,11 @@
 """Promise (L1, limits: A schema): a table counts 4 KB and a column about 0.6 KB, so a node of 768MB with four shards holds about 2,000 tables.
 
 Trigger: 100 tables of three columns, two of which have an enum of 249 country codes.
-Right: all are made, as in 0.2.0. Here one gets 54000, "drop tables, comments or long constants", though the schema has no long constant.
-Cause: each column and default encodes its whole enum, and `SchemaLimit.longConstantBytes` counts that 46 times.
+Right: all are made, as in 0.2.0. One got 54000, "drop tables, comments or long constants", though the schema has no long constant.
+Cause: each column and default encoded its whole enum, and `SchemaLimit.longConstantBytes` counted that 46 times.
 In the control the enum has five values.
 
-Status: open
+Status: fixed
 """
 
 import psycopg2

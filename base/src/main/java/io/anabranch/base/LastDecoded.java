@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The last value of one {@link DecodedOnce} record, for as long as it lives. Any thread. */
 final class LastDecoded {
-  private record Entry(Bytes bytes, WeakReference<Object> value) {}
+  private record Entry(Bytes bytes, boolean refers, WeakReference<Object> value) {}
 
   private volatile @Nullable Entry last;
 
@@ -16,12 +16,17 @@ final class LastDecoded {
     if (known != null) {
       Object value = known.value().get();
       if (value != null && in.skipIfNext(known.bytes())) {
+        if (known.refers()) {
+          in.noteReference();
+        }
         return value;
       }
     }
     int start = in.position();
+    int references = in.references();
     Object value = decoder.apply(in);
-    last = new Entry(in.bytesSince(start), new WeakReference<>(value));
+    last =
+        new Entry(in.bytesSince(start), in.references() > references, new WeakReference<>(value));
     return value;
   }
 }

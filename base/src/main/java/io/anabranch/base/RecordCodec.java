@@ -2,6 +2,7 @@ package io.anabranch.base;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.MapMaker;
+import com.google.common.hash.HashCode;
 import java.lang.reflect.RecordComponent;
 import java.util.Map;
 import java.util.Objects;
@@ -9,14 +10,18 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a record as a count of fields and then the fields, leaving off trailing nulls. */
+/**
+ * Writes a record as a count of fields and then the fields, leaving off trailing nulls. In place of
+ * a long {@link Appended} one it writes a count of zero and a hash.
+ */
 final class RecordCodec implements Codec {
   private record Field(String name, Codec codec, boolean nullable) {}
 
-  /** A record's bytes, and how many levels of nesting they hold. */
-  private record Encoding(Bytes bytes, int levels) {}
+  /** A record's bytes, how many levels of nesting they hold, and the records they refer to. */
+  private record Encoding(Bytes bytes, int levels, @Nullable Appendix referred) {}
 
   private final Class<?> type;
+  private final boolean appended;
   private final @Nullable Map<Object, Encoding> encodings;
   private final @Nullable SharedValues shared;
   private final @Nullable LastDecoded lastDecoded;
@@ -26,10 +31,13 @@ final class RecordCodec implements Codec {
 
   RecordCodec(Class<?> type) {
     this.type = type;
+    appended = type.isAnnotationPresent(Appended.class);
     // Weak keys are compared by identity.
     encodings =
-        type.isAnnotationPresent(EncodedOnce.class) ? new MapMaker().weakKeys().makeMap() : null;
-    shared = type.isAnnotationPresent(Shared.class) ? new SharedValues() : null;
+        (appended || type.isAnnotationPresent(EncodedOnce.class))
+            ? new MapMaker().weakKeys().makeMap()
+            : null;
+    shared = (appended || type.isAnnotationPresent(Shared.class)) ? new SharedValues() : null;
     lastDecoded = type.isAnnotationPresent(DecodedOnce.class) ? new LastDecoded() : null;
     access = RecordAccessors.of(type);
   }
@@ -37,19 +45,35 @@ final class RecordCodec implements Codec {
   @Override
   public void write(WireOutput out, @Nullable Object value) {
     Object record = Objects.requireNonNull(value);
-    if (encodings == null) {
+    if (encodings == null || !out.appends()) {
       writeFields(out, record);
       return;
     }
     Encoding known = encodings.get(record);
     if (known == null) {
-      var alone = new WireOutput();
-      writeFields(alone, record);
-      known = new Encoding(Bytes.wrap(alone.toArray()), alone.deepest());
+      known = encode(record);
       encodings.put(record, known);
     }
     out.descend(known.levels());
     out.raw(known.bytes().array());
+    if (known.referred() != null) {
+      out.appendix().addAll(known.referred());
+    }
+  }
+
+  private Encoding encode(Object record) {
+    var alone = new WireOutput();
+    writeFields(alone, record);
+    byte[] bytes = alone.toArray();
+    if (appended && bytes.length >= Appendix.LEAST_BYTES) {
+      HashCode hash = SharedValues.HASH.hashBytes(bytes);
+      alone.appendix().add(hash, Bytes.wrap(bytes));
+      var reference = new WireOutput();
+      reference.unsigned(0);
+      reference.raw(hash.asBytes());
+      bytes = reference.toArray();
+    }
+    return new Encoding(Bytes.wrap(bytes), alone.deepest(), alone.referred());
   }
 
   private void writeFields(WireOutput out, Object record) {
@@ -80,11 +104,21 @@ final class RecordCodec implements Codec {
     Field[] all = fields.get();
     int start = in.position();
     int count = in.count();
+    if (appended && count == 0) {
+      return readAppended(in);
+    }
     if (count > all.length) {
       throw new WireException(type.getName() + " has fields that this version does not know");
     }
     Object record = readFields(in, count);
     return shared == null ? record : shared.oneFor(record, in, start);
+  }
+
+  private Object readAppended(WireInput in) {
+    HashCode hash = in.reference();
+    WireInput record = in.appended(hash);
+    Object living = Objects.requireNonNull(shared).find(hash);
+    return living == null ? decode(record) : living;
   }
 
   /** Reads as many of a longer record's first fields as this type has. */

@@ -20,16 +20,45 @@ public final class Wire {
   private Wire() {}
 
   public static <T> Bytes encode(Class<T> type, T value) {
-    var out = new WireOutput();
-    Codecs.of(type).write(out, value);
-    return Bytes.wrap(out.toArray());
+    return Bytes.wrap(whole(type, value).toArray());
   }
 
   /** Returns the same bytes as {@link #encode} in pieces, which spares a large value a copy. */
   public static <T> List<Bytes> encodeInPieces(Class<T> type, T value) {
-    var out = new WireOutput();
+    return whole(type, value).toPieces();
+  }
+
+  /** Returns the bytes that releases before 0.4.0 wrote, which repeat {@link Appended} records. */
+  public static <T> List<Bytes> encodeWithoutAppendix(Class<T> type, T value) {
+    WireOutput out = WireOutput.withoutAppendix();
     Codecs.of(type).write(out, value);
     return out.toPieces();
+  }
+
+  /** Returns the length of a value's bytes without its long {@link Appended} records. */
+  public static <T> int bodyLength(Class<T> type, T value) {
+    return body(type, value).length();
+  }
+
+  /** Returns the length of a value's long {@link Appended} records, each counted once. */
+  public static <T> int appendixLength(Class<T> type, T value) {
+    Appendix appendix = body(type, value).referred();
+    return appendix == null ? 0 : appendix.recordBytes();
+  }
+
+  private static <T> WireOutput body(Class<T> type, T value) {
+    var out = new WireOutput();
+    Codecs.of(type).write(out, value);
+    return out;
+  }
+
+  private static <T> WireOutput whole(Class<T> type, T value) {
+    WireOutput out = body(type, value);
+    Appendix appendix = out.referred();
+    if (appendix != null) {
+      appendix.writeTo(out);
+    }
+    return out;
   }
 
   /**

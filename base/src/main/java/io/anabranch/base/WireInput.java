@@ -1,17 +1,20 @@
 package io.anabranch.base;
 
 import com.google.common.hash.HashCode;
-import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link WireOutput} wrote, and trusts no length in it. */
 final class WireInput {
   private final byte[] array;
-  private final int end;
+  private int end;
   private int position;
   private int depth;
+  private int references;
+  private @Nullable Map<HashCode, WireInput> appendix;
 
   WireInput(byte[] array, int offset, int length) {
     Objects.checkFromIndexSize(offset, length, array.length);
@@ -70,9 +73,7 @@ final class WireInput {
   /** Reads a count of items. Each takes at least a byte, which bounds what a count can allocate. */
   int count() {
     long count = unsigned();
-    if (count < 0 || count > end - position) {
-      throw new WireException("a length runs past the end");
-    }
+    require(count);
     return (int) count;
   }
 
@@ -94,7 +95,7 @@ final class WireInput {
 
   /** Returns a hash of the bytes that were read since a position. */
   HashCode hashSince(int start) {
-    return Hashing.sha256().hashBytes(array, start, position - start);
+    return SharedValues.HASH.hashBytes(array, start, position - start);
   }
 
   /** Returns a copy of the bytes that were read since a position. */
@@ -114,9 +115,65 @@ final class WireInput {
     return next;
   }
 
+  /** Reads a run as an input of its own, without a copy. */
+  WireInput slice() {
+    int length = count();
+    position += length;
+    return new WireInput(array, position - length, length);
+  }
+
+  /** Ends this input so many bytes sooner, and returns those. */
+  WireInput cutEnd(long length) {
+    require(length);
+    end -= (int) length;
+    return new WireInput(array, end, (int) length);
+  }
+
+  /** Reads the hash of a record in the {@link Appendix}. */
+  HashCode reference() {
+    require(Appendix.HASH_BYTES);
+    position += Appendix.HASH_BYTES;
+    return HashCode.fromBytes(bytesSince(position - Appendix.HASH_BYTES).array());
+  }
+
+  /** Returns an input for a record in the {@link Appendix}, which counts nesting from here. */
+  WireInput appended(HashCode hash) {
+    noteReference();
+    WireInput record = Objects.requireNonNull(appendix).get(hash);
+    if (record == null) {
+      throw new WireException("a record is missing from the appendix");
+    }
+    var in = new WireInput(array, record.position, record.end - record.position);
+    in.depth = depth;
+    in.appendix = appendix;
+    return in;
+  }
+
+  /** Only a reference shows that the input ends in an {@link Appendix}. */
+  void noteReference() {
+    references++;
+    if (appendix == null) {
+      appendix = Appendix.cutFrom(this);
+    }
+  }
+
+  int references() {
+    return references;
+  }
+
+  boolean isAtEnd() {
+    return position == end;
+  }
+
   void requireEnd() {
-    if (position != end) {
+    if (!isAtEnd()) {
       throw new WireException((end - position) + " bytes are left over");
+    }
+  }
+
+  private void require(long length) {
+    if (length < 0 || length > end - position) {
+      throw new WireException("a length runs past the end");
     }
   }
 

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A growing buffer of varints and byte runs. Once it is large it goes on in pieces and refers to
@@ -18,20 +19,54 @@ final class WireOutput {
   private int size;
   private int depth;
 
-  /** The deepest nesting so far, which the buffers that were made by {@link #nested} share. */
-  private final int[] deepest;
+  private final Whole whole;
 
-  WireOutput() {
-    this(0, new int[1]);
+  /** What a buffer shares with those that were made by {@link #nested}. */
+  private static final class Whole {
+    private boolean appends = true;
+    private int deepest;
+    private @Nullable Appendix appendix;
   }
 
-  private WireOutput(int depth, int[] deepest) {
+  WireOutput() {
+    this(0, new Whole());
+  }
+
+  private WireOutput(int depth, Whole whole) {
     this.depth = depth;
-    this.deepest = deepest;
+    this.whole = whole;
+  }
+
+  /** Returns a buffer in which every {@link Appended} record stays in its place. */
+  static WireOutput withoutAppendix() {
+    var out = new WireOutput();
+    out.whole.appends = false;
+    return out;
+  }
+
+  boolean appends() {
+    return whole.appends;
   }
 
   int deepest() {
-    return deepest[0];
+    return whole.deepest;
+  }
+
+  /** Returns the records that the bytes so far refer to, if there are any. */
+  @Nullable Appendix referred() {
+    return whole.appendix;
+  }
+
+  /** Returns the appendix to add records to. */
+  Appendix appendix() {
+    if (whole.appendix == null) {
+      whole.appendix = new Appendix();
+    }
+    return whole.appendix;
+  }
+
+  int length() {
+    return Bytes.totalLength(pieces) + size;
   }
 
   void enter() {
@@ -41,7 +76,7 @@ final class WireOutput {
 
   /** Checks that so many more levels of nesting could be decoded. */
   void descend(int levels) {
-    deepest[0] = Math.max(deepest[0], depth + levels);
+    whole.deepest = Math.max(whole.deepest, depth + levels);
     if (depth + levels > Codec.MAX_DEPTH) {
       throw new SqlException(
           SqlState.STATEMENT_TOO_COMPLEX,
@@ -55,7 +90,7 @@ final class WireOutput {
 
   /** Returns an empty buffer that counts nesting from here. */
   WireOutput nested() {
-    return new WireOutput(depth, deepest);
+    return new WireOutput(depth, whole);
   }
 
   void unsigned(long value) {
@@ -99,9 +134,9 @@ final class WireOutput {
     if (pieces.isEmpty()) {
       return size == array.length ? array : Arrays.copyOf(array, size);
     }
-    ByteBuffer whole = ByteBuffer.allocate(Bytes.totalLength(toPieces()));
-    pieces.forEach(piece -> whole.put(piece.array()));
-    return whole.array();
+    ByteBuffer joined = ByteBuffer.allocate(Bytes.totalLength(toPieces()));
+    pieces.forEach(piece -> joined.put(piece.array()));
+    return joined.array();
   }
 
   List<Bytes> toPieces() {

@@ -51,6 +51,23 @@ class SchemaLimitsTest extends CatalogFixture {
   }
 
   @Test
+  void aLongEnumCountsForEachTreeAndNotForEachConstant() {
+    catalog.ddl("production", "CREATE TYPE code AS ENUM (" + each(1_000, "'%060d'", ", ") + ")");
+    String check = "CHECK (c IN (" + each(50, "'%060d'", ", ") + "))";
+    catalog.ddl("production", "CREATE TABLE coded (id int PRIMARY KEY, c code " + check + ")");
+    catalog.createBranch(admin, "b");
+
+    for (String tree :
+        List.of(
+            "CREATE TABLE n%d (id int PRIMARY KEY, c code)",
+            "ALTER TABLE coded ADD c%d code",
+            "CREATE INDEX i%d ON coded (c)",
+            "ALTER TABLE coded ADD CHECK (c <> '%060d')")) {
+      assertRefused("smallest node", "b", each(50, tree, ";"));
+    }
+  }
+
+  @Test
   void aCostlyDefaultIsStoppedWhileItIsComputed() {
     catalog.createBranch(admin, "b");
     assertRefused(

@@ -47,10 +47,15 @@ public final class LogEntry {
     this.length = length;
   }
 
-  /** Returns the entry that follows a tail. */
+  /**
+   * Returns the entry that follows a tail. One with no origin replays an earlier release's command,
+   * and must have the very bytes that other replicas and the mirror may already hold.
+   */
   public static LogEntry after(
       LogTail tail, long epochMillis, @Nullable Origin origin, LogEvent event) {
-    return after(tail, epochMillis, origin, event instanceof LogEvent.Commit, encode(event));
+    List<Bytes> body =
+        origin == null ? Wire.encodeWithoutAppendix(LogEvent.class, event) : encode(event);
+    return after(tail, epochMillis, origin, event instanceof LogEvent.Commit, body);
   }
 
   public static List<Bytes> encode(LogEvent event) {

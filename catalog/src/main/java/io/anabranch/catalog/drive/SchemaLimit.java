@@ -16,6 +16,9 @@ import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Check;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.View;
@@ -41,6 +44,12 @@ public record SchemaLimit(long heapBytes) {
    * small heap each copy takes whole pages of 2 MB.
    */
   private static final long HEAP_PER_LONG_BYTE = 40;
+
+  /**
+   * A store has a record for each tree, with its long enums, and a change of an enum rewrites them
+   * all in one batch. See journal/enums-encoded-once.md for the weights that failed.
+   */
+  private static final long HEAP_PER_ENUM_BYTE = 16;
 
   /** A column, index or check that is encoded in more has long constants. */
   private static final long ORDINARY_BYTES = 200;
@@ -130,14 +139,23 @@ public record SchemaLimit(long heapBytes) {
       bytes += HEAP_PER_TREE * (1 + table.indexes().size() + table.checks().size());
       bytes += HEAP_PER_COLUMN * table.columns().size();
       bytes += HEAP_PER_LONG_BYTE * longConstantBytes(table);
+      bytes += HEAP_PER_ENUM_BYTE * enumBytesOfTrees(table);
     }
     for (View view : schema.all(View.class)) {
-      bytes += HEAP_PER_LONG_BYTE * Wire.encode(View.class, view).length();
+      bytes += HEAP_PER_LONG_BYTE * Wire.bodyLength(View.class, view);
     }
     for (String comment : schema.comments().values()) {
       bytes += HEAP_PER_LONG_BYTE * Math.max(0, Utf8.encodedLength(comment) - ORDINARY_COMMENT);
     }
     return bytes;
+  }
+
+  /** An older branch or a revert has a tree for each column, to find the values that it lacks. */
+  private static long enumBytesOfTrees(Table table) {
+    return Wire.appendixLength(Table.class, table)
+        + table.columns().stream().mapToLong(each -> Wire.appendixLength(Column.class, each)).sum()
+        + table.indexes().stream().mapToLong(index -> Wire.appendixLength(Index.class, index)).sum()
+        + table.checks().stream().mapToLong(check -> Wire.appendixLength(Check.class, check)).sum();
   }
 
   static long longConstantBytes(Table table) {
@@ -147,6 +165,6 @@ public record SchemaLimit(long heapBytes) {
             + table.indexes().size()
             + table.checks().size()
             + table.foreignKeys().size();
-    return Math.max(0, Wire.encode(Table.class, table).length() - ORDINARY_BYTES * parts);
+    return Math.max(0, Wire.bodyLength(Table.class, table) - ORDINARY_BYTES * parts);
   }
 }

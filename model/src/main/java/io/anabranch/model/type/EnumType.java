@@ -1,9 +1,8 @@
 package io.anabranch.model.type;
 
 import com.google.common.hash.Hashing;
+import io.anabranch.base.Appended;
 import io.anabranch.base.Bytes;
-import io.anabranch.base.EncodedOnce;
-import io.anabranch.base.Shared;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.nio.charset.StandardCharsets;
@@ -14,13 +13,12 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One version of an enum type. Every column and expression of the type carries it whole, so rows
- * are read and converted without a schema at hand.
+ * One version of an enum type. Every column and expression of the type points to it, so rows are
+ * read and converted without a schema at hand.
  *
  * @param labels in their declared order
  */
-@EncodedOnce
-@Shared
+@Appended
 public record EnumType(long id, String name, List<Label> labels) {
   /** The most values of one type, which bounds the size of every plan that uses it. */
   public static final int MAX_LABELS = 1000;

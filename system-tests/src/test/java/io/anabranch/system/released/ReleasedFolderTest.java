@@ -108,6 +108,21 @@ class ReleasedFolderTest {
     }
   }
 
+  /** The mirror knows production's log by a checksum of its bytes. */
+  @Test
+  void changesWithALongEnumAreLoggedAgainInTheSameBytes() throws Exception {
+    try (var folder = ReleasedFolder.unpack("0.3.0/long_enum")) {
+      TestCluster cluster = folder.cluster();
+      cluster.up();
+      folder.assertEveryRow();
+      cluster.ok("merge", "apply", "b");
+      cluster.execute(PRODUCTION, "INSERT INTO t (k) VALUES ('new')");
+      cluster.ok("branch", "wait", "b");
+      assertThat(cluster.query("b", "SELECT * FROM t ORDER BY k"))
+          .containsExactly("v2|v1", "v249|v1", "new|v1");
+    }
+  }
+
   @Test
   void aCommitThatKilledThatVersionAtEveryStartIsAppliedWhole() throws Exception {
     try (var folder = ReleasedFolder.unpack("0.1.0/crashing")) {
