@@ -264,7 +264,7 @@ public final class Catalog implements AutoCloseable {
             schemaLimit,
             branchRoom);
     var layouts = new Layouts(term, layout, transport, scheduler);
-    var healer = new Healer(layouts, scheduler, rebuildAfter);
+    var healer = new Healer(term, layouts, scheduler, rebuildAfter);
     var staleness = new StalenessCheck(leader);
     ApiService.Leading leading = api.lead(leader, layouts, healer, staleness);
     var dispatcher = new Dispatcher(leader, staleness, headStartRows);

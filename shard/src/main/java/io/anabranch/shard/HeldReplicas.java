@@ -56,6 +56,7 @@ public final class HeldReplicas implements AutoCloseable {
   private final Router router;
   private final Map<Integer, ShardServer> servers = new ConcurrentSkipListMap<>();
   private final CompletableFuture<Done> following;
+  private final long startedNanos;
   private volatile boolean closed;
 
   /** Follows the layout from now on. */
@@ -72,6 +73,7 @@ public final class HeldReplicas implements AutoCloseable {
 
     this.opener = opener;
     this.scheduler = scheduler;
+    startedNanos = scheduler.nanos();
     holders =
         transport.kind() == NodeKind.BRANCH_SHARD
             ? layout.topology().branch()
@@ -114,7 +116,8 @@ public final class HeldReplicas implements AutoCloseable {
   private LayoutRequests.Room room() {
     return new LayoutRequests.Room(
         disk.freeBytes().getAsLong(),
-        Map.copyOf(Maps.transformValues(servers, ShardServer::diskBytes)));
+        Map.copyOf(Maps.transformValues(servers, ShardServer::diskBytes)),
+        Duration.ofNanos(Math.max(0, scheduler.nanos() - startedNanos)));
   }
 
   private Done follow() {

@@ -3,6 +3,8 @@ package io.anabranch.catalog.moves;
 import com.google.common.collect.Maps;
 import io.anabranch.base.Scheduler;
 import io.anabranch.catalog.state.Bystander;
+import io.anabranch.catalog.state.CatalogTerm;
+import io.anabranch.catalog.state.Edit;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.layout.ClusterLayout;
@@ -15,12 +17,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /** Watches the shard nodes, and plans new places for the replicas of one that stays silent. */
 public final class Healer {
   private static final Duration INTERVAL = Duration.ofSeconds(5);
+
+  /** A longer gap between two looks is a pause or a jump of the clock, and counts as this. */
+  private static final Duration LONGEST_STEP = INTERVAL.multipliedBy(2);
 
   /**
    * If more than one node in so many is silent, the network or a zone has failed, and will return.
@@ -29,20 +33,23 @@ public final class Healer {
 
   private static final long RESERVE_BYTES = 1L << 30;
 
+  private final CatalogTerm term;
   private final Layouts layouts;
   private final Scheduler scheduler;
-  private final Duration rebuildAfter;
-  private final Map<NodeId, Long> silentSinceNanos = new ConcurrentHashMap<>();
+  private volatile Silences silences;
+  private long lookedNanos;
 
-  public Healer(Layouts layouts, Scheduler scheduler, Duration rebuildAfter) {
+  public Healer(CatalogTerm term, Layouts layouts, Scheduler scheduler, Duration rebuildAfter) {
+    this.term = term;
     this.layouts = layouts;
     this.scheduler = scheduler;
-    this.rebuildAfter = rebuildAfter;
+    silences = Silences.inherited(rebuildAfter, term.state().machines().silences());
+    lookedNanos = scheduler.nanos();
   }
 
   /** Returns the shard nodes that did not answer last time. */
   public Set<NodeId> silent() {
-    return Set.copyOf(silentSinceNanos.keySet());
+    return silences.silent();
   }
 
   /** Waits a few seconds, and takes one look. */
@@ -51,16 +58,14 @@ public final class Healer {
     List<Machine> machines = layouts.latest().machines();
     Map<Machine, Room> rooms = layouts.ask(machines, new LayoutRequests.ReadRoom());
     long now = scheduler.nanos();
-    Set<NodeId> silent =
-        machines.stream()
-            .filter(machine -> !rooms.containsKey(machine))
-            .map(Machine::id)
-            .collect(Collectors.toSet());
-    silentSinceNanos.keySet().retainAll(silent);
-    silent.forEach(node -> silentSinceNanos.putIfAbsent(node, now));
-    Set<NodeId> lost =
-        Maps.filterValues(silentSinceNanos, since -> now - since >= rebuildAfter.toNanos())
-            .keySet();
+    Duration step = Duration.ofNanos(Math.clamp(now - lookedNanos, 0, LONGEST_STEP.toNanos()));
+    lookedNanos = now;
+    Silences seen = silences.after(step, machines, rooms);
+    silences = seen;
+    if (!seen.counted().equals(term.state().machines().silences())) {
+      term.update(draft -> draft.add(new Edit.PutSilences(seen.counted())));
+    }
+    Set<NodeId> lost = seen.lost();
     if (!lost.isEmpty()) {
       layouts.update(
           layout ->

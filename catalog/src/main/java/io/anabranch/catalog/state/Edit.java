@@ -5,9 +5,12 @@ import io.anabranch.base.WireTag;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.net.NodeId;
 import io.anabranch.net.layout.ClusterLayout;
 import io.anabranch.protocol.DatabaseId;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One change to the catalog. The leader decides; replicas only replay these. */
@@ -108,6 +111,10 @@ public sealed interface Edit {
   /** Replaces the layout. */
   @WireTag(0x5c41e1)
   record PutLayout(ClusterLayout layout) implements Edit {}
+
+  /** Replaces the counts of how long shard nodes have been silent. */
+  @WireTag(0x5c41e2)
+  record PutSilences(Map<NodeId, Duration> silences) implements Edit {}
 
   /** Adds to the audit log. */
   @WireTag(0x29a7f4)

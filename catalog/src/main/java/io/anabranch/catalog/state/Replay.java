@@ -133,6 +133,7 @@ final class Replay {
         usersVersion++;
       }
       case Edit.PutLayout put -> machines = state().machines().with(put.layout());
+      case Edit.PutSilences put -> machines = state().machines().withSilences(put.silences());
       case Edit.RaiseVersion raise -> machines = state().machines().with(raise.level());
       case Edit.RenumberUsers(long version) -> usersVersion = version;
       case Edit.Audit(AuditLog.Entry entry) ->

@@ -11,6 +11,7 @@ import io.anabranch.net.layout.Machine;
 import io.anabranch.net.layout.ShardLayout;
 import io.anabranch.net.tcp.AddressBook;
 import io.anabranch.protocol.control.LayoutRequests.Room;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -81,7 +82,7 @@ class PlannerTest {
   private static List<NodeId> arrivals(int nodes, long freeBytes, int... silent) {
     ClusterLayout layout = layout(12, nodes);
     Set<NodeId> lost = IntStream.of(silent).mapToObj(PlannerTest::id).collect(Collectors.toSet());
-    var room = new Room(freeBytes, Maps.toMap(IntStream.range(0, 12).iterator(), _ -> GIGABYTE));
+    var room = new Room(freeBytes, Maps.toMap(IntStream.range(0, 12).iterator(), _ -> GIGABYTE), Duration.ofDays(1));
     Map<Machine, Room> rooms =
         Maps.toMap(
             layout.machines().stream().filter(machine -> !lost.contains(machine.id())).iterator(),

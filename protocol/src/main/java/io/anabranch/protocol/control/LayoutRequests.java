@@ -7,6 +7,7 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.net.layout.ClusterLayout;
 import io.anabranch.net.layout.ForgottenMove;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,6 @@ public final class LayoutRequests {
   /** Asks a shard node how full it is. */
   public record ReadRoom() implements Request<Room> {}
 
-  /** A node's free disk, and the size of each of its replicas by shard. */
-  public record Room(long freeBytes, Map<Integer, Long> replicaBytes) {}
+  /** A node's free disk, the size of each of its replicas by shard, and how long it has run. */
+  public record Room(long freeBytes, Map<Integer, Long> replicaBytes, Duration uptime) {}
 }

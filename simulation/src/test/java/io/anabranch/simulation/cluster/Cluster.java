@@ -70,6 +70,7 @@ public final class Cluster implements AutoCloseable {
   private final LogRetention retention;
   private final FeedBudget budget;
   private final boolean moves;
+  private final Duration rebuildAfter;
   private final List<Machine> machines = new ArrayList<>();
   private final Map<NodeId, Api> apis = new LinkedHashMap<>();
   private final Map<NodeId, Gateway> gateways = new LinkedHashMap<>();
@@ -91,12 +92,16 @@ public final class Cluster implements AutoCloseable {
   }
 
   private Cluster(World world, LogRetention retention, boolean buildsAhead, FeedBudget budget) {
-    this(world, retention, buildsAhead, budget, 3, false);
+    this(world, retention, buildsAhead, budget, 3, false, Duration.ofMinutes(10));
   }
 
   /** Returns one whose nodes follow the layout. Each side has one node more than it needs. */
   static Cluster moving(World world, LogRetention retention, int replicas) {
-    return new Cluster(world, retention, false, FeedBudget.DEFAULT, replicas, true);
+    return moving(world, retention, replicas, Duration.ofSeconds(10));
+  }
+
+  static Cluster moving(World world, LogRetention retention, int replicas, Duration rebuildAfter) {
+    return new Cluster(world, retention, false, FeedBudget.DEFAULT, replicas, true, rebuildAfter);
   }
 
   private Cluster(
@@ -105,7 +110,9 @@ public final class Cluster implements AutoCloseable {
       boolean buildsAhead,
       FeedBudget budget,
       int replicas,
-      boolean moves) {
+      boolean moves,
+      Duration rebuildAfter) {
+    this.rebuildAfter = rebuildAfter;
     this.moves = moves;
     this.budget = budget;
     this.buildsAhead = buildsAhead;
@@ -236,7 +243,7 @@ public final class Cluster implements AutoCloseable {
             new CatalogSettings(
                 machine.folder(),
                 layoutOf(machine, transport),
-                moves ? Duration.ofSeconds(10) : Duration.ofMinutes(10),
+                rebuildAfter,
                 members,
                 ADMIN,
                 64 << 20,
