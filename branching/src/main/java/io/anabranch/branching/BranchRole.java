@@ -17,7 +17,6 @@ import io.anabranch.branching.feed.Feeder;
 import io.anabranch.branching.feed.MirrorHost;
 import io.anabranch.branching.feed.ProductionLink;
 import io.anabranch.branching.mirror.BranchEntry;
-import io.anabranch.branching.mirror.LostRows;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.mirror.MirrorMachine;
@@ -36,6 +35,7 @@ import io.anabranch.net.Transport;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
+import io.anabranch.protocol.sql.LostMirror;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.FedRows;
@@ -203,7 +203,7 @@ public final class BranchRole implements ShardRole {
           "the branch's own writes are being converted after an upgrade");
     }
     if (data().lost().awaitsRowsOf(branch)) {
-      throw new CallException.NotDelivered(LostRows.MIRROR_LOST);
+      throw new CallException.NotDelivered(LostMirror.REASON);
     }
     // A pause stands at a cut, and shards make none while one of them is torn.
     if (data().torn() && !branch.paused()) {
@@ -263,8 +263,14 @@ public final class BranchRole implements ShardRole {
 
   @Override
   public void admit(DatabaseId id, long bytes) {
-    data().lost().requireRowsOf(data().started(id));
-    leadership().quota().admit(id, bytes, data().started(id), data().store());
+    Branch branch = data().started(id);
+    if (data().lost().awaitsRowsOf(branch)) {
+      // The transaction's next run waits for the new copy.
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE, LostMirror.REASON, null, "Run the transaction again.");
+    }
+    data().lost().requireRowsOf(branch);
+    leadership().quota().admit(id, bytes, branch, data().store());
   }
 
   @Override

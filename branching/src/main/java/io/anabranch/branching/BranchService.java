@@ -11,7 +11,7 @@ import io.anabranch.branching.feed.Freshness;
 import io.anabranch.branching.feed.MirrorHost;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.mirror.BranchEntry;
-import io.anabranch.branching.mirror.LostRows;
+import io.anabranch.protocol.sql.LostMirror;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.mirror.MirrorState;
@@ -211,7 +211,7 @@ final class BranchService {
         Stream.of(
                 feeder.problem(),
                 copier.failure(),
-                host.data().lost().mirror() ? LostRows.MIRROR_LOST : null)
+                host.data().lost().mirror() ? LostMirror.REASON : null)
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null),

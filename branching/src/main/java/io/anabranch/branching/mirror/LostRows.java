@@ -6,6 +6,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.Hold;
 import io.anabranch.protocol.BranchRequests;
+import io.anabranch.protocol.sql.LostMirror;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.store.FreezeId;
 import io.anabranch.store.TreeId;
@@ -31,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record LostRows(
     @Nullable Long since, Set<FreezeId> freezes, boolean byMajority, Set<TreeId> hiddenKeys) {
-  public static final String MIRROR_LOST =
-      "the only copy of a shard's mirror was lost, and production is being copied again";
-
   static final LostRows NONE = new LostRows(null, Set.of(), false, Set.of());
 
   public boolean mirror() {
@@ -52,12 +50,13 @@ public record LostRows(
 
   /** Throws unless this store can say which rows a branch shows. */
   public void requireRowsOf(Branch branch) {
+    if (awaitsRowsOf(branch)) {
+      throw LostMirror.error();
+    }
     if (rowsOf(branch)) {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW,
-          awaitsRowsOf(branch)
-              ? MIRROR_LOST
-              : "the only copy of the branch's old rows on one shard was lost; rebase the branch");
+          "the only copy of the branch's old rows on one shard was lost; rebase the branch");
     }
     if (hiddenKeysOf(branch)) {
       throw new SqlException(

@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -107,8 +108,9 @@ public final class ShardSession {
       Map<Integer, Arguments> begun =
           point != null && plan.operation().findsAndLocks() ? point.findingRows(shards) : shards;
       var only = begun.entrySet().iterator().next();
+      Supplier<Result> write = () -> autocommit(plan, only.getKey(), only.getValue());
       try {
-        return autocommit(plan, only.getKey(), only.getValue());
+        return MirrorWait.around(1, write, write);
       } catch (SqlException e) {
         if (!StatementRequests.needsTransaction(e)) {
           throw e;

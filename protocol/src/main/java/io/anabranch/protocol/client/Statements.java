@@ -140,6 +140,13 @@ final class Statements {
 
   private Running lock(
       Plan plan, Map<Integer, Arguments> shards, @Nullable TableId loads, Sending sending) {
+    Running sent = takeStep(plan, shards, loads, sending);
+    return () ->
+        MirrorWait.around(shards.size(), sent::await, () -> takeStep(plan, shards, loads, sending).await());
+  }
+
+  private Running takeStep(
+      Plan plan, Map<Integer, Arguments> shards, @Nullable TableId loads, Sending sending) {
     int number = steps.next();
     if (plan.operation().table() != null && !(plan.operation() instanceof Operation.Select)) {
       steps.writes(number, plan.operation().table());

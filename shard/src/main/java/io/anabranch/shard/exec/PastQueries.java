@@ -54,6 +54,7 @@ public final class PastQueries {
         .thenCompose(_ -> onSchema(request.database(), request.schemaVersion()))
         .thenCompose(_ -> preparedEnded(request))
         .thenApply(_ -> {
+          term.shard().role().requireAnswering(request.database());
           requireArrived(request);
           boolean mayLackTables = term.shard().role().mayLackTables();
           if (mayLackTables) {

@@ -102,6 +102,7 @@ public final class Queries {
             .thenCompose(_ -> prepared.isDone() ? run(query, true) : declined());
       }
     }
+    term.shard().role().requireAnswering(statement.database());
     Database database = term.database(statement.database());
     StoreReader store = term.shard().store();
     boolean unusual =
@@ -143,6 +144,8 @@ public final class Queries {
       Function<Reply, Queried> answer) {
     Statement statement = query.statement();
     Operation.Source source = compiled.plan().source();
+    // A branch may have lost its mirror since the query was let in.
+    term.shard().role().requireAnswering(statement.database());
     // The scan would find this out too, but by then other shards' rows may be with the client.
     view.database().requireArrived(source.table());
     if (isUnfinished(source, view.database(), store)) {

@@ -4,11 +4,13 @@ import io.anabranch.api.Endpoint;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Messages;
 import io.anabranch.branching.production.LogRetention;
+import io.anabranch.gateway.frontend.SqlConnection;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.simulation.Seeds;
 import io.anabranch.simulation.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -53,6 +56,118 @@ class ArrivingTablesSimulationTest {
   @Test
   void aMergeSaysThatItsBranchWaitsForTheCopy() {
     Seeds.runInForks(2, MergeAheadOfTheCopy.class);
+  }
+
+  @Test
+  void statementsThatWaitForATableOutlastACopyThatIsGivenUp() {
+    Seeds.runInForks(2, CopyGivenUp.class);
+  }
+
+  /** In odd seeds the next copy comes too late. */
+  private static final class CopyGivenUp implements Consumer<World> {
+    private static final List<Function<SqlConnection, Object>> WAITERS =
+        List.of(
+            sql -> sql.run("UPDATE receipts SET n = n + 1 WHERE id = 0"),
+            sql -> sql.run("INSERT INTO receipts VALUES (1000, 1)"),
+            sql -> sql.run("INSERT INTO receipts SELECT i, 1 FROM generate_series(2001, 2010) i"),
+            sql -> sql.run("BEGIN; UPDATE receipts SET n = n + 1 WHERE id = 1; COMMIT"),
+            sql -> sql.copy("COPY receipts (id, n) FROM STDIN", "3000\t1\n3001\t1\n"),
+            sql -> sql.run("SELECT n FROM receipts WHERE id = 2"));
+    private static final String SUM_OF_WRITES = "15";
+
+    @Override
+    public void accept(World world) {
+      Set<String> held = new HashSet<>(Set.of("seed.part-begun"));
+      List<Long> givenUpAt = new ArrayList<>();
+      boolean inTime = world.seed() % 2 == 0;
+      try (var cluster = new Cluster(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
+        for (Machine each : cluster.machines()) {
+          each.onFailpoint((machine, step) -> {
+            if (step.equals("seed.given-up")) {
+              givenUpAt.add(world.nanos());
+            }
+            while (held.contains(step)) {
+              machine.process().sleep(Duration.ofSeconds(1));
+            }
+          });
+        }
+        world.run(
+            Duration.ofMinutes(3),
+            director -> {
+              var client = new Client(world, cluster, director);
+              var archives = new Archives(world, client);
+              archives.run("CREATE TABLE tags (id int PRIMARY KEY)");
+              createBranch(client);
+              SqlConnection open =
+                  client.insist(
+                      Developer.CHANGED,
+                      sql -> {
+                        sql.run("BEGIN; INSERT INTO tags VALUES (1)");
+                        return sql;
+                      });
+              var waiting =
+                  WAITERS.stream()
+                      .map(work ->
+                          director.spawn(
+                              "waiter",
+                              () -> {
+                                String state = outcome(client, work);
+                                world.check(
+                                    state.equals(inTime ? "" : "57P03"),
+                                    "it succeeds if the next copy comes in time",
+                                    WAITERS.indexOf(work),
+                                    state);
+                                return Duration.ofNanos(world.nanos() - givenUpAt.getFirst());
+                              }))
+                      .toList();
+              // The next lender's checkpoint lacks a table that is still to come.
+              client.finish(
+                  client.call(Endpoint.CREATE, "drop", new Messages.CreateBranch(false, null)));
+              client.insist("drop", sql -> sql.run("DROP TABLE letters"));
+              merge(client, "drop");
+              director.sleep(Duration.ofSeconds(5));
+              cluster.machines().stream()
+                  .filter(machine -> machine.kind == NodeKind.PRODUCTION_SHARD)
+                  .forEach(machine -> machine.process().crash());
+              held.add("transfer.file-copied");
+              held.remove("seed.part-begun");
+              while (givenUpAt.size() < cluster.shardCount()) {
+                director.sleep(Duration.ofMillis(100));
+              }
+              director.sleep(Duration.ofSeconds(2));
+              String state = outcome(client, _ -> open.run("COMMIT"));
+              world.check(state.equals("40001"), "an open transaction is to be run again", state);
+              if (!inTime) {
+                for (var waiter : waiting) {
+                  Duration waited = director.await(waiter);
+                  world.check(waited.toSeconds() >= 20, "57P03 comes only after 20 s", waited);
+                }
+              }
+              held.clear();
+              waiting.forEach(director::await);
+              var sum =
+                  client.insist(Developer.CHANGED, sql -> sql.run("SELECT sum(n) FROM receipts"));
+              world.check(
+                  sum.equals(List.of(List.of(inTime ? SUM_OF_WRITES : "0"))),
+                  "a write applies once if it succeeded, and else not at all",
+                  sum);
+            });
+      }
+    }
+
+    /** Returns the error's SQLSTATE, or an empty text. */
+    private static String outcome(Client client, Function<SqlConnection, Object> work) {
+      return client.insist(
+          Developer.CHANGED,
+          sql -> {
+            try {
+              var _ = work.apply(sql);
+              return "";
+            } catch (SqlConnection.Failure e) {
+              return e.state;
+            }
+          });
+    }
   }
 
   private static final class MergeAheadOfTheCopy implements Consumer<World> {
