@@ -32,7 +32,7 @@ scripts/feature-faults H 4413 backup conflict wipe past blackout merge wipe past
 ## A waiting write failed early
 
 In `large`, a branch write waited for its table after the power loss. The seed was then given up, and the write got `57P03` after 3.9 s. The next one waited 18.5 s and succeeded.
-By the code, `BranchRole` tells the gateway to retry a statement that arrives after the loss, while `LostRows.requireRowsOf` gives a final error to one that is already in. It is not fixed, and has no script of its own.
+By the code, `BranchRole` tells the gateway to retry a statement that arrives after the loss, while `LostRows.requireRowsOf` gives a final error to one that is already in. It was [fixed later](bugs/waiting-statement-fails-when-a-copy-is-given-up.md).
 
 ## The seed did not resume
 
@@ -44,9 +44,9 @@ The rule was left as it is. That a seed resumes is therefore unproven here, and 
 ## Healing did not start
 
 The step `heal` killed a production node beside a spare, and allowed 14 minutes for its replicas to be rebuilt. They were not. The catalog, in which no fault was played, held an election after 8.5 minutes and another after 14.
-The cause was not traced; the cores were full. A new leader counts the ten minutes afresh, as the manual says, so a catalog that elects this often never heals. Production went on with two replicas.
+The cause was not traced; the cores were full. A new leader counted the ten minutes afresh, so a catalog that elected this often never healed. Production went on with two replicas.
 
-The step was neither changed nor run again, so it has never passed, and only the simulation shows healing. A fix would keep the length of the silence in the catalog's replicated state. That changes a stored format, so it is a [known issue](../docs/known-issues.md).
+The step was neither changed nor run again, so it has never passed, and only the simulation shows healing. [A later fix](bugs/elections-put-healing-off.md) keeps the length of the silence in the catalog's replicated state.
 
 ## What went wrong in the check
 

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param layout null while the replicas are where the cluster was founded
  * @param loggedSilences null until a shard node has been silent
  */
-public record Machines(VersionGate.Level versions, @Nullable ClusterLayout layout, @Nullable Map<NodeId, Duration> loggedSilences) {
+public record Machines(
+    VersionGate.Level versions,
+    @Nullable ClusterLayout layout,
+    @Nullable Map<NodeId, Duration> loggedSilences) {
   /** Of a catalog that has logged nothing about them. */
   static final Machines INITIAL =
       new Machines(VersionGate.Level.of(Release.VERSIONS.oldest()), null, null);

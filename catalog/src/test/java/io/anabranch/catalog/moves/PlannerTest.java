@@ -82,7 +82,11 @@ class PlannerTest {
   private static List<NodeId> arrivals(int nodes, long freeBytes, int... silent) {
     ClusterLayout layout = layout(12, nodes);
     Set<NodeId> lost = IntStream.of(silent).mapToObj(PlannerTest::id).collect(Collectors.toSet());
-    var room = new Room(freeBytes, Maps.toMap(IntStream.range(0, 12).iterator(), _ -> GIGABYTE), Duration.ofDays(1));
+    var room =
+        new Room(
+            freeBytes,
+            Maps.toMap(IntStream.range(0, 12).iterator(), _ -> GIGABYTE),
+            Duration.ofDays(1));
     Map<Machine, Room> rooms =
         Maps.toMap(
             layout.machines().stream().filter(machine -> !lost.contains(machine.id())).iterator(),

@@ -63,6 +63,7 @@ class SilencesTest {
   }
 
   private static Machine machine(String name, NodeKind kind) {
-    return new Machine(new NodeId(name), kind, name, new AddressBook.Entry("localhost", 1, 1), false);
+    return new Machine(
+        new NodeId(name), kind, name, new AddressBook.Entry("localhost", 1, 1), false);
   }
 }

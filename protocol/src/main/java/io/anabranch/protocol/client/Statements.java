@@ -142,7 +142,8 @@ final class Statements {
       Plan plan, Map<Integer, Arguments> shards, @Nullable TableId loads, Sending sending) {
     Running sent = takeStep(plan, shards, loads, sending);
     return () ->
-        MirrorWait.around(shards.size(), sent::await, () -> takeStep(plan, shards, loads, sending).await());
+        MirrorWait.around(
+            shards.size(), sent::await, () -> takeStep(plan, shards, loads, sending).await());
   }
 
   private Running takeStep(
