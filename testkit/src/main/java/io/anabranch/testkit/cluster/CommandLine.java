@@ -25,6 +25,9 @@ public final class CommandLine {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseSerialGC",
                 "-XX:TieredStopAtLevel=1",
+                // As in the launcher: a command ends before most compiled code is of use.
+                "-XX:CICompilerCount=1",
+                "-XX:CompileThresholdScaling=4",
                 "-XX:-UsePerfData"));
     String archive = System.getProperty("anabranch.archive");
     if (archive != null) {
