@@ -13,6 +13,6 @@
 | Dump the counter less one | A sequence of odd numbers would go on with even ones. |
 | Keep the earlier step in the schema | Nothing says whether a value has been taken since, and merges and reverts would have to carry it. |
 
-A rebase that gives a twin sequence production's id does not carry the branch's second counter. Until the branch draws again, its last value is computed as before.
+At first, [a rebase lost the second counter](wrong-last-values.md) of a sequence that both sides had created.
 
 **Test.** `sequences.sql` in `StatementsMatchPostgresTest`, and [the script](../../regressions/sql/dump-after-a-raised-step.py).

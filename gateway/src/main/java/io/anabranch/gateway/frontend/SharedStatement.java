@@ -103,8 +103,8 @@ final class SharedStatement {
     Schema cached = session.schema();
     try {
       Planned plan = planOn(cached, session);
-      if (plan.namesEnums() && !plan.usesTables()) {
-        // No shard will see the statement, so none can say that the type has changed.
+      if (plan.needsNewestSchema() && session.isolation().transactionSchema() == null) {
+        // No shard can say in time that the plan is stale.
         session.refreshSchema();
         return planOn(session.schema(), session);
       }

@@ -57,7 +57,7 @@ public final class SequenceRows {
     SELECT coalesce(last, %d) AS last_value, 0::bigint AS log_cnt, last IS NOT NULL AS is_called
     FROM (SELECT greatest(%s)::bigint AS last) AS counter
     """
-        .formatted(sequence.floor(), candidates);
+        .formatted(Math.max(sequence.floor(), sequence.range().minimum()), candidates);
   }
 
   private static boolean holdsValuesOf(Sequence sequence, Column column) {

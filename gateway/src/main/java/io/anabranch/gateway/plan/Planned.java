@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param arrayParameters the parameters that are arrays of their type
  * @param columns the result's columns, or null if the statement gives no rows
  * @param verb what to call it when a read-only transaction refuses it
- * @param namesEnums whether it looks up a type of the schema by name
+ * @param needsNewestSchema whether it uses a type or a sequence before any shard sees it
  * @param heapBytes about what it takes beyond what follows from the length of its statement
  */
 public record Planned(
@@ -33,7 +33,7 @@ public record Planned(
     String verb,
     boolean usesTables,
     Tables tables,
-    boolean namesEnums,
+    boolean needsNewestSchema,
     long heapBytes) {
   public static final String TRUNCATE = "TRUNCATE TABLE";
 

@@ -69,6 +69,7 @@ final class Planning implements Database {
   private final Set<TableId> cascadedInWith = new HashSet<>();
 
   private boolean usesTables;
+  private boolean readsSequences;
   private boolean isQuery;
 
   Planning(
@@ -147,10 +148,11 @@ final class Planning implements Database {
   public Optional<Listing> catalog(RelationName name) {
     return SystemTables.find(name)
         .map(table -> new Listing(table.columns(), table))
-        .or(() -> SequenceRows.find(schema, name).map(this::listing));
+        .or(() -> SequenceRows.find(schema, name).map(this::sequence));
   }
 
-  private Listing listing(Query query) {
+  private Listing sequence(Query query) {
+    readsSequences = true;
     BoundQuery bound = QueryBinder.bind(query, new Names(binding).inner(), List.of());
     return new Listing(bound.columns(), placer.plan(bound.node()));
   }
@@ -244,7 +246,7 @@ final class Planning implements Database {
         verb,
         usesTables,
         shards.tables(),
-        binding.namesEnums(),
+        readsSequences || (binding.namesEnums() && !usesTables),
         HEAP_PER_VALUE * (slots().size() + binding.tokensOfViews()));
   }
 

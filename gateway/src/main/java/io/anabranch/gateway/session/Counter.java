@@ -115,14 +115,6 @@ public record Counter(
     return Math.max(0, (branchStart - range.start()) / range.increment() + 1);
   }
 
-  /**
-   * Returns the id of a sequence's second counter, which stands one above the highest value taken.
-   * The first cannot tell that value, since it has added a step that may have changed since.
-   */
-  static long idOfHighest(long sequence) {
-    return sequence + (1L << 40);
-  }
-
   long stepAbove(long position) {
     return LongMath.saturatedAdd(position, stride);
   }

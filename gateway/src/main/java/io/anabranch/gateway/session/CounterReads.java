@@ -2,6 +2,7 @@ package io.anabranch.gateway.session;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Sequence;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.control.DdlRequests;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +20,14 @@ public final class CounterReads {
       return session.database().counter(counter.id());
     }
     long next = read(session, counter.id(), counter.name());
-    long highest = read(session, Counter.idOfHighest(counter.id()), counter.name()) - 1;
+    long highest = read(session, Sequence.idOfHighest(counter.id()), counter.name()) - 1;
     return highest < 0 ? next : Math.max(next, counter.stepAbove(highest));
   }
 
   /** Returns the highest value of a sequence that was taken here or on production, or -1. */
   static long highest(Session session, long sequence) {
     return withProduction(
-            session, Counter.idOfHighest(sequence), "a sequence's maximum cannot be set", null)
+            session, Sequence.idOfHighest(sequence), "a sequence's maximum cannot be set", null)
         - 1;
   }
 

@@ -4,6 +4,7 @@ import com.google.common.cache.CacheBuilder;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Sequence;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.ClusterClient;
 import java.time.Duration;
@@ -77,7 +78,7 @@ public final class Counters {
   private void noteHighest(DatabaseId database, Counter counter, long position) {
     if (counter.isSequence()) {
       long highest = Math.min(position, counter.range().maximum());
-      cluster.database(database).lease(Counter.idOfHighest(counter.id()), highest + 1, 0);
+      cluster.database(database).lease(Sequence.idOfHighest(counter.id()), highest + 1, 0);
     }
   }
 

@@ -5,6 +5,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Sequence;
+import io.anabranch.protocol.DatabaseId;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +94,9 @@ public final class Draws {
           "MAXVALUE (%d) cannot be less than the current value of sequence \"%s\" (%d)"
               .formatted(sequence.range().maximum(), sequence.name(), highest),
           "That is the end of the last block that a gateway took. A branch takes its blocks from the far end.",
-          null);
+          session.databaseId().equals(DatabaseId.PRODUCTION)
+              ? null
+              : "If this branch has drawn from the sequence, alter it on a new branch.");
     }
   }
 

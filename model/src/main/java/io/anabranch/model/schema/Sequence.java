@@ -51,6 +51,14 @@ public record Sequence(
     return new Sequence(id, namespace, name, range, floor, column);
   }
 
+  /**
+   * Returns the id of a sequence's second counter, which stands one above the highest value taken.
+   * The first cannot tell that value, since it has added a step that may have changed since.
+   */
+  public static long idOfHighest(long sequence) {
+    return sequence + (1L << 40);
+  }
+
   /** Returns the largest value of an integer type. */
   public static long largest(Type type) {
     return Long.MAX_VALUE >> (Long.SIZE - Byte.SIZE * type.size());

@@ -54,12 +54,7 @@ record CounterApplier(ShardState state) {
         rows.valuesById()
             .forEach((column, value) -> {
               if (after.column(column).identity() != null && value instanceof Expr.ColumnRef old) {
-                state
-                    .counterAliases()
-                    .put(
-                        batch,
-                        new CounterKey(database, column.value()),
-                        state.counterKey(database, old.column().value()));
+                alias(batch, database, column.value(), old.column().value());
               }
             });
       }
@@ -81,14 +76,17 @@ record CounterApplier(ShardState state) {
       if (each.after() instanceof Sequence made
           && each.before() == null
           && dropped.containsKey(made.name())) {
-        state
-            .counterAliases()
-            .put(
-                batch,
-                new CounterKey(database, made.id()),
-                state.counterKey(database, dropped.get(made.name())));
+        long old = dropped.get(made.name());
+        alias(batch, database, made.id(), old);
+        alias(batch, database, Sequence.idOfHighest(made.id()), Sequence.idOfHighest(old));
       }
     }
+  }
+
+  private void alias(Batch batch, DatabaseId database, long newId, long oldId) {
+    state
+        .counterAliases()
+        .put(batch, new CounterKey(database, newId), state.counterKey(database, oldId));
   }
 
   void purge(Batch batch, DatabaseId database) {

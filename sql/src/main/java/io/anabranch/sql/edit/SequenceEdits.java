@@ -87,6 +87,7 @@ record SequenceEdits(SchemaDraft schema) {
               .formatted(sequence.name(), floor));
       result = result.withValues(sequence.range(), floor);
     }
+    requireAtMostMaximum("RESTART", result.floor(), result.range());
     schema.put(result);
   }
 
@@ -140,6 +141,10 @@ record SequenceEdits(SchemaDraft schema) {
         value >= range.minimum(),
         "%s value (%d) cannot be less than MINVALUE (%d)"
             .formatted(option, value, range.minimum()));
+    requireAtMostMaximum(option, value, range);
+  }
+
+  private static void requireAtMostMaximum(String option, long value, Sequence.Range range) {
     require(
         value <= range.maximum(),
         "%s value (%d) cannot be greater than MAXVALUE (%d)"

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class DefinitionsTest {
   private static final String CREATE =
       "CREATE SEQUENCE @_ids; CREATE TABLE @ (id int PRIMARY KEY DEFAULT nextval('@_ids'), v int)";
+  private static final String LAST_VALUE = "SELECT last_value FROM @_ids";
   private static final String INSERT = "INSERT INTO @ (v) SELECT generate_series(1, 40)";
 
   @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
@@ -82,6 +83,35 @@ class DefinitionsTest {
     t.run(PRODUCTION, "CREATE SEQUENCE @_ids", "SELECT setval('@_ids', 100)");
     String branch = t.branch("capped", "ALTER SEQUENCE @_ids MAXVALUE 100");
     t.fails(branch, "ALTER SEQUENCE @_ids MAXVALUE 99", "22023", "(100)");
+  }
+
+  @Test
+  void aSequenceShowsItsRestartAtOnce() throws SQLException {
+    t.run(PRODUCTION, "CREATE SEQUENCE @_ids", LAST_VALUE, "ALTER SEQUENCE @_ids RESTART 500");
+    assertThat(t.read(PRODUCTION, LAST_VALUE)).containsExactly("500");
+  }
+
+  @Test
+  void anUnusedSequenceStaysWithinItsBounds() throws SQLException {
+    t.run(PRODUCTION, "CREATE SEQUENCE @_ids; ALTER SEQUENCE @_ids MINVALUE 5 START 5");
+    assertThat(t.read(PRODUCTION, LAST_VALUE)).containsExactly("5");
+  }
+
+  @Test
+  void theMaximumCannotBePutBelowARestart() throws SQLException {
+    t.run(PRODUCTION, "CREATE SEQUENCE @_ids", "ALTER SEQUENCE @_ids RESTART 500");
+    t.fails(PRODUCTION, "ALTER SEQUENCE @_ids MAXVALUE 499", "22023", "(500)");
+    t.run(PRODUCTION, "ALTER SEQUENCE @_ids MAXVALUE 500");
+  }
+
+  @Test
+  void aTwinKeepsItsHighestValueAcrossARebase() throws SQLException {
+    String twin =
+        t.branch("twin", "CREATE SEQUENCE @_ids AS integer", "SELECT setval('@_ids', 2100000000)");
+    t.run(PRODUCTION, "CREATE SEQUENCE @_ids AS integer");
+    assertThat(t.control.rebase(twin)).isTrue();
+    t.run(twin, "ALTER SEQUENCE @_ids INCREMENT 50");
+    assertThat(t.read(twin, LAST_VALUE)).containsExactly("2100000000");
   }
 
   @Test
