@@ -82,3 +82,50 @@ With 12 places, a run of `beda6e37` had two failures, both of the product.
 It was tried by hand, with the 7,900 classes that five nodes had loaded. In one run each on a busy machine, a shard node's start took 3.3 s of processor time with it, against 4.5 and 5.4 without,
 and a gateway's 2.5 against 3.3 and 3.9. At about 1,700 starts that is one to one and a half minutes of the machine. Making the archive needs a cluster's run and 10 s, and its 76 MB
 would count in the tests that measure a node's memory. It cannot bring 20 minutes to 15, so it was not built.
+
+## At 43 minutes
+
+With more tests, two whole runs on 32 cores took 43.0 and 42.1 minutes. The simulation ended 550 and 180 s after all else.
+
+We had blamed `ClusterSimulationTest`, which took 2,144 s in the first. It is starved by its priority, but it already starts first, and it ended 380 s before the run did.
+In the second run, the last 21 jobs to end were all simulations, most of them short, and several with one to four seeds. Two of those cannot fill a machine. So the second place now takes the shortest class first.
+Giving the simulation the places that the clusters leave was rejected: a wide class has eight JVMs of 2 GB, and would compete with the last nodes' compilers and workers, which also run at low priority.
+
+### Where the processor time goes
+
+These are single runs on four cores of a busy machine, sampled with `perf`. Like runs of `MetricsTest` took 46 to 55 s, so a small difference means nothing.
+
+| job | processor time | of which |
+| --- | --- | --- |
+| 8 seeds of `ClusterSimulationTest` | 301 s | Optimizing compiler 36%, first tier 5%, RocksDB 8%, kernel 5%, collector 1% |
+| `RevertTest` | 229 s | About 90 commands 103 s, five nodes 91 s, the test's JVM 9 s |
+| `MetricsTest`, little more than a cluster's start | 54 s | The JVM's own code, mostly loading and compiling, 49%. Kernel 13%, collector 4% |
+
+Each fork of the simulation compiles the whole product anew, and most end after four seeds. A fork with at most 16 seeds now keeps to the first tier. Each pair below gave the same fingerprints.
+
+| simulation | seeds in a JVM | both tiers | first tier |
+| --- | --- | --- | --- |
+| Overload | 1 or 2, in four JVMs | 343 s | 186 s |
+| Arriving tables | 2 or 6, in four JVMs | 403 s | 237 s |
+| Move | 4 | 307 s | 243 s |
+| Revert | 8 | 100 s | 59 s |
+| Cluster | 8 | 301 s | 202 s |
+| Lost seed | 16 | 269 s | 169 s |
+
+In a whole run `ClusterSimulationTest` has 64 seeds in each JVM, and keeps both tiers. Where the two break even was not measured.
+
+The tests' commands lacked the launcher's single compiler thread and higher thresholds. With them `status` takes 1.01 s against 1.30 (means of eight, in turns), and the commands of `RevertTest` 84 s against 103.
+A test that polls with commands will only poll more often.
+
+No whole run has timed these three changes. They cannot reach the goal of 15 minutes.
+
+| tried and left | processor time | why not |
+| --- | --- | --- |
+| An archive of 12,000 classes and lambdas for nodes | Five nodes 29 s, against 32 to 41 | Making it takes a cluster's run and 21 s, before any test can start |
+| Higher thresholds in nodes | 37 s, against the same | Within the noise |
+| Less inlining and huge pages, for the 8 cluster seeds | About 220 s | No better than the first tier. It may suit the 64 |
+| Commands with an unmoved archive, and besides that a small heap, huge pages or no compiler | 1.07, 1.05, 1.18 and 1.23 s | No gain |
+| Looking for waste in `RaftSimulationTest` | Collector 5%, no method over 3% | None found |
+| Polling less often | Not measured | It would change the timing of fault tests |
+
+The figures 343 and 220 are differences: the meter had also counted the runs before them.
