@@ -57,6 +57,28 @@ The ranges overlap. The first and last faults with turns took both shards' leade
 - At 1,200 a second and 0.4 ms, the wave was plain: the old code answered 260 to 300 writes within 50 ms, about 350 ms after the election. In the first two rounds the slowest lone write took 1,051 and 910 ms before, 708 and 965 with one line, and 1,231 and 1,567 with turns.
   From the seventh fault on the load never caught up, and waits reached 34 s. Nothing was refused, since faults came more often than the 10 s for which a new leader refuses nothing. The sum was right.
 
+## What a tester found
+
+A model-run tester that did not write the change found no fault in it. One shard of three replicas served 240 connections through two gateways, on four cores of a busy machine. One in eight had a `statement_timeout` of 500 ms.
+A trial build logged each resent write as it left the line. The leader was paused or killed eight times, and in four of those its successor was too, as soon as it logged one.
+
+| | |
+| --- | --- |
+| Resent writes that went through the line | 1,700, of which 296 after their leader's term had ended |
+| Acknowledged lone writes | 115,061. The tables' sums and counts matched exactly |
+| Inserts of a key that exists | 16,373, all `23505` |
+| Other errors of lone writes | Five `57014`, and none of class 53 or `40003` |
+| Transfers on the same hot rows | 4,027 committed, 15 got `40001`, and 10 `57014` |
+| Waits | 306 calls took over 1 s, and none 2 s |
+
+It also ran the fault suite once, on eight cores that it shared with a simulation:
+
+```sh
+scripts/faults F plain --seed 4502 --minutes 3 --ignore-stalls --only '(kill|pause|isolate) (production|branch|control) leader'
+```
+
+Every judged rule held over 12 faults and 13,751 acknowledged writes. The five faults of a production leader held a write for 397 to 649 ms. Stalls were not judged: nine went over their limit with no fault in production, the longest write taking 611 ms.
+
 ## What is left
 
 The change removes the wave, and adds no capacity. A leader with little to spare still needs long for half a second of writes, so **we expect the target to be missed at the peak on such machines**. It has not run there.

@@ -29,3 +29,11 @@ An answer is forgotten if its leader is deposed before it logs that, and the nod
 ## Tests
 
 `HealingSimulationTest` kills the leader every 25 s under a limit of 40, and breaks a silence by an answer and by a stop of every node. `SilencesTest` has the single rules.
+
+A model-run tester that did not write the fix then ran these in a row, once. It used four real production nodes, two shards, no load, and a limit of 45 s.
+
+| What happened to one node | Rebuilt |
+| --- | --- |
+| Paused for 35 s and back for 10. Then killed with the catalog's leader, and left for 40 s | No |
+| Every other node was killed too. Production and the catalog were started, and it 43 s after them | No |
+| Killed for good, and the catalog's leader about every 25 s | Begun within 65 s, across two elections. Production then took writes without a second node |

@@ -21,3 +21,5 @@ The first version sent a write anew only once. In two seeds a `COPY` over two sh
 ## Tests
 
 `ArrivingTablesSimulationTest.statementsThatWaitForATableOutlastACopyThatIsGivenUp`, with lone writes, a transaction, a `COPY` and a query. Each succeeds once if the next copy comes in time, and else gets `57P03` after 20 s and changes nothing.
+
+For one trial, a model-run tester added updates and an upsert of several rows, inserts from a count and from a join, and a REPEATABLE READ transaction. All held in 16 seeds. It did not try real nodes.
