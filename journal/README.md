@@ -95,6 +95,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [one-copy](one-copy.md) | A first branch answers from one replica's copy |
 | [each-branch-pays](each-branch-pays.md) | Changes are priced before they are logged, and a branch that cannot pay is held |
 | [tables-by-demand](tables-by-demand.md) | A first branch answers before its large tables have come |
+| [two-slow-first-branches](two-slow-first-branches.md) | Why a small table answers late after a load, and three replicas copy slowly |
 | [feed-costs](feed-costs.md) | What the feed costs, and how it catches up |
 | [one-build-for-a-migration](one-build-for-a-migration.md) | The statements of a migration share one build |
 | [branches-across-merges](branches-across-merges.md) | Other branches stay fed through a merge |

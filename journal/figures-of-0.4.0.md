@@ -28,7 +28,7 @@ The baseline (`f57480c`), 0.3.0 (`a7eaf504`) and 0.4.0 (`4493f262`) then ran in 
 | three | 64.8 (61.9-74.5) | 40.0 (31.9-61.0) | 34.5 (27.8-41.5) | 0.53 | 0.86 |
 
 The host held up the three rounds of the older versions by 202, 2 and 3 processor-seconds, and those of 0.4.0 by 15, 190 and 0.5. The gain on 0.3.0 is no larger than its spread, though with one replica it repeats the 0.82 above.
-With three replicas, the alter and the settling are shorter in every run. The first branch takes 13 s where 0.3.0 took 6 to 9, which is not traced. Branch and alter together are about as long as before.
+With three replicas, the alter and the settling are shorter in every run. The first branch takes 13 s where 0.3.0 took 6 to 9, which was [traced later](two-slow-first-branches.md#three-replicas). Branch and alter together are about as long as before.
 The [slower merge](slower-merge.md) that we had feared did not show.
 
 ## Not measured

@@ -73,5 +73,5 @@ These ran in turn at `01ae2d65`, each on a new cluster just after its load: four
 | A small table's first answer | 3.0, 4.3, 1.8 | 10.1, 9.8, 9.4 |
 | Slowest write, ms | 53, 80, 27 | 34, 51, 46 |
 
-The medians differ by 1.38 times, where the target is 1.3. **The first answer misses its 5 s, and took three times as long with five times the data,** which this design was meant to prevent. That is not traced.
-The time passes before the small table answers, so look first at the checkpoints, and at how much of a fresh load goes into the seed's head. A try at twice the size gave no figure, since we had allowed only 200 s for a whole run.
+The medians differ by 1.38 times, where the target is 1.3. **The first answer misses its 5 s, and took three times as long with five times the data,** which this design was meant to prevent. That was [traced later](two-slow-first-branches.md).
+A try at twice the size gave no figure, since we had allowed only 200 s for a whole run.
