@@ -8,5 +8,6 @@
 | `RESTART 500` and then `MAXVALUE 10` passed, and PostgreSQL refused the dump's `setval`. | The maximum was compared only with values that were taken. | It is refused with `22023`. |
 | An unused sequence showed a value below its raised `MINVALUE`. | It showed its first start. | It shows the value that it will give. |
 | After a rebase and a raised `INCREMENT`, a sequence that both sides had created showed less than it had given. | Only its first counter followed it to production's id. | Both do. |
+| After a `setval` within one step of the end of `bigint`, it showed less than that. | A whole step was taken off a position that had stopped at the end. | A counter that is used up shows its maximum. |
 
 **Test.** `DefinitionsTest`.

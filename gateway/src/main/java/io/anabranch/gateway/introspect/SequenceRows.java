@@ -79,6 +79,10 @@ public final class SequenceRows {
     if (next <= counter.floor()) {
       return null;
     }
+    if (next == Long.MAX_VALUE) {
+      // The counter is used up, and its last step may have been cut short.
+      return found.range().maximum();
+    }
     long last =
         LongMath.saturatedAdd(
             counter.origin(), LongMath.saturatedMultiply(next - counter.stride(), counter.unit()));

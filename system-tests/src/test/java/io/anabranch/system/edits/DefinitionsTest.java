@@ -98,6 +98,15 @@ class DefinitionsTest {
   }
 
   @Test
+  void aSequenceAtTheEndOfBigintShowsItsMaximum() throws SQLException {
+    t.run(
+        PRODUCTION,
+        "CREATE SEQUENCE @_ids INCREMENT 50",
+        "SELECT setval('@_ids', 9223372036854775807)");
+    assertThat(t.read(PRODUCTION, LAST_VALUE)).containsExactly("9223372036854775807");
+  }
+
+  @Test
   void theMaximumCannotBePutBelowARestart() throws SQLException {
     t.run(PRODUCTION, "CREATE SEQUENCE @_ids", "ALTER SEQUENCE @_ids RESTART 500");
     t.fails(PRODUCTION, "ALTER SEQUENCE @_ids MAXVALUE 499", "22023", "(500)");
