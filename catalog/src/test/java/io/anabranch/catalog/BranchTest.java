@@ -107,6 +107,24 @@ class BranchTest extends CatalogFixture {
   }
 
   @Test
+  void aLongEnumTakesEachBranchsRoomForEachIndex() {
+    // The enum has 70 KB, so 30 branches with 10 indexes on it do not fit in 16 MB.
+    catalog.ddl(
+        "production",
+        IntStream.range(0, 900)
+            .mapToObj("'%060d'"::formatted)
+            .collect(Collectors.joining(", ", "CREATE TYPE code AS ENUM (", ")")),
+        "CREATE TABLE coded (id int PRIMARY KEY, c code)"
+            + "; CREATE INDEX ON coded (c)".repeat(10));
+    IntStream.range(0, 3).forEach(i -> catalog.createBranch(admin, "b" + i));
+
+    assertProblem(
+        Kind.REFUSED,
+        "more memory",
+        () -> IntStream.range(3, 30).forEach(i -> catalog.createBranch(admin, "b" + i)));
+  }
+
+  @Test
   void tablesThatARevertCanBringBackTakeTheBranchesRoom() {
     // A branch's hold takes 110 KB of such a table, so 30 holds of ten do not fit in 16 MB.
     String indexes =

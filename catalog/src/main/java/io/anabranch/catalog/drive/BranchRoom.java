@@ -201,9 +201,11 @@ public record BranchRoom(long heapBytes) {
     return HEAP_PER_TREE * (2 + table.indexes().size()) + holdOf(table);
   }
 
-  /** A hold keeps production's rows and indexes, and the definition's bytes. */
+  /** A hold keeps production's rows and indexes, the definition, and each tree's long enums. */
   private static long holdOf(Table table) {
-    return HEAP_PER_HELD_TREE * (1 + table.indexes().size()) + encodedBytes(table);
+    return HEAP_PER_HELD_TREE * (1 + table.indexes().size())
+        + Wire.bodyLength(Table.class, table)
+        + SchemaLimit.enumBytesOfTrees(table);
   }
 
   private static long encodedBytes(Table table) {

@@ -151,8 +151,12 @@ public record SchemaLimit(long heapBytes) {
   }
 
   /** An older branch or a revert has a tree for each column, to find the values that it lacks. */
-  private static long enumBytesOfTrees(Table table) {
-    return Wire.appendixLength(Table.class, table)
+  static long enumBytesOfTrees(Table table) {
+    int once = Wire.appendixLength(Table.class, table);
+    if (once == 0) {
+      return 0;
+    }
+    return once
         + table.columns().stream().mapToLong(each -> Wire.appendixLength(Column.class, each)).sum()
         + table.indexes().stream().mapToLong(index -> Wire.appendixLength(Index.class, index)).sum()
         + table.checks().stream().mapToLong(check -> Wire.appendixLength(Check.class, check)).sum();
