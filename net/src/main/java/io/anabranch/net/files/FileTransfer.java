@@ -70,10 +70,7 @@ public final class FileTransfer {
     this(transport, scheduler, purpose, group, BYTES_WORTH_STREAMING);
   }
 
-  /**
-   * Leaves a folder's large files to the node's worker if it has so many bytes, together with the
-   * folders that were copied before. Fetches that were given up, or had nothing to do, do not count.
-   */
+  /** Leaves large files to the node's worker once so many bytes have been ordered in all. */
   public FileTransfer(
       Transport transport,
       Scheduler scheduler,
@@ -143,13 +140,12 @@ public final class FileTransfer {
       Supplier<Priority> priority,
       FetchListener listener) {
     var result = new CompletableFuture<Void>();
-    boolean streams = manifest.totalBytes() >= bytesUntilStreams.get();
+    boolean streams = bytesUntilStreams.addAndGet(-manifest.totalBytes()) <= 0;
     var source = new ChunkSource(transport, scheduler, group, sources, streams, result);
     var fetch = new FolderFetch(source, scheduler, manifest, folder, priority, listener, result);
     inTurn(folder, () -> scheduler.spawn("fetch", fetch::run))
-        .whenComplete((bytes, failure) -> {
+        .whenComplete((_, failure) -> {
           if (failure == null) {
-            bytesUntilStreams.addAndGet(-bytes);
             result.complete(null);
           } else {
             result.completeExceptionally(Futures.cause(failure));
@@ -183,7 +179,7 @@ public final class FileTransfer {
             }));
   }
 
-  private <T> CompletableFuture<T> inTurn(Path folder, Supplier<CompletableFuture<T>> work) {
+  private CompletableFuture<Done> inTurn(Path folder, Supplier<CompletableFuture<Done>> work) {
     var turn = new CompletableFuture<Void>();
     return Objects.requireNonNullElse(
             lastTurns.put(folder, turn), CompletableFuture.<Void>completedFuture(null))

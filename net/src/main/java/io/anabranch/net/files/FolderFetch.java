@@ -89,24 +89,21 @@ final class FolderFetch {
     remaining = new ConcurrentLinkedQueue<>(manifest.files());
   }
 
-  /**
-   * Copies until it is done, or the result is cancelled. Returns the folder's bytes, or 0 if it was
-   * there already.
-   */
-  long run() {
+  /** Copies until it is done, or the result is cancelled. */
+  Done run() {
     requireWanted();
     if (Files.exists(folder)) {
       listener.holds(manifest.totalBytes());
-      return 0;
+    } else {
+      onDisk(this::prepare);
+      scheduler.await(
+          CompletableFuture.allOf(
+              IntStream.range(0, PARALLEL_FILES)
+                  .mapToObj(_ -> scheduler.spawn("fetch-files", this::copyFiles))
+                  .toArray(CompletableFuture<?>[]::new)));
+      onDisk(this::publish);
     }
-    onDisk(this::prepare);
-    scheduler.await(
-        CompletableFuture.allOf(
-            IntStream.range(0, PARALLEL_FILES)
-                .mapToObj(_ -> scheduler.spawn("fetch-files", this::copyFiles))
-                .toArray(CompletableFuture<?>[]::new)));
-    onDisk(this::publish);
-    return manifest.totalBytes();
+    return Done.DONE;
   }
 
   private Done prepare() throws IOException {
