@@ -47,5 +47,5 @@ The next thing to try is to divide a machine's floor by the awaited copies on it
 
 The first run with three replicas, 48 s after the load and with dumps, took 53 s. The brake held the copies at 2 to 3 MB/s, ten trials followed, and three changed the lender on such readings.
 A shard hands its files to the worker [past 512 MB](copies.md), but it counts every order in full: each trial, each resumed piece, and the head again before each piece. So a seed of 147 MB passed that mark.
-Its streams then spent 27 s in a cold worker, beside a rehearsal and with no idle core. We tried counting a folder once in `FileTransfer`, when it has been copied.
+Its streams then spent 27 s in a cold worker, beside a rehearsal and with no idle core. We tried counting a folder once in `FileTransfer`, when it has been copied (a2c93e71).
 No run of the table reached the mark, with or without the change, so they show no gain from it, and the slow run was not repeated. So it was left out of this release.
