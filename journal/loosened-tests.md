@@ -14,6 +14,8 @@
 | The `bulk` lane | No longer narrows a key under its `COPY` | Restored, once [its bug](bugs/lone-copy-fails-at-a-change-of-key.md) was fixed. A first try narrowed the shard key, which is refused. Then every rule held under 17 faults, with times not judged |
 | `Shards.alter` | Any refused attempt was tried again if arming had taken 300 ms, once [slow votes were aborted](../docs/merging.md#a-slow-swap) | Restored, as a second reader asked. Only the two tests with writers beside the swap try again |
 | `returning-replica-acknowledges-entries-it-does-not-store` | Broke when a gateway began to end its connections after a loss | Connects again once, and only if the gateway's log shows one fresh start. A second reader asked for the error's text, which psycopg2 drops if the connection was idle |
+| `StorySimulationTest` | Branches caught up before each merge or revert, so none was shed then | Restored. The model judges a branch that a merge has stopped [by the P that it reports](each-branch-pays.md#what-a-tester-found) |
+| `RandomMisfitsTest` | Its model hid production's rows by id, which [failed on an overloaded machine](modelling-branches.md). It was changed to hide them by the branch's own key | Left. A second reader found the old model wrong, and the new assertions as strict. It noted one loss: a branch's write that may change the key no longer races production. That includes every write to a table with a generated key column |
 
 ## Two tests that timed the machine
 
@@ -23,4 +25,3 @@ A whole run on a machine that was 1.45 times slower, at a load of 165, failed tw
 | --- | --- | --- |
 | `ShortFaultSuiteTest` | A fault aimed at `seed.copied` gave up after 90 s, which was meant as several cycles. One took 75 s, and the seed began a second before the aim ended. Every rule held, but 11 faults of 12 had struck | An aim now also waits until a whole cycle has run. All twelve must still strike |
 | `one-costly-branch-stalls-the-others` | Its 3 s included the start of the tool's JVM for `branch wait`, and commands took 2 to 4 s in that run | The limit stays. It now ends when the other branch shows production's last rows |
-| `StorySimulationTest` | Branches caught up before each merge or revert, so none was shed then | Restored. The model judges a branch that a merge has stopped [by the P that it reports](each-branch-pays.md#what-a-tester-found) |
