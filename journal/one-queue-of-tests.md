@@ -117,7 +117,7 @@ In a whole run `ClusterSimulationTest` has 64 seeds in each JVM, and keeps both 
 The tests' commands lacked the launcher's single compiler thread and higher thresholds. With them `status` takes 1.01 s against 1.30 (means of eight, in turns), and the commands of `RevertTest` 84 s against 103.
 A test that polls with commands will only poll more often.
 
-No whole run has timed these three changes. They cannot reach the goal of 15 minutes.
+With these three changes and two more simulations, a whole run took 40.7 minutes, against 42 and 43 before. We had guessed 5 to 8 less. The system tests took longer (20,757 s summed, against 18,553), and the simulation still ended four minutes after them. The goal of 15 minutes is far off.
 
 | tried and left | processor time | why not |
 | --- | --- | --- |
