@@ -31,6 +31,10 @@ We filled nodes of 768MB and four shards with such tables, and then added a valu
 Columns count because an older branch can have a guard for each. The last row also passed with an older branch, a revert, a rebase and `kill -9`, and with 53 tables of 12 such columns.
 So about 90 tables became 226. More would need the store to keep enums apart from its trees, in seeds and backups too. That was not tried, and we read the cause from the code, not from a heap dump.
 
+`BranchRoom` [counts the enum for each tree of a branch](bugs/indexes-on-a-long-enum-kill-a-branch-node.md), but not for an altered table's copy, so we suspected that a branch node could still run out of heap.
+On nodes of 768MB with four shards and one replica, each branch rewrote a table of 200 rows with 31 indexes on an enum of 900 values of 60 bytes: beside the branch to be merged, 12 were admitted with plain or unique indexes, 57 if each also dropped the indexes, and 58 if each made that column `text`, paused or not.
+In one run of each of these five, no node ran out of heap through a lossy merge and two rounds of `kill -9`, and those branches kept the right counts and sums.
+
 ## Reading old bytes was not enough
 
 A folder of 0.3.0 with a long enum, left by `kill -9`, opened with every row. Then no branch was fed: "production has lost writes that the mirror holds".
