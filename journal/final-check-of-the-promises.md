@@ -3,7 +3,7 @@
 **The problem.** [The midway check](midway-check-of-the-promises.md) ran no lane of the checker, and no disk fault beside the new features. No lane had struck a seed whose tables come late.
 
 **The method.** A model-run tester that wrote none of the product recorded clients under faults, with new seeds, and judged the records. `scripts/feature-faults` gained the steps `snapshot`, `build`, `conflict`, `wipe`, `blackout` and `heal`.
-[The results](../docs/guarantees.md#results) are of these commands, in the order of that table. The last two ran with `ANABRANCH_JAVA_OPTIONS=-XX:TieredStopAtLevel=1`. Fixes landed after all of them.
+The first table gives the results of these commands, in order. [The newest runs](#on-the-final-code) are at the end. The last two ran with `ANABRANCH_JAVA_OPTIONS=-XX:TieredStopAtLevel=1`. Fixes landed after all of them.
 
 ```sh
 scripts/faults F plain --seed 4408 --minutes 5 --ignore-stalls --only '(kill|isolate|power loss on|empty disk on) (production|branch) leader|power loss on everything( at (switch|commit).decided in production)?|old disk, with the other holder cut off, in production|log trimmed while the branch cluster is down|crash at (catalog.)?switch.(armed|decided) in (production|control)'
@@ -12,6 +12,16 @@ scripts/faults F large --seed 4402 --count 1 --ignore-stalls --only 'resume.*see
 scripts/feature-faults H 4411 build snapshot
 scripts/feature-faults H 4413 backup conflict wipe past blackout merge wipe past restore heal
 ```
+
+| Run | Faults | Acknowledged | Writes over 300 ms with no fault in production | Verdict, apart from times |
+| --- | --- | --- | --- | --- |
+| Lane `plain`: lost leaders, an empty disk, and crashes and power losses in commits and swaps | 10 | 20,620 writes | 11, up to 403 ms | Every rule held |
+| Lane `seeds`: every lender killed | 1 | 28,699 writes | 370, up to 1,013 ms | Every rule held |
+| Lane `large`: power loss late in a seed | 1 | 20,395 writes | 376, up to 915 ms | **Failed:** one branch write got `57P03` after 4 s instead of 20. The seed started over, because the log had been trimmed |
+| Features: a killed worker and a full disk in builds, a revert, snapshots across failovers | 22 | 38,644 calls | Not timed | All held |
+| Features: conflicts, edits, the past, a restore, empty disks, everything killed, healing | 32 | 91,295 calls | Not timed | **Failed:** healing did not start in 14 minutes. The rest held |
+
+They had 6 cores of a busy virtual machine, and all but `plain` shared those with another cluster. The one killed production leader held a write for 906 ms.
 
 | Promise | Evidence | Result |
 | --- | --- | --- |
@@ -46,7 +56,7 @@ The rule was left as it is. That a seed resumes is therefore unproven here, and 
 The step `heal` killed a production node beside a spare, and allowed 14 minutes for its replicas to be rebuilt. They were not. The catalog, in which no fault was played, held an election after 8.5 minutes and another after 14.
 The cause was not traced; the cores were full. A new leader counted the ten minutes afresh, so a catalog that elected this often never healed. Production went on with two replicas.
 
-The step was neither changed nor run again, so it has never passed, and only the simulation shows healing. [A later fix](bugs/elections-put-healing-off.md) keeps the length of the silence in the catalog's replicated state.
+The step was next run [on the final code](#healing-began-and-the-step-failed). [A later fix](bugs/elections-put-healing-off.md) keeps the length of the silence in the catalog's replicated state.
 
 ## What went wrong in the check
 
@@ -74,3 +84,49 @@ These ran at `44e9ced0`, two at a time, on a machine that the simulation's suite
 | `reverts` | 1082245 | 2 | 4,029 writes | **`ONLY_ALLOWED_ERRORS` broke once.** 425 slow writes, up to 4.4 s |
 
 In the last, the first `COPY` ended with `08006` after 60.3 s, before any fault had struck. That looks like the client's own time limit. Whether it was only starved or was stuck was not traced, and the run was not repeated. No row was wrong.
+
+## On the final code
+
+More fixes landed, so another model-run tester that wrote none of the product repeated the check at `2e87c662`. It added the four lanes that had not run. Each lane ran once, as `scripts/faults F LANE --seed SEED --minutes 6`, with its disks in memory.
+`plain` also had the `--only` and `--ignore-stalls` given above, and the features ran with the quick compiler alone. Up to four runs shared the machine's 32 cores with some other work. Only the first two shared cores with each other.
+
+| Run | Seed | Cores | Faults | Acknowledged | Times judged | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| `plain` | 1112501 | 8 | 14 | 21,817 writes, 8 merges | No | Every rule held. 9 of 13,376 writes with no fault in production took over 300 ms, up to 403 |
+| Features: `backup seed merge past backfill restore shed move` | 1112501 | Those and 6 more | 14 | 14,311 calls | No | All held |
+| Features: `backup conflict wipe past blackout merge wipe past restore heal` | 4413, as before | 6 | 19, and the two of `heal` | 97,859 calls | Only healing's | **`heal` failed.** The rest held, and so did the last comparison of rows |
+| `tls` | 1112502 | 8 | 11 | 56,988 writes, 5 merges | Yes | **`RESTART_IS_BRIEF` broke once.** The rest held |
+| `uneven` | 1112503 | 8 | 11 | 52,649 writes, 10 merges | Yes | Every rule held |
+| `everyday` | 1112504 | 8 | 5 | 39,375 writes, 1 merge, and 5 of side tables | Yes | Every rule held |
+| `peak` | 1112505 | 16 | 21 | 600,673 writes, 10 merges | Yes | **`RESTART_IS_BRIEF` broke four times, and `NO_WRITE_BLOCKED` once.** The rest held |
+
+No run lost a write or gave a wrong answer.
+
+| Lane | Faults played |
+| --- | --- |
+| `plain` | Four crashes at arming and deciding, three power losses of everything and one of a branch leader, two emptied and two isolated leaders, an old disk with the other holder cut off, a trimmed log |
+| `tls` | Three crashes and a freeze at failpoints, a damaged snapshot, an old and two empty disks in the catalog, two partitions of a follower, a clean restart |
+| `uneven` | Six on seeds that one replica had or was filling in, two in handovers, two at swaps without one replica, a follower that kept pausing |
+| `everyday` | Three power losses of everything, an isolated branch leader, a crash in a purge together with a killed branch leader |
+| `peak` | Seven lost production leaders, four clean restarts, three faulty links, two empty disks, a killed branch leader, four crashes and freezes at failpoints |
+
+### Times that were missed
+
+All five clean restarts missed their 100 ms: 169 ms in `tls`, and 139, 183, 147 and 216 in `peak`. Of these worst writes, only that of 183 ms came as the leader stopped. The other four came 3 to 13 s later, beside a branch or merge command.
+In `tls` the handover took 14 ms, and the slowest write came while the restarted node rehearsed and repeated a build on the same cores. That suggests a lack of processor time, but was not traced.
+
+Of 379,926 writes with no fault in production in the four judged lanes, one took over 300 ms: 372 in `peak`, beside `branch pause` and `merge approve`, while a moved replica caught up, and just before the crash that was aimed at that move. Another cluster had just started on the other 16 cores. It was not traced either.
+The longest in `tls`, `uneven` and `everyday` were 265, 121 and 219 ms. The seven lost leaders in `peak` held a write for 430 to 561 ms.
+
+### Healing began, and the step failed
+
+| Seconds after the second of the kill | The logs show |
+| --- | --- |
+| 604.4 | The catalog logs `config.rebuild`. It had held no election meanwhile, so this run did not try the fix for those |
+| 604.6 | Both shards have a learner. The dead node is still one of three voters |
+| About 605.3 | The step takes the replicas for rebuilt, and pauses a second voter. Neither shard has a majority |
+| 625.3 | Clients get errors, after their 20 s. So does the step, which wakes the node |
+| 626.0 | Both learners vote, and the dead node is removed |
+
+The step counts the replicas that `status` lists on nodes that are up. But `status` lists a replica from the moment that it is opened, and does not say whether it votes. The shards were right to wait, and the step asked too early.
+An operator could misread `status` in the same way, so that is a [known issue](../docs/known-issues.md#writes-that-wait).
