@@ -130,3 +130,7 @@ The longest in `tls`, `uneven` and `everyday` were 265, 121 and 219 ms. The seve
 
 The step counts the replicas that `status` lists on nodes that are up. But `status` lists a replica from the moment that it is opened, and does not say whether it votes. The shards were right to wait, and the step asked too early.
 An operator could misread `status` in the same way, so that is a [known issue](../docs/known-issues.md#writes-that-wait).
+
+The tester then made a copy of the step that also waits until `status` lists no replica on the dead node, within the same 240 s. It ran once, with the same seed and steps, but on 16 cores instead of 6.
+**It passed**, with 17 faults besides its own two, and 111,372 acknowledged calls. The rebuild began after 607 s, both new replicas voted 4 s later, and both shards then took a write with the second node paused.
+That change is not in `scripts/feature-faults`, and no second tester has checked it. The script's own step has never passed.
