@@ -10,6 +10,7 @@
 | `WORK_RESUMES` | Raised false alarms | The rule is unchanged. Its fault has [the three remedies](bugs-found-by-faults.md#telling-whether-work-resumed). A second reader asked that one fault still meet new keys, where the revert's table may make it a narrow pass |
 | `ReadPointTest` | Its restart waited for an index from a status, which trails by up to a tick. In about one run of six a replica replayed the fence, or a second copy of the query came before the restart. The instant was then not lost, and the older row was a right answer | It waits for a fresh status, and cuts the reader off meanwhile. The assertion is unchanged |
 | `no-limit-kills-a-node` | With three replicas its last write got `53200`, while a refused sort was still ending. It was then tried for 10 s after any error | Only after `53200`, which its promise allows, as a second reader asked. In one run of three with three replicas, at a load of 100, 4,096 subqueries gave no answer in 120 s. That is not traced, so `./check` does not run it |
+| The `heal` step of `scripts/feature-faults` | It paused a second voter while the new replicas were [still learners](final-check-of-the-promises.md#healing-began-and-the-step-failed), so the shards rightly waited | The whole move must end within the same 240 s. A second reader found that as strict |
 | `HashMachine` | After any accepted loss, no replica's snapshot had to be as new as its state | Only a replica whose own state was lost is excused |
 | The `bulk` lane | No longer narrows a key under its `COPY` | Restored, once [its bug](bugs/lone-copy-fails-at-a-change-of-key.md) was fixed. A first try narrowed the shard key, which is refused. Then every rule held under 17 faults, with times not judged |
 | `Shards.alter` | Any refused attempt was tried again if arming had taken 300 ms, once [slow votes were aborted](../docs/merging.md#a-slow-swap) | Restored, as a second reader asked. Only the two tests with writers beside the swap try again |
