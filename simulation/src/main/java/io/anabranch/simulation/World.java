@@ -1,5 +1,7 @@
 package io.anabranch.simulation;
 
+import io.anabranch.base.version.VersionGate;
+import io.anabranch.base.version.Release;
 import io.anabranch.base.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,6 +29,13 @@ import org.jspecify.annotations.Nullable;
 public final class World {
   private final List<String> expectedErrors = new ArrayList<>();
   private static final ThreadLocal<World> CURRENT = new ThreadLocal<>();
+
+  static {
+    // All simulated nodes ask one gate, so they run as a cluster whose upgrade is finished.
+    VersionGate gate = VersionGate.unsaved(Release.VERSIONS);
+    gate.raise(VersionGate.Level.of(Release.VERSIONS.newest()));
+    gate.install();
+  }
 
   private record Event(long at, long order, Runnable action) implements Comparable<Event> {
     @Override

@@ -114,6 +114,10 @@ public final class Nodes {
     return askEach(members(), request);
   }
 
+  <R> SequencedMap<NodeId, Optional<R>> askSome(Predicate<NodeId> which, Request<R> request) {
+    return askEach(members().stream().filter(member -> which.test(member.id())).toList(), request);
+  }
+
   <R> SequencedMap<NodeId, Optional<R>> askGateways(Predicate<NodeId> which, Request<R> request) {
     return askEach(
         Stream.of(NodeKind.PRODUCTION_GATEWAY, NodeKind.BRANCH_GATEWAY)

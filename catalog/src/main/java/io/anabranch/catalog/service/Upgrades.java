@@ -1,5 +1,6 @@
 package io.anabranch.catalog.service;
 
+import java.util.Set;
 import com.google.common.collect.Maps;
 import io.anabranch.api.UpgradeStatus;
 import io.anabranch.api.UpgradeStatus.State;
@@ -18,7 +19,7 @@ import java.util.Optional;
 
 /** Logs each step of an upgrade, and then tells the nodes of it. */
 final class Upgrades {
-  private static final Duration WHILE_FINISHING = Duration.ofMillis(200);
+  private static final Duration RETRY = Duration.ofMillis(200);
 
   /** A node that lost its disk writes the older formats until it is told again. */
   private static final Duration REMINDER = Duration.ofSeconds(10);
@@ -72,22 +73,36 @@ final class Upgrades {
     return status();
   }
 
-  /** A new cluster has no earlier release to go back to. */
+  /** A new cluster has no earlier release to go back to, and so no node to wait for. */
   void startAtNewest(Draft draft) {
-    bind(draft, Release.VERSIONS.newest());
+    draft.add(new Edit.RaiseVersion(Level.of(Release.VERSIONS.newest())));
   }
 
   /** Keeps the nodes up to date until the term ends. */
   void run() {
     while (term.isActive()) {
       Level level = logged();
-      term.awaitUntil(
-          state -> !state.machines().versions().equals(level),
-          level.bound() > level.used() ? WHILE_FINISHING : REMINDER);
-      if (logged().bound() > Release.VERSIONS.oldest()) {
-        advance();
+      Set<NodeId> behind =
+          level.bound() > Release.VERSIONS.oldest() ? behind(advance(), level) : Set.of();
+      for (long tries = REMINDER.dividedBy(RETRY); tries > 0 && stays(level); tries--) {
+        behind = behind(nodes.askSome(behind::contains, new VersionRequests.Raise(level)), level);
+        if (behind.isEmpty() && level.bound() > level.used()) {
+          break;
+        }
       }
     }
+  }
+
+  /** Waits until the next try, and returns whether the level is still the one that is logged. */
+  private boolean stays(Level level) {
+    term.awaitUntil(state -> !state.machines().versions().equals(level), RETRY);
+    return term.isActive() && logged().equals(level);
+  }
+
+  private static Set<NodeId> behind(Map<NodeId, Optional<Build>> builds, Level level) {
+    return Set.copyOf(
+        Maps.filterValues(builds, build -> build.filter(its -> its.level().equals(level)).isEmpty())
+            .keySet());
   }
 
   private static boolean bind(Draft draft, int version) {
@@ -99,10 +114,11 @@ final class Upgrades {
     return later;
   }
 
-  private void advance() {
+  private Map<NodeId, Optional<Build>> advance() {
     Level level = logged();
+    Map<NodeId, Optional<Build>> builds = tell(level);
     boolean allBound =
-        tell(level).values().stream()
+        builds.values().stream()
             .allMatch(
                 build -> build.filter(its -> its.level().bound() >= level.bound()).isPresent());
     if (allBound && level.bound() > level.used()) {
@@ -111,6 +127,7 @@ final class Upgrades {
               new Edit.RaiseVersion(
                   draft.state().machines().versions().max(Level.of(level.bound())))));
     }
+    return builds;
   }
 
   private Level logged() {

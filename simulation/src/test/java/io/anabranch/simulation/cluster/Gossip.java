@@ -1,5 +1,8 @@
 package io.anabranch.simulation.cluster;
 
+import io.anabranch.protocol.control.VersionRequests;
+import io.anabranch.base.version.VersionGate;
+import io.anabranch.base.version.Release;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
@@ -46,6 +49,12 @@ final class Gossip {
             CompletableFuture.completedFuture(
                 new LayoutRequests.Later(
                     layout.get().epoch() > read.after() ? layout.get() : null, List.of())));
+    VersionGate gate = VersionGate.unsaved(Release.VERSIONS);
+    transport.serve(
+        Topology.NODE_GROUP,
+        VersionRequests.Raise.class,
+        Set.of(NodeKind.CATALOG),
+        (_, raise) -> CompletableFuture.completedFuture(raise.applyTo(gate)));
     askAround(layout, process, transport);
     return layout;
   }
