@@ -56,6 +56,7 @@ final class Connection {
   private boolean idle;
 
   private @Nullable SqlException dismissalWhenIdle;
+  private boolean closing;
 
   /** What the session did when the listener last looked. */
   private Activity lastSeen = Activity.NONE;
@@ -157,9 +158,14 @@ final class Connection {
 
   /**
    * Ends the connection from another thread: the running statement is cancelled, and the next read
-   * fails. The first reason stands, since a dismissal looks like a client that has gone.
+   * fails. The socket is closed in the end, since the session may be writing to a client that does
+   * not read. The first reason stands, since a dismissal looks like a client that has gone.
    */
   synchronized void dismiss(SqlException reason) {
+    if (!closing) {
+      closing = true;
+      listener.scheduler.after(FAREWELL_TIME).thenRun(this::closeSocket);
+    }
     SqlException first = Objects.requireNonNullElse(dismissal, reason);
     dismissal = first;
     Login current = login;
@@ -173,23 +179,18 @@ final class Connection {
     }
   }
 
-  /**
-   * Closes the socket in the end, since the session may be writing to a client that does not read.
-   */
   void terminate() {
     dismiss(
         new SqlException(
             SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
-    listener
-        .scheduler
-        .after(FAREWELL_TIME)
-        .thenRun(() -> {
-          try {
-            socket.close();
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+  }
+
+  private void closeSocket() {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns whether one statement has been running since the last call. */
@@ -279,7 +280,9 @@ final class Connection {
     }
     Bytes channel =
         encrypted == null ? null : ChannelBinding.of(encrypted.getSession()).orElse(null);
-    if (!Scram.authenticate(verifier, channel, input, output)) {
+    // The client sets the pace of the exchange, so the user may have been removed meanwhile.
+    if (!Scram.authenticate(verifier, channel, input, output)
+        || !verifier.equals(knowledge.users().verifier(startup.user()))) {
       throw new SqlException(
           SqlState.INVALID_PASSWORD,
           "password authentication failed for user \"" + startup.user() + "\"",

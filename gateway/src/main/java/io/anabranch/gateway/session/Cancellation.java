@@ -34,6 +34,7 @@ public final class Cancellation {
    * Marks the start of a statement, which may run for the given time, or for ever if that is zero.
    */
   public synchronized void start(Duration limit) {
+    requireNotDismissed();
     running = true;
     checks = 0;
     stopTimer();
@@ -62,6 +63,14 @@ public final class Cancellation {
   public void dismiss(SqlException why) {
     dismissal = why;
     request();
+  }
+
+  /** A session that is being ended begins and commits nothing more. */
+  void requireNotDismissed() {
+    SqlException ending = dismissal;
+    if (ending != null) {
+      throw new FatalException(ending);
+    }
   }
 
   public boolean requested() {

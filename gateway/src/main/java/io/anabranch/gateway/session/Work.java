@@ -405,6 +405,7 @@ public final class Work {
 
   public void commit() {
     try {
+      session.cancellation().requireNotDismissed();
       if (!ddl.isEmpty()) {
         commitDdl();
       }
