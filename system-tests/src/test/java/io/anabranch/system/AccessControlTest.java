@@ -156,6 +156,46 @@ class AccessControlTest {
     assertThat(cluster.ok("audit").toString()).doesNotContain("secret");
   }
 
+  @Test
+  void aRequestThatHasReplacedAnotherIsApprovedOnlyByItsRevision() throws Exception {
+    String approver = addUser("reader", "approver");
+    cluster.execute(PRODUCTION, "CREATE TABLE payments (id int PRIMARY KEY)");
+    cluster.ok("branch", "create", "swapped");
+    cluster.execute("swapped", "ALTER TABLE payments ADD memo text");
+    cluster.ok("merge", "request", "swapped");
+    cluster.ok("merge", "request", "swapped");
+    assertThat(as(approver, "merge", "approve", "swapped").exitCode()).isZero();
+    cluster.ok("merge", "request", "swapped", "--repeat");
+    assertThat(as(approver, "merge", "approve", "swapped").exitCode()).isEqualTo(3);
+
+    cluster.execute("swapped", "DROP TABLE payments");
+    String revision = cluster.ok("merge", "request", "swapped").get("revision").asText();
+    Outcome unread = as(approver, "merge", "approve", "swapped");
+    assertThat(unread.exitCode()).isEqualTo(3);
+    assertThat(unread.errors()).contains("DROP TABLE", "--revision " + revision);
+    assertThat(cluster.run("merge", "apply", "swapped").exitCode()).isEqualTo(3);
+    assertThat(as(approver, "merge", "approve", "swapped", "--revision", revision).exitCode())
+        .isZero();
+    cluster.ok("merge", "cancel", "swapped");
+  }
+
+  @Test
+  void aRevertThatWritesProductionNeedsARoleThatMay() throws Exception {
+    String developer = addUser("undoer", "developer");
+    cluster.execute(PRODUCTION, "CREATE TABLE accounts (id int PRIMARY KEY, credit int NOT NULL)");
+    assertThat(as(developer, "branch", "create", "undone").exitCode()).isZero();
+    cluster.execute("undone", "ALTER TABLE accounts DROP credit, ADD memo text");
+    cluster.merge("undone");
+    cluster.execute(PRODUCTION, "INSERT INTO accounts VALUES (1, 'kept')");
+    for (String option : List.of("--discard-new-data", "--fill=credit = 9")) {
+      assertThat(as(developer, "merge", "revert", "undone", option).errors())
+          .contains("needs the role application");
+    }
+    assertThat(cluster.query(PRODUCTION, "DELETE FROM accounts RETURNING memo"))
+        .containsExactly("kept");
+    assertThat(as(developer, "merge", "revert", "undone").exitCode()).isZero();
+  }
+
   private static void assertHidden(String token, String command, String shown) {
     String[] words = (command + " --json").split(" ");
     Outcome redacted = as(token, words);

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.service;
 
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Messages;
@@ -172,12 +173,19 @@ final class MergeCommands {
                           branch.name(),
                           branch.definition().revision(),
                           Merge.Proposal.NONE,
-                          new Merge.Signatures(new Act(caller.name(), draft.now()), null, null),
+                          new Merge.Signatures(new Act(caller.name(), draft.now())),
                           Merge.Standing.REQUESTED,
                           null,
                           null,
                           null)));
-          draft.put(merge);
+          boolean revised =
+              merge.state() == State.REQUESTED
+                  && open.filter(old -> Approvals.revision(old) != Approvals.revision(merge))
+                      .isPresent();
+          draft.put(
+              revised && VersionGate.allows(6)
+                  ? merge.revised(new Act(caller.name(), draft.now()))
+                  : merge);
           if (open.filter(
                   old -> old.state() == merge.state() && describe(old).equals(describe(merge)))
               .isEmpty()) {
@@ -209,6 +217,9 @@ final class MergeCommands {
             throw new ApiException(
                 Kind.FORBIDDEN,
                 "you cannot approve this merge, since you created, edited or requested it");
+          }
+          if (revision == null && merge.state() == State.REQUESTED) {
+            ReplacedRequests.requireNone(draft.state(), merge, caller.name());
           }
           if (merge.state() == State.REQUESTED || !Objects.equals(seen.scope(), merge.scope())) {
             draft.put(seen.approved(new Act(caller.name(), draft.now())));

@@ -83,6 +83,11 @@ final class RevertCommands {
       throw new ApiException(
           Kind.BAD_REQUEST, "a revert takes at most " + MOST_FILLS + " fills, each a string");
     }
+    if ((!fills.isEmpty() || request.discardNewData()) && !caller.user().may(Role.APPLICATION)) {
+      throw new ApiException(
+          Kind.FORBIDDEN,
+          "a revert with --fill or --discard-new-data writes production, so it also needs the role application; ask an administrator to run it");
+    }
     return submit(
         caller,
         name,

@@ -73,8 +73,21 @@ public record Merge(
    */
   public record Timing(double forecastSeconds, @Nullable Double actualSeconds) {}
 
-  /** Who moved the merge along. */
-  public record Signatures(Act requested, @Nullable Act approved, @Nullable Act applied) {}
+  /**
+   * Who moved the merge along.
+   *
+   * @param revised the last request that gave the open merge another revision
+   */
+  public record Signatures(
+      Act requested, @Nullable Act approved, @Nullable Act applied, @Nullable Act revised) {
+    public Signatures(Act requested) {
+      this(requested, null, null, null);
+    }
+
+    private Signatures with(@Nullable Act approval, @Nullable Act application) {
+      return new Signatures(requested, approval, application, revised);
+    }
+  }
 
   /** Where the merge stands. */
   public record Standing(
@@ -224,16 +237,21 @@ public record Merge(
             new Timing(timing.forecastSeconds(), seconds)));
   }
 
+  public Merge revised(Act act) {
+    return with(
+        new Signatures(signatures.requested(), signatures.approved(), signatures.applied(), act));
+  }
+
   public Merge approved(Act act) {
-    return with(new Signatures(signatures.requested(), act, null)).moved(State.APPROVED, false);
+    return with(signatures.with(act, null)).moved(State.APPROVED, false);
   }
 
   public Merge unapproved() {
-    return with(new Signatures(signatures.requested(), null, null)).moved(State.REQUESTED, false);
+    return with(signatures.with(null, null)).moved(State.REQUESTED, false);
   }
 
   public Merge applied(Act act, boolean postponeSwap) {
-    return with(new Signatures(signatures.requested(), signatures.approved(), act))
+    return with(signatures.with(signatures.approved(), act))
         .moved(State.QUEUED, postponeSwap);
   }
 
