@@ -26,6 +26,9 @@ import picocli.CommandLine.ParameterException;
  * The entry point: picks the command, runs it, and turns a failure into a message and an exit code.
  */
 public final class Main {
+  /** What Java puts in place of an argument's bytes that it cannot decode. */
+  private static final int UNDECODED = 0xFFFD;
+
   private record Entry(String name, Supplier<Object> command) {}
 
   /** Lambdas keep a command's classes unloaded until it is needed; method references would not. */
@@ -77,6 +80,14 @@ public final class Main {
           Stream.concat(Stream.of(arguments).skip(1), Stream.of("--help")).toArray(String[]::new));
     }
     boolean json = List.of(arguments).contains("--json");
+    if (Stream.of(arguments).anyMatch(argument -> argument.indexOf(UNDECODED) >= 0)) {
+      return report(
+          new Problem(
+              Problem.Kind.BAD_REQUEST,
+              "an argument is not valid text in this locale's encoding, %s. Set LC_ALL to the locale in which it was written. In SQL, write U+FFFD itself as chr(65533)"
+                  .formatted(System.getProperty("native.encoding"))),
+          json);
+    }
     return commandLine(arguments)
         .setParameterExceptionHandler((mistake, _) -> reportUsage(mistake, json))
         .setExecutionExceptionHandler((failure, _, _) -> report(problemOf(failure), json))

@@ -1,8 +1,8 @@
 package io.anabranch.simulation;
 
-import io.anabranch.base.version.VersionGate;
-import io.anabranch.base.version.Release;
 import io.anabranch.base.DurableFiles;
+import io.anabranch.base.version.Release;
+import io.anabranch.base.version.VersionGate;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,12 +1,12 @@
 package io.anabranch.catalog.service;
 
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
 import io.anabranch.api.Waiver;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.drive.Approvals;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.MergePlanner;

@@ -24,8 +24,8 @@ final class ReplacedRequests {
   }
 
   /**
-   * An approver knows a request by its branch's name. So every one of that name counts until a merge
-   * is applied, whether an edit, a cancel or the drop of its branch ended it.
+   * An approver knows a request by its branch's name. So every one of that name counts until a
+   * merge is applied, whether an edit, a cancel or the drop of its branch ended it.
    */
   private static boolean mayHaveReadAnother(CatalogState state, Merge merge, String approver) {
     Act revised = merge.signatures().revised();

@@ -1,6 +1,5 @@
 package io.anabranch.catalog.service;
 
-import java.util.Set;
 import com.google.common.collect.Maps;
 import io.anabranch.api.UpgradeStatus;
 import io.anabranch.api.UpgradeStatus.State;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Logs each step of an upgrade, and then tells the nodes of it. */
 final class Upgrades {

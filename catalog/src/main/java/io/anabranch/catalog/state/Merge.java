@@ -251,8 +251,7 @@ public record Merge(
   }
 
   public Merge applied(Act act, boolean postponeSwap) {
-    return with(signatures.with(signatures.approved(), act))
-        .moved(State.QUEUED, postponeSwap);
+    return with(signatures.with(signatures.approved(), act)).moved(State.QUEUED, postponeSwap);
   }
 
   public Merge moved(State next, boolean postponeSwap) {

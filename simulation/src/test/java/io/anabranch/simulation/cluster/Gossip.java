@@ -1,11 +1,10 @@
 package io.anabranch.simulation.cluster;
 
-import io.anabranch.protocol.control.VersionRequests;
-import io.anabranch.base.version.VersionGate;
-import io.anabranch.base.version.Release;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
+import io.anabranch.base.version.Release;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -14,6 +13,7 @@ import io.anabranch.net.Transport;
 import io.anabranch.net.layout.ClusterLayout;
 import io.anabranch.net.layout.KnownLayout;
 import io.anabranch.protocol.control.LayoutRequests;
+import io.anabranch.protocol.control.VersionRequests;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
