@@ -32,6 +32,10 @@ record Product(
     return new Product(others, tallies, consumed, consumedBytes);
   }
 
+  Product unread() {
+    return with(files.stream().map(file -> file.withReadBack(null)).toList());
+  }
+
   Tally tally(Output output) {
     return tallies.getOrDefault(output, Tally.ZERO);
   }

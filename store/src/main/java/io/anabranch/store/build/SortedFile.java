@@ -25,7 +25,7 @@ record SortedFile(
   /** A key, and the bytes from it to the next mark. */
   record Mark(Bytes key, long bytes) {}
 
-  SortedFile withReadBack(Tally found) {
+  SortedFile withReadBack(@Nullable Tally found) {
     return new SortedFile(output, name, last, marks, readerBytes, found);
   }
 

@@ -119,15 +119,17 @@ final class TaskRunner implements Order {
         });
   }
 
-  /** Does as {@link #once} for work that makes files. */
+  /**
+   * Does as {@link #once} for work that makes files. Those of an earlier run count as unread: they,
+   * or the record that names them, may have been damaged since.
+   */
   Product makeOnce(String name, Supplier<Product> work) {
     Product product =
-        once(
-            name,
-            Product.class,
-            () -> {
+        guard(() -> folder.recorded(name, Product.class))
+            .map(Product::unread)
+            .orElseGet(() -> {
               folder.requireRoom(0);
-              return work.get();
+              return once(name, Product.class, work);
             });
     for (SortedFile file : product.files()) {
       memory.keep(file.last());
