@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import java.util.stream.Stream;
 import com.google.common.collect.ImmutableSet;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -17,13 +18,34 @@ final class CheapChanges {
   private static final int MOST_NEW_INDEXES = 5;
   private static final int MOST_STEPS = 128;
 
+  /** Of the steps that read or make a whole value of any length. */
+  private static final int MOST_LONG_STEPS = 16;
+
   /** Of a constant, and of a type that pads its values. */
   private static final int MOST_CHARACTERS = 256;
 
   private static final ImmutableSet<String> FUNCTIONS =
       ImmutableSet.of("+", "-", "*", "/", "%", "abs", "lower", "upper", "length");
 
+  /** What a way back may call besides. The work of each is about the size of its operands. */
+  private static final ImmutableSet<String> FUNCTIONS_OF_REVERTS =
+      ImmutableSet.of(
+          "anabranch_identical", "anabranch_fingerprint", "anabranch_require", "||", "btrim", "ltrim", "rtrim", "md5", "->", "->>");
+
   private CheapChanges() {}
+
+  /**
+   * Returns the part of a revert whose shadows production may keep current. No write is charged for
+   * those before it is logged, and no write is refused for them.
+   */
+  static SchemaChange ofRevert(SchemaChange revert) {
+    return revert.withTables(
+        revert.tables().stream()
+            .filter(table ->
+                !(table instanceof TableChange.Altered back)
+                    || steps(back).allMatch(CheapChanges::isCheapToKeep))
+            .toList());
+  }
 
   static boolean includes(SchemaChange change) {
     return change.tables().stream()
@@ -31,7 +53,14 @@ final class CheapChanges {
   }
 
   private static boolean isCheap(TableChange.Altered change) {
-    List<Index> indexes = TableCost.of(change).indexes();
+    List<Expr> steps = steps(change).limit(MOST_STEPS + 1).toList();
+    return TableCost.of(change).indexes().size() <= MOST_NEW_INDEXES
+        && steps.size() <= MOST_STEPS
+        && steps.stream().filter(CheapChanges::isLong).count() <= MOST_LONG_STEPS
+        && steps.stream().allMatch(CheapChanges::isCheap);
+  }
+
+  private static Stream<Expr> steps(TableChange.Altered change) {
     List<Expr> computed = new ArrayList<>();
     change
         .rows()
@@ -41,7 +70,7 @@ final class CheapChanges {
             computed.add(value);
           }
         });
-    for (Index index : indexes) {
+    for (Index index : TableCost.of(change).indexes()) {
       index.parts().forEach(part -> computed.add(part.value()));
       if (index.predicate() != null) {
         computed.add(index.predicate());
@@ -50,10 +79,32 @@ final class CheapChanges {
     change.after().checks().stream()
         .filter(check -> !change.before().checks().contains(check))
         .forEach(check -> computed.add(check.condition()));
-    List<Expr> steps = computed.stream().flatMap(Exprs::walk).limit(MOST_STEPS + 1).toList();
-    return indexes.size() <= MOST_NEW_INDEXES
-        && steps.size() <= MOST_STEPS
-        && steps.stream().allMatch(CheapChanges::isCheap);
+    return computed.stream().flatMap(Exprs::walk);
+  }
+
+  private static boolean isLong(Expr step) {
+    return (step instanceof Expr.Call || step instanceof Expr.Cast)
+        && Exprs.storedColumn(step).isEmpty()
+        && (step.type().size() < 0
+            || Exprs.children(step).stream()
+                .anyMatch(operand -> !(operand instanceof Expr.Constant) && operand.type().size() < 0));
+  }
+
+  private static boolean isCheapToKeep(Expr step) {
+    return switch (step) {
+      case Expr.Call call ->
+          !isLong(call)
+              || FUNCTIONS.contains(call.function())
+              || FUNCTIONS_OF_REVERTS.contains(call.function());
+      case Expr.Cast _, Expr.ExactCast _ ->
+          !pads(step.type())
+              && !(holdsNumbers(step.type()) && isWritten(Exprs.children(step).getFirst().type().scalar()));
+      default -> true;
+    };
+  }
+
+  private static boolean isWritten(Type type) {
+    return type.isText() || type.kind() == Type.Kind.JSON;
   }
 
   private static boolean isCheap(Expr step) {
@@ -61,7 +112,7 @@ final class CheapChanges {
       case Expr.Call call ->
           FUNCTIONS.contains(call.function()) && call.type().kind() != Type.Kind.NUMERIC;
       case Expr.Constant constant -> isShort(constant);
-      case Expr.Cast cast -> !pads(cast.type().scalar()) && !readsOwnNumbers(cast);
+      case Expr.Cast cast -> !pads(cast.type()) && !readsOwnNumbers(cast);
       default -> true;
     };
   }
@@ -72,15 +123,21 @@ final class CheapChanges {
         || TextFormat.format(constant.type(), value, ZoneOffset.UTC).length() <= MOST_CHARACTERS;
   }
 
+  /** An array has any number of elements to pad. */
   private static boolean pads(Type type) {
-    return type.kind() != Type.Kind.VARCHAR && type.length() > MOST_CHARACTERS;
+    Type scalar = type.scalar();
+    return (scalar.kind() == Type.Kind.CHAR || scalar.kind() == Type.Kind.NUMERIC)
+        && scalar.length() > (type.isArray() ? 0 : MOST_CHARACTERS);
   }
 
   /** A short text can stand for a number of 100,000 digits, so only a column's may be read. */
   private static boolean readsOwnNumbers(Expr.Cast cast) {
-    Type.Kind target = cast.type().scalar().kind();
-    return (target == Type.Kind.NUMERIC || target == Type.Kind.JSONB)
+    return holdsNumbers(cast.type())
         && cast.operand().type().size() < 0
         && !(cast.operand() instanceof Expr.ColumnRef);
+  }
+
+  private static boolean holdsNumbers(Type type) {
+    return type.scalar().kind() == Type.Kind.NUMERIC || type.scalar().kind() == Type.Kind.JSONB;
   }
 }

@@ -1,5 +1,7 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.base.SqlException;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
@@ -61,7 +63,7 @@ final class Keeping {
     return SwitchPlan.revertible(
         state.production().current().version(),
         stored(state, kept.change()),
-        kept.revert(Map.of(), false));
+        CheapChanges.ofRevert(kept.revert(Map.of(), false)));
   }
 
   /**
@@ -76,10 +78,20 @@ final class Keeping {
             .map(merge -> state.windows().get(merge.id()))
             .filter(window -> window.length().isZero())
             .isPresent();
+    if (keepsNothing) {
+      return change;
+    }
     var unusedIds = new AtomicLong(Long.MAX_VALUE);
-    return keepsNothing
-        ? change
-        : KeptMerge.of(change, unusedIds::decrementAndGet, Environment.DEFAULT, 0).change();
+    KeptMerge kept = KeptMerge.of(change, unusedIds::decrementAndGet, Environment.DEFAULT, 0);
+    try {
+      var _ = kept.revert(Map.of(), false);
+    } catch (SqlException unplanned) {
+      throw new Stopped(
+          Failure.refused(
+              "the revert of %s cannot be planned: %s. Merge its edits in several steps"
+                  .formatted(branch.name(), unplanned.getMessage())));
+    }
+    return kept.change();
   }
 
   /** Records a swap of production, which ends the chance to revert earlier merges of its tables. */
