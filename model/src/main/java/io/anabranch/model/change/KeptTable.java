@@ -158,8 +158,8 @@ record KeptTable(TableChange.Altered merged, Table stored) {
             old.id(), undo(merged, old.id()).orElseGet(() -> Exprs.substitute(generated, back)));
       }
     }
-    return new TableChange.Altered(
-        stored, before, RowMapping.of(stored.layout(), before.layout(), back));
+    back.replaceAll((_, value) -> Unpinned.settle(value));
+ return new TableChange.Altered(stored, before, RowMapping.of(stored.layout(), before.layout(), back));
   }
 
   private Expr keptValue(Column old, @Nullable Expr fill, Map<ColumnId, Expr> intact) {
@@ -172,14 +172,19 @@ record KeptTable(TableChange.Altered merged, Table stored) {
           : new Expr.Case(old.type(), List.of(new Expr.When(found, kept)), fill);
     }
     Column present = merged.after().column(old.id());
-    Expr unchanged = new Expr.And(List.of(found, hasMergedValue(present)));
-    Expr back = Preimages.of(forward, old, present, intact);
-    if (fill != null) {
-      back =
+    var unchanged = new Expr.When(new Expr.And(List.of(found, hasMergedValue(present))), kept);
+    Expr solved = orElse(unchanged, Preimages.of(forward, old, present, intact), old, fill);
+    return RowMapping.isSmall(solved)
+        ? solved
+        : orElse(unchanged, Preimages.unknown(old, present), old, fill);
+  }
+
+  private static Expr orElse(Expr.When unchanged, Expr preimage, Column old, @Nullable Expr fill) {
+    Expr back =
+        fill == null ? preimage :
           new Expr.OnError(
-              old.notNull() ? new Expr.Coalesce(old.type(), List.of(back, fill)) : back, fill);
-    }
-    return new Expr.Case(old.type(), List.of(new Expr.When(unchanged, kept)), back);
+              old.notNull() ? new Expr.Coalesce(old.type(), List.of(preimage, fill)) : preimage, fill);
+    return new Expr.Case(old.type(), List.of(unchanged), back);
   }
 
   /** Returns, for each added column, the condition that no client has written to it. */
@@ -205,7 +210,7 @@ record KeptTable(TableChange.Altered merged, Table stored) {
   }
 
   /** Equality is not enough: '1 month' equals '30 days', and 1.0 equals 1.00. */
-  private static Expr same(Expr left, Expr right) {
+  static Expr same(Expr left, Expr right) {
     return new Expr.Call(Type.BOOLEAN, "anabranch_identical", List.of(left, right));
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.model.change;
 
+import io.anabranch.model.expr.Volatility;
 import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Environment;
@@ -44,12 +45,17 @@ public final class Preimages {
     Set<ColumnId> known = Updates.anyIn(rewrite) ? intact.keySet() : Set.of();
     Expr nothing = Exprs.constant(old.type(), null);
     if (!Sets.difference(Exprs.columns(forward), known).equals(Set.of(old.id()))) {
-      return require(
-          new Expr.And(List.of(new Expr.IsNull(present.reference()), Exprs.FALSE)), nothing, old);
+      return unknown(old, present);
     }
     Expr candidate =
         solve(forward, present.reference(), old, UnaryOperator.identity()).orElse(nothing);
     return checked(candidate, forward, old, present);
+  }
+
+  /** Returns a value that fails on every row. It reads the column, so that it is no constant. */
+  static Expr unknown(Column old, Column present) {
+    return require(
+        new Expr.And(List.of(new Expr.IsNull(present.reference()), Exprs.FALSE)), Exprs.constant(old.type(), null), old);
   }
 
   /** Like {@link #of}, but empty if the rewrite is of a kind that has no way back. */
@@ -138,7 +144,7 @@ public final class Preimages {
   }
 
   private static boolean isAtLeastOne(Expr factor) {
-    return Conversions.isConstant(factor)
+    return Exprs.volatility(factor) == Volatility.IMMUTABLE && Conversions.isConstant(factor)
         && Evaluator.constant(factor, List.of(), Environment.DEFAULT) instanceof Number number
         && Math.abs(number.doubleValue()) >= 1;
   }
@@ -162,7 +168,9 @@ public final class Preimages {
   }
 
   private static Expr same(Expr left, Expr right) {
-    return new Expr.Not(Typing.compare(Expr.Comparison.DISTINCT, left, right));
+    return left.type().scalar().kind() == Type.Kind.JSON
+        ? KeptTable.same(left, right)
+        : new Expr.Not(Typing.compare(Expr.Comparison.DISTINCT, left, right));
   }
 
   private static Expr unguarded(Expr forward) {
@@ -200,6 +208,10 @@ public final class Preimages {
     String reason =
         "the old value of column \"%s\" cannot be worked out from its present one"
             .formatted(old.name());
+    return require(fits, candidate, reason);
+  }
+
+  static Expr require(Expr fits, Expr candidate, String reason) {
     Expr required =
         Typing.function("anabranch_require", List.of(fits, Exprs.constant(Type.TEXT, reason)));
     return new Expr.Case(
@@ -211,7 +223,7 @@ public final class Preimages {
   /**
    * Returns what the column must be for an expression over it to give a result.
    *
-   * @param pin gives a cast the time zone in which the rewrite ran
+   * @param pin gives a value the time and the zone in which the rewrite ran
    */
   private static Optional<Expr> solve(
       Expr forward, Expr result, Column old, UnaryOperator<Expr> pin) {
@@ -235,8 +247,7 @@ public final class Preimages {
           Expr operand = call.arguments().get(onLeft ? 0 : 1);
           Expr constant = call.arguments().get(onLeft ? 1 : 0);
           yield Conversions.isConstant(constant) && isExact(operand.type())
-              ? undo(call, result, constant, onLeft)
-                  .flatMap(back -> solve(operand, Typing.cast(back, operand.type()), old, pin))
+              ? undo(call, result, Exprs.volatility(constant) == Volatility.IMMUTABLE ? constant : pin.apply(constant), onLeft).flatMap(back -> solve(operand, Typing.cast(back, operand.type()), old, pin))
               : Optional.empty();
         }
         default -> Optional.empty();

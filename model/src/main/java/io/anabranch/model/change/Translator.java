@@ -54,7 +54,7 @@ public final class Translator {
   public Translator(RowMapping mapping) {
     List<Step> plan = new ArrayList<>();
     for (Expr value : mapping.values()) {
-      Step step = compile(value, mapping.from());
+      Step step = compile(Unpinned.settle(value), mapping.from());
       if (step instanceof Copy next
           && !plan.isEmpty()
           && plan.getLast() instanceof Copy run
@@ -77,10 +77,6 @@ public final class Translator {
   }
 
   private static Step compile(Expr value, Layout from) {
-    Preconditions.checkArgument(
-        Exprs.volatility(value) == Volatility.IMMUTABLE,
-        "a mapping must be pinned, or replicas would differ: %s",
-        value);
     Optional<ColumnId> column = Exprs.storedColumn(value);
     if (column.isPresent()) {
       int field = RowCodec.fieldOf(from, column.get());
@@ -91,7 +87,7 @@ public final class Translator {
       RowFormat.put(constant.type(), Exprs.value(constant), field);
       return new Literal(field.toBytes());
     }
-    Evaluator evaluator = Evaluator.compile(value, from);
+    Evaluator evaluator = Evaluator.ofStored(value, from);
     return value.type().isLong()
         ? new ComputeLong(evaluator)
         : new Compute(value.type(), evaluator);

@@ -21,6 +21,11 @@ public final class Evaluator {
     return new Evaluator(layout, new NodeCompiler(layout).compile(expr));
   }
 
+  /** Compiles what replicas compute while they apply a log: see {@link ContainedNode}. */
+  public static Evaluator ofStored(Expr expr, Layout layout) {
+    return new Evaluator(layout, new ContainedNode(new NodeCompiler(layout).compile(expr)));
+  }
+
   /**
    * Compiles a WHERE, to be {@link #test}ed. A condition that is NULL rules the row out, so those
    * after it, which it may guard, are not tried.

@@ -17,7 +17,7 @@ public final class RuleTest {
   private final Frame frame;
 
   public RuleTest(TreeDef.Rule rule, Layout layout) {
-    condition = Evaluator.compile(rule.condition(), layout);
+    condition = Evaluator.ofStored(rule.condition(), layout);
     frame = new Frame(layout);
   }
 
