@@ -1,5 +1,8 @@
 package io.anabranch.store.build;
 
+import java.util.Arrays;
+import com.google.common.hash.Hashing;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Caching;
 import io.anabranch.base.DurableFiles;
@@ -30,6 +33,7 @@ record BuildFolder(Path folder, Caching caching, long markBytes, ToLongFunction<
 
   private static final String SCAN = "scan.";
   private static final String RECORD = ".done";
+ private static final String CHECKSUM = ".sum";
 
   /** A build must not take the room that writes and compactions need. */
   private static final long RESERVE_BYTES = 1L << 30;
@@ -70,8 +74,26 @@ record BuildFolder(Path folder, Caching caching, long markBytes, ToLongFunction<
   }
 
   <T> T record(String task, Class<T> type, T result) {
-    Failures.run(() -> DurableFiles.write(file(task + RECORD), Wire.encode(type, result).array()));
+    byte[] record = Wire.encode(type, result).array();
+    Failures.run(() -> {
+      if (VersionGate.allows(6)) {
+        // It needs no sync, since its loss costs only a second reading.
+        Files.write(file(task + CHECKSUM), checksum(record));
+      }
+      DurableFiles.write(file(task + RECORD), record);
+    });
     return result;
+  }
+
+  /** Returns whether a task's record is known to be as it was written. */
+  boolean isIntact(String task) {
+    Path sum = file(task + CHECKSUM);
+    return Files.exists(sum)
+        && Failures.call(() -> Arrays.equals(Files.readAllBytes(sum), checksum(Files.readAllBytes(file(task + RECORD)))));
+  }
+
+  private static byte[] checksum(byte[] record) {
+    return Hashing.crc32c().hashBytes(record).asBytes();
   }
 
   static String scanName(int range) {

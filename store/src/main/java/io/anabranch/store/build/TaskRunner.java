@@ -120,13 +120,13 @@ final class TaskRunner implements Order {
   }
 
   /**
-   * Does as {@link #once} for work that makes files. Those of an earlier run count as unread: they,
-   * or the record that names them, may have been damaged since.
+   * Does as {@link #once} for work that makes files. If their record may be damaged they count as
+   * unread, so that what it says is compared with what they hold.
    */
   Product makeOnce(String name, Supplier<Product> work) {
     Product product =
         guard(() -> folder.recorded(name, Product.class))
-            .map(Product::unread)
+            .map(earlier -> guard(() -> folder.isIntact(name)) ? earlier : earlier.unread())
             .orElseGet(() -> {
               folder.requireRoom(0);
               return once(name, Product.class, work);
