@@ -1,5 +1,7 @@
 package io.anabranch.store;
 
+import java.util.stream.Stream;
+import java.util.function.BooleanSupplier;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Futures;
@@ -409,7 +411,17 @@ final class RocksStore implements Store, Ledger.Listener {
   }
 
   @Override
-  public long fileBytes() {
+  public Runnable fileCheck(Set<TreeId> trees, BooleanSupplier wanted) {
+    List<Space> spaces =
+        trees.stream()
+            .flatMap(id -> Stream.ofNullable(ledger.shape().tree(id)))
+            .flatMap(tree -> Stream.ofNullable(tree.spaces()))
+            .flatMap(each -> each.all().stream())
+            .toList();
+    return new SpaceCheck(rocks, spaces, donors.resolve("check-" + donorCount.incrementAndGet()), wanted);
+  }
+
+  @Override public long fileBytes() {
     return rocks.fileBytes();
   }
 

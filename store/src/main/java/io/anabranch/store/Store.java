@@ -1,5 +1,6 @@
 package io.anabranch.store;
 
+import java.util.function.BooleanSupplier;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.budget.Priority;
@@ -83,6 +84,13 @@ public interface Store extends StoreReader, AutoCloseable {
 
   /** Returns the bytes of disk that a tree takes. Any thread, while a snapshot is open. */
   long diskBytes(TreeId tree);
+
+  /**
+   * Returns work for another thread that checks, on the disk, each block of the files that hold
+   * some complete trees. It throws {@link StoreException} for damage, and ends early once it is not
+   * wanted.
+   */
+  Runnable fileCheck(Set<TreeId> trees, BooleanSupplier wanted);
 
   /** Returns about the size of a {@link #checkpoint}. */
   long fileBytes();

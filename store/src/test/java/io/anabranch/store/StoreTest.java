@@ -1,5 +1,8 @@
 package io.anabranch.store;
 
+import java.nio.charset.StandardCharsets;
+import io.anabranch.base.version.Release;
+import io.anabranch.base.version.VersionGate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -419,8 +422,7 @@ class StoreTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"build.scanned", "build.verified"})
-  void aCrashRepeatsNoFinishedPieceOfTheReadBack(String step) throws Exception {
-    crashAt(step);
+  void aCrashRepeatsNoFinishedPieceOfTheReadBack(String step) throws Exception { crashAfterTheUpgrade(step);
     var read = new AtomicInteger();
     Failpoints.listen(point -> read.addAndGet(point.equals("build.piece-read") ? 1 : 0));
     replica.crash();
@@ -430,7 +432,39 @@ class StoreTest {
   }
 
   @Test
-  void aLoadedBuildWhoseFilesWereNotReadBackIsReadThroughTheStore() throws Exception {
+  void aDamagedRecordDoesNotVouchForTheFilesThatItNames() throws Exception {
+    Path record = crashAfterTheUpgrade("build.scanned").resolve("scan.1.done");
+    String text = Files.readString(record, StandardCharsets.ISO_8859_1);
+    Files.writeString(record, text.replace("scan.1.", "scan.0."), StandardCharsets.ISO_8859_1);
+    replica.crash();
+    assertThat(failureOf(SHADOW)).contains("the built " + SHADOW);
+  }
+
+  @Test
+  void aFileThatIsDamagedAfterItsBuildFailsTheCheck() throws Exception {
+    load(3000);
+    replica.store.flush();
+    List<Path> older = tables(replica.folder);
+    replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));
+    replica.await(Set.of(SHADOW));
+    Runnable check = replica.ask(store -> store.fileCheck(Set.of(SHADOW), () -> true));
+    check.run();
+    Folders.list(replica.folder).stream()
+        .filter(file -> file.toString().endsWith(".sst") && !older.contains(file))
+        .forEach(StoreTest::damage);
+    assertThatThrownBy(check::run).isInstanceOf(StoreException.class).hasMessageContaining("checksum");
+  }
+
+  private Path crashAfterTheUpgrade(String step) throws InterruptedException {
+    new VersionGate(Release.VERSIONS, VersionGate.Level.of(Release.VERSIONS.newest()), _ -> {}).install();
+    try {
+      return crashAt(step);
+    } finally {
+      VersionGate.unsaved(Release.VERSIONS).install();
+    }
+  }
+
+  @Test void aLoadedBuildWhoseFilesWereNotReadBackIsReadThroughTheStore() throws Exception {
     Path work = crashAt("build.loaded");
     Files.delete(work.resolve("read-back.done"));
     tables(work).forEach(StoreTest::damage);

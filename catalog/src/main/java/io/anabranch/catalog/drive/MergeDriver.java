@@ -39,6 +39,8 @@ final class MergeDriver implements SwitchDriver.Owner {
   /** When the build began, for as long as it has run without a break. */
   private @Nullable Long buildingSinceNanos;
 
+ private boolean planned;
+
   MergeDriver(Leader leader, CutGuard cuts, Task task, long mergeId) {
     this.leader = leader;
     this.term = leader.term();
@@ -54,8 +56,10 @@ final class MergeDriver implements SwitchDriver.Owner {
       }
       plan();
     }
-    driver.run(this);
-  }
+    if (!planned) {
+      driver.inherited();
+    }
+    driver.run(this); }
 
   /** Plans the switch, unless its tables are held, or production changes them meanwhile. */
   private void plan() {
@@ -88,9 +92,9 @@ final class MergeDriver implements SwitchDriver.Owner {
         complete(draft, diff, SwitchReport.NONE);
       } else {
         long id = draft.nextOrder();
-        SwitchPlan planned =
-            new ProductionQueue(now).beside(id, Keeping.planMerge(draft, mergeId, change, seed));
-        draft.put(task, new Switch(id, DatabaseId.PRODUCTION, planned, List.of()));
+        SwitchPlan own = new ProductionQueue(now).beside(id, Keeping.planMerge(draft, mergeId, change, seed));
+        draft.put(task, new Switch(id, DatabaseId.PRODUCTION, own, List.of()));
+ planned = true;
       }
     });
   }

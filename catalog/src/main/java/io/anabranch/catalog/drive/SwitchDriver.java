@@ -123,6 +123,9 @@ final class SwitchDriver {
   /** Whether the switch is planned in this run, so that no shard need be asked if it knows it. */
   private boolean unsent;
 
+  /** Whether the shadows may have waited for a command since the shards last read their files. */
+  private boolean hasStood;
+
   SwitchDriver(Leader leader, CutGuard cuts, Task task) {
     this.leader = leader;
     this.term = leader.term();
@@ -132,6 +135,7 @@ final class SwitchDriver {
     this.shards = leader.shardsOf(database);
     this.patience = new Patience(leader.scheduler(), Patience.LIMIT);
     this.unsent = term.state().findSwitch(task).isEmpty();
+ this.hasStood = !unsent;
   }
 
   /** Runs the switch to its end. That ends the task, unless the owner gives it another switch. */
@@ -167,8 +171,7 @@ final class SwitchDriver {
         if (outcome.equals(Optional.of(Outcome.COMMIT))) {
           return;
         }
-        leader.backOff(task, current().attempts());
-      }
+        leader.backOff(task, current().attempts()); } else { hasStood = true; }
     }
   }
 
@@ -187,8 +190,11 @@ final class SwitchDriver {
           owner.paused(report);
         }
         term.awaitUntil(state -> !owner.wantsPause(state) || state.isCancelled(task), PAUSED_CHECK);
-      } else if (areReady(reports)) {
-        return new Built(report, reports.stream().map(Progress::misfits).toList());
+      } else if (areReady(reports) && hasStood && !owner.isParked(term.state()) && hasOnlyCopy()) {
+        // A shard that is told to go on checks its files again.
+        shards.askAll(new SwitchRequests.Pause(database, current().id(), false));
+        hasStood = false;
+      } else if (areReady(reports)) { return new Built(report, reports.stream().map(Progress::misfits).toList());
       } else if (reports.stream().allMatch(shard -> isReady(shard) || isPutOff(shard))) {
         if (!owner.isParked(term.state())) {
           shards.makeWay(database);
@@ -207,6 +213,16 @@ final class SwitchDriver {
                 + " had to search for orphans anew, after a large transaction or the delete of a parent whose children have no index for the foreign key");
       }
     }
+  }
+
+  private boolean hasOnlyCopy() {
+    return database.equals(DatabaseId.PRODUCTION)
+        && leader.topology().production().stream().anyMatch(replicas -> replicas.size() == 1);
+  }
+
+  /** Says that the task has been handed a switch that was built earlier. */
+  void inherited() {
+    hasStood = true;
   }
 
   /** Makes sure that every shard builds, or has paused, and returns how far they are. */

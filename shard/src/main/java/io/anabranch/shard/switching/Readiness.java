@@ -1,5 +1,8 @@
 package io.anabranch.shard.switching;
 
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.base.Futures;
+import java.util.Objects;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.TableChange;
@@ -54,6 +57,9 @@ final class Readiness {
 
     Phase phase = Phase.VERIFYING;
 
+    /** Gives what is wrong with the trees' files, if anything. Null until they are complete. */
+    @Nullable CompletableFuture<Optional<String>> damage;
+
     Shadows(Set<TreeId> trees, PeerProgress peers, long schemaVersion) {
       this.schemaVersion = schemaVersion;
       this.trees = trees;
@@ -93,9 +99,7 @@ final class Readiness {
       shadows.quorum = CompletableFuture.completedFuture(null);
       ready(shadows);
     } else if (shadows.quorum == null) {
-      verify(shadows);
-    }
-    return shadows.phase;
+      verify(key, shadows); } return shadows.phase;
   }
 
   /**
@@ -128,7 +132,8 @@ final class Readiness {
             ? Trees.failure(store, trees)
                 .or(() ->
                     Optional.ofNullable(database.switchPlanned() ? null : database.standstill()))
-                .orElse("the replicas of shard " + term.shard().shard() + " built different tables")
+                .or(() -> damageOf(key))
+ .orElse("the replicas of shard " + term.shard().shard() + " built different tables")
             : null;
     TreeProgress built = outlook.progress();
     return new Progress(
@@ -185,7 +190,9 @@ final class Readiness {
     for (SwitchKey key : known.keySet().stream().filter(gone).toList()) {
       Shadows dropped = known.remove(key);
       if (dropped != null && dropped.quorum != null) {
-        dropped.quorum.cancel(false);
+        dropped.quorum.cancel(false); }
+      if (dropped != null && dropped.damage != null) {
+        dropped.damage.cancel(false);
       }
     }
   }
@@ -207,8 +214,13 @@ final class Readiness {
           shadows != null && sameTrees
               ? shadows.peers
               : new PeerProgress(term.shard(), survey, trees);
+      var next = new Shadows(trees, peers, version);
+      if (shadows != null && sameTrees) {
+        next.damage = shadows.damage;
+        shadows.damage = null;
+      }
       forget(key::equals);
-      shadows = new Shadows(trees, peers, version);
+      shadows = next;
       known.put(key, shadows);
     }
     return shadows;
@@ -232,8 +244,46 @@ final class Readiness {
     Failpoints.reach("switch.ready");
   }
 
-  private void verify(Shadows shadows) {
+  /** Checks the files again, after a switch has stood for any length of time. */
+  void resumed(SwitchKey key) {
+    if (isOnlyCopy(key)) {
+      forget(key::equals);
+    }
+  }
+
+  /** With other replicas, a file that is found damaged after the swap is replaced from theirs. */
+  private boolean isOnlyCopy(SwitchKey key) {
+    return key.database().equals(DatabaseId.PRODUCTION) && term.shard().peers().isEmpty();
+  }
+
+  private CompletableFuture<Optional<String>> checkFiles(SwitchKey key, Set<TreeId> trees) {
+    if (!isOnlyCopy(key) || trees.isEmpty()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    var damage = new CompletableFuture<Optional<String>>();
+    Runnable check = term.shard().store().fileCheck(trees, () -> !damage.isDone());
+    term.onLoop(
+            term.shard().scheduler().offload(() -> {
+                  check.run();
+                  return Optional.<String>empty();
+                })
+                .exceptionally(failure ->
+                    Optional.of("their files cannot be read back: " + Futures.cause(failure).getMessage())))
+        .thenAccept(damage::complete);
+    return damage;
+  }
+
+  private Optional<String> damageOf(SwitchKey key) {
+    return Optional.ofNullable(known.get(key))
+        .map(shadows -> shadows.damage)
+        .flatMap(damage -> damage.getNow(Optional.empty()));
+  }
+
+  private void verify(SwitchKey key, Shadows shadows) {
     Failpoints.reach("switch.built");
+    CompletableFuture<Optional<String>> damage =
+        Objects.requireNonNullElseGet(shadows.damage, () -> checkFiles(key, shadows.trees));
+    shadows.damage = damage;
     CompletableFuture<Void> built = survey.awaitTrees(shadows.trees, quorum());
     shadows.quorum = built;
     Runnable again =
@@ -242,7 +292,11 @@ final class Readiness {
           onChange.run();
         };
     built
-        .thenCompose(_ -> survey.compare(shadows.trees, quorum()))
+        .thenCompose(_ -> damage)
+        .thenCompose(found ->
+            found.isPresent()
+                ? CompletableFuture.completedFuture(DigestComparison.Agreement.DISAGREED)
+                : survey.compare(shadows.trees, quorum()))
         .thenAccept(agreement -> {
           switch (agreement) {
             case AGREED -> ready(shadows);

@@ -151,6 +151,9 @@ public final class Switches {
 
   public CompletableFuture<Progress> pause(SwitchRequests.Pause request) {
     term.database(request.database());
+    if (!request.paused()) {
+      readiness.resumed(new SwitchKey(request.database(), request.switchId()));
+    }
     return term.propose(
             new ShardCommand.Pause(request.database(), request.switchId(), request.paused()))
         .thenCompose(_ -> progress(new SwitchKey(request.database(), request.switchId())));
