@@ -22,80 +22,43 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Measures tables, and converts a sample of their rows to see how much more disk a copy takes. */
+/**
+ * Measures tables, and converts a sample of their rows to see how much more disk a copy takes.
+ * Nobody has approved those conversions, so a shard runs one sample at a time, and bounds its work.
+ */
 final class RowGrowth {
-  private static final int ROWS_OF_AN_END = 128;
-  private static final int BYTES_OF_AN_END = 1 << 20;
+  private static final int MOST_WAITING = 8;
 
-  /** After so long, which costly conversions or many tables can take, a sample is a row. */
-  private static final long PATIENCE_NANOS = Duration.ofMillis(250).toNanos();
+  private final LocalShard shard;
+  private CompletableFuture<?> latest = CompletableFuture.completedFuture(null);
+  private int waiting;
 
-  private final Scheduler scheduler;
-  private final long startNanos;
-
-  private RowGrowth(Scheduler scheduler) {
-    this.scheduler = scheduler;
-    this.startNanos = scheduler.nanos();
+  RowGrowth(LocalShard shard) {
+    this.shard = shard;
   }
 
-  /** Completes on the loop. A mapping of another layout than its table has now is passed over. */
-  static CompletableFuture<List<TableSize>> measure(
-      LocalShard shard, Database database, Map<TableId, RowMapping> copies) {
+  /** Completes on the loop. Behind too many others, it gives the sizes without their growth. */
+  CompletableFuture<List<TableSize>> measure(Database database, Map<TableId, RowMapping> copies) {
     List<TableSize> sizes = database.sizes(shard.store());
-    if (copies.isEmpty()) {
+    if (copies.isEmpty() || waiting == MOST_WAITING) {
       return CompletableFuture.completedFuture(sizes);
     }
     Snapshot snapshot = shard.store().snapshot();
-    return shard
-        .scheduler()
-        .offload(() -> {
-          var growth = new RowGrowth(shard.scheduler());
-          return sizes.stream().map(size -> growth.of(size, copies, database, snapshot)).toList();
-        })
-        .whenCompleteAsync((_, _) -> snapshot.close(), shard.loop());
-  }
-
-  private TableSize of(
-      TableSize size, Map<TableId, RowMapping> copies, Database database, Snapshot snapshot) {
-    RowMapping mapping = copies.get(size.table());
-    if (mapping == null || !database.schema().table(size.table()).layout().equals(mapping.from())) {
-      return size;
-    }
-    TableReader table = database.table(size.table(), snapshot);
-    var translator = new Translator(mapping);
-    double perRow =
-        MemoryAccount.LARGE_SCANS.run(
-            () -> (perRow(table, translator, false) + perRow(table, translator, true)) / 2);
-    return size.growingBy(Math.round(Math.max(0, perRow) * size.rows()));
-  }
-
-  /** The two ends of a table are often its oldest and its newest rows. */
-  private double perRow(TableReader table, Translator translator, boolean fromTheEnd) {
-    var before = new ByteArrayOutputStream();
-    var after = new ByteArrayOutputStream();
-    int count = 0;
-    try (RowCursor rows = table.scan(KeyRange.ALL, fromTheEnd)) {
-      while (count < ROWS_OF_AN_END
-          && before.size() + after.size() < BYTES_OF_AN_END
-          && (count == 0 || scheduler.nanos() - startNanos < PATIENCE_NANOS)
-          && rows.next()) {
-        Bytes row = rows.value();
-        LargeWork.expect(row.length());
-        before.writeBytes(row.array());
-        after.writeBytes(translated(translator, row).array());
-        count++;
-      }
-    }
-    int growth = Compression.sizeOf(after.toByteArray()) - Compression.sizeOf(before.toByteArray());
-    return (double) growth / Math.max(count, 1);
-  }
-
-  private static Bytes translated(Translator translator, Bytes row) {
-    try {
-      return translator.translate(row).row();
-    } catch (SqlException _) {
-      // The merge reports a row that does not fit.
-      return row;
-    }
+    waiting++;
+    CompletableFuture<List<TableSize>> measured =
+        latest
+            .thenCompose(_ ->
+                shard.scheduler().offload(() -> {
+                  var sample = new GrowthSample(shard.scheduler());
+                  return sizes.stream().map(size -> sample.of(size, copies, database, snapshot)).toList();
+                }))
+            .whenCompleteAsync(
+                (_, _) -> {
+                  waiting--;
+                  snapshot.close();
+                },
+                shard.loop());
+    latest = measured.exceptionally(_ -> sizes);
+    return measured;
   }
 }
