@@ -38,8 +38,19 @@ class ApprovalTest extends CatalogFixture {
           ALTER TABLE t ALTER v TYPE text USING lower(v)  | ALTER TABLE t RENAME v TO w
           DROP TABLE t                                    | CREATE TABLE u (id int PRIMARY KEY)
           CREATE TYPE mood AS ENUM ('sad')                | ALTER TYPE mood ADD VALUE 'glad'
+          ALTER TABLE c DROP CONSTRAINT k                 | ALTER TABLE c ADD a int
+          ALTER TABLE c VALIDATE CONSTRAINT k             | ALTER TABLE c ADD a int
+          ALTER TABLE c RENAME CONSTRAINT k TO l          | ALTER TABLE c ADD a int
+          ALTER TABLE c ALTER CONSTRAINT k DEFERRABLE     | ALTER TABLE c ADD a int
+          ALTER TABLE c ADD FOREIGN KEY (id) REFERENCES c | ALTER TABLE c ADD a int
+          ALTER TABLE c ALTER n TYPE whole                | ALTER TABLE c ADD a int
           """)
   void aDiffThatGrowsAfterARevertNeedsANewApproval(String shared, String own) {
+    catalog.ddl(
+        "production",
+        "CREATE DOMAIN whole AS int",
+        "CREATE TABLE c (id int PRIMARY KEY, n int)",
+        "ALTER TABLE c ADD CONSTRAINT k FOREIGN KEY (id) REFERENCES c NOT VALID");
     requested("second", shared + ";" + own);
     merged("first", shared);
     long read = admin.diff("second").revision();
@@ -104,8 +115,34 @@ class ApprovalTest extends CatalogFixture {
     assertThat(catalog.merge("told", false).state()).isEqualTo(State.MERGED);
   }
 
-  @Test
-  void aChangeOfAnEnumThatARevertNeedsCountsAsEndingIt() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE SEQUENCE fresh | ALTER SEQUENCE fresh RESTART WITH 9                              | true
+          CREATE DOMAIN e AS int | DROP DOMAIN e                                                   | true
+          ALTER TABLE c DROP CONSTRAINT k | DROP TABLE parent                                                | true
+          ALTER TABLE c DROP n  | DROP SEQUENCE s                                                  | true
+          DROP TABLE c          | DROP DOMAIN whole                                                | true
+          DROP TABLE c          | ALTER TABLE parent ADD a int                                     | false
+          CREATE SEQUENCE fresh | CREATE TABLE u (id bigint PRIMARY KEY DEFAULT nextval('fresh'))  | false
+          """)
+  void aChangeOfWhatARevertNeedsIsToldOf(String edit, String later, boolean ends) {
+    catalog.ddl(
+        "production",
+        "CREATE DOMAIN whole AS int",
+        "CREATE SEQUENCE s",
+        "CREATE TABLE parent (id int PRIMARY KEY)",
+        "CREATE TABLE c (id int PRIMARY KEY CONSTRAINT k REFERENCES parent, n bigint DEFAULT nextval('s'), d whole)");
+    merged("drop", "ALTER TABLE t DROP v; " + edit);
+    requested("later", later);
+    assertThat(admin.diff("later").warnings())
+        .filteredOn(line -> line.contains("ends the chance to revert the merge of drop"))
+        .hasSize(ends ? 1 : 0);
+  }
+
+  @Test void aChangeOfAnEnumThatARevertNeedsCountsAsEndingIt() {
     catalog.ddl(
         "production",
         "CREATE TYPE mood AS ENUM ('sad')",

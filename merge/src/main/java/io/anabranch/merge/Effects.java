@@ -1,5 +1,6 @@
 package io.anabranch.merge;
 
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.change.Conversions;
 import io.anabranch.model.change.DefinitionChange;
 import io.anabranch.model.change.NamespaceChange;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * whose effects are among another's does nothing that the other does not.
  */
 public final class Effects {
+  /** Begins the effects that 0.4.0 did not list, and that its approvals therefore lack. */
+  private static final String LATER = "also ";
+
   private final Set<String> effects = new TreeSet<>();
 
   private Effects() {}
@@ -41,6 +45,7 @@ public final class Effects {
         case TableChange.Created(Table after) -> {
           list.add("create", after.id().value());
           Rule.allOf(after).forEach(rule -> list.add("create", rule.id()));
+          after.foreignKeys().forEach(key -> list.add(LATER + "create", key.id()));
         }
         case TableChange.Dropped(Table before) -> list.add("drop", before.id().value());
         case TableChange.Altered altered -> list.addTable(altered);
@@ -74,7 +79,8 @@ public final class Effects {
     after.columns().stream()
         .filter(column -> before.findColumn(column.id()).isEmpty())
         .forEach(column -> add("create", column.id().value()));
-    for (Rule old : Rule.allOf(before)) {
+    addForeignKeys(before, after);
+ for (Rule old : Rule.allOf(before)) {
       old.in(after)
           .ifPresentOrElse(
               rule -> {
@@ -88,11 +94,38 @@ public final class Effects {
         .forEach(rule -> add("create", rule.id()));
   }
 
+  /** Returns whether every release that records what an approval covers has listed such effects. */
+  public static boolean wasAlwaysListed(String effect) {
+    return !effect.startsWith(LATER);
+  }
+
+  private void addForeignKeys(Table before, Table after) {
+    for (ForeignKey old : before.foreignKeys()) {
+      after
+          .findForeignKey(old.id())
+          .ifPresentOrElse(
+              key -> {
+                addUnlessEqual(LATER + "rename", old.id(), old.name(), key.name());
+                addUnlessEqual(LATER + "validate", old.id(), old.valid(), key.valid());
+                addUnlessEqual(LATER + "redefine", old.id(), old.withName(key.name()).withValidity(key.valid()), key);
+              },
+              () -> add(LATER + "drop", old.id()));
+    }
+    after.foreignKeys().stream()
+        .filter(key -> before.findForeignKey(key.id()).isEmpty())
+        .forEach(key -> add(LATER + "create", key.id()));
+  }
+
+  private static @Nullable String domainOf(Column column) {
+    return column.domain() == null ? null : column.domain().name();
+  }
+
   private void addColumn(Column old, Column column, Expr value) {
     long id = old.id().value();
     addUnlessEqual("rename", id, old.name(), column.name());
     addUnlessEqual("retype", id, old.type(), column.type());
-    addUnlessEqual("nullability", id, old.notNull(), column.notNull());
+    addUnlessEqual(LATER + "domain", id, domainOf(old), domainOf(column));
+ addUnlessEqual("nullability", id, old.notNull(), column.notNull());
     addUnlessEqual("identity", id, old.identity(), column.identity());
     addUnlessEqual("generation", id, old.generated() == null, column.generated() == null);
     if (Expressions.changesDefault(old, column)) {

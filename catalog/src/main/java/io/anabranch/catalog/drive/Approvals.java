@@ -80,12 +80,12 @@ public final class Approvals {
     List<Diff.Change> added = new ArrayList<>(MergePlanner.changesOf(diff));
     added.removeAll(new HashSet<>(merge.proposal().changes()));
     List<String> lines = new ArrayList<>();
-    // A merge that an older version opened has only its SQL to go by.
+    // A merge that an older version opened has only its SQL to go by, for all or some effects.
     if (scope == null
         ? !added.isEmpty()
-        : !scope
-            .effects()
-            .containsAll(Effects.of(state.production().current(), diff.forProduction()))) {
+        : Effects.of(state.production().current(), diff.forProduction()).stream()
+            .filter(effect -> !scope.effects().contains(effect))
+            .anyMatch(effect -> Effects.wasAlwaysListed(effect) || !added.isEmpty())) {
       lines.add("Its diff has grown.");
       added.forEach(change -> lines.add(change.sql() + ";"));
     }

@@ -1,5 +1,8 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.model.schema.Dependencies;
+import io.anabranch.model.schema.Schema;
+import java.util.HashSet;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.base.SqlException;
 import io.anabranch.catalog.state.Branch;
@@ -124,17 +127,51 @@ final class Keeping {
   static Stream<String> warnings(CatalogState state, String subject, SchemaChange change) {
     return endedBy(state, change)
         .map(window ->
-            "%s ends the chance to revert the merge of %s, which changed the same table or uses the same type."
+            "%s ends the chance to revert the merge of %s, which changed or needs what this one changes."
                 .formatted(subject, state.merge(window.mergeId()).branchName()));
   }
 
-  /** A revert is refused once an enum has changed that it would have to bring back or to use. */
   private static Stream<RevertWindow> endedBy(CatalogState state, SchemaChange change) {
     return state.windows().values().stream()
+        .filter(RevertWindow::isOpen)
         .filter(window ->
-            window.isOpen() && endsChance(change, StoredChanges.visible(window.kept().change())));
+            endsChance(change, StoredChanges.visible(window.kept().change()))
+                || takesAway(change, window.kept(), state.production().current()));
   }
 
+  /**
+   * Returns whether a change alters or drops something without which the revert is refused. What it
+   * only creates does not count, since that can be dropped again.
+   */
+  static boolean takesAway(SchemaChange change, KeptMerge kept, Schema present) {
+    if (needsNothingElse(kept.change())) {
+      return false;
+    }
+    Schema after = change.applyTo(present);
+    Set<String> obstacles = RevertPlanner.obstacles(kept, after).collect(Collectors.toCollection(HashSet::new));
+    if (obstacles.isEmpty()) {
+      return false;
+    }
+    RevertPlanner.obstacles(kept, present).forEach(obstacles::remove);
+    Schema withoutNew =
+        after
+            .withTables(after.tables().stream().filter(table -> present.findTable(table.id()).isPresent()).toList())
+            .withDefinitions(after.definitions().stream().filter(each -> present.findDefinition(each.id()).isPresent()).toList());
+    return RevertPlanner.obstacles(kept, withoutNew).anyMatch(obstacles::contains);
+  }
+
+  /** Most merges' old tables stand by themselves, which is far quicker to tell. */
+  private static boolean needsNothingElse(SchemaChange merged) {
+    var alone =
+        new Schema(0, merged.tables().stream()
+            .flatMap(table -> table instanceof TableChange.Altered altered ? Stream.of(altered.before()) : Stream.empty())
+            .toList());
+    return merged.definitions().isEmpty()
+        && alone.tables().stream().allMatch(table -> table.foreignKeys().isEmpty())
+        && Dependencies.broken(alone).findAny().isEmpty();
+  }
+
+  /** A revert is refused once an enum has changed that it would have to bring back or to use. */
   private static boolean endsChance(SchemaChange change, SchemaChange earlier) {
     Stream<Long> needed =
         Stream.concat(

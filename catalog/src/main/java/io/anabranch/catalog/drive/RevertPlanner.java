@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import java.util.ArrayList;
 import com.google.common.collect.Streams;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
@@ -67,8 +68,7 @@ final class RevertPlanner {
       throw new Stopped(Failure.of(invalid).as(Problem.Kind.BAD_REQUEST));
     }
     Schema present = state.production().current();
-    SchemaChange definitions = sparingLaterComments(kept.change().definitionsReversed(), present);
-    Schema reverted = StoredChanges.visible(change).withDefinitions(definitions).applyTo(present);
+    Schema reverted = reverted(kept, present);
     requireFreeNames(
         branch,
         Stream.concat(
@@ -80,13 +80,33 @@ final class RevertPlanner {
             reverted.all(Domain.class).stream().map(Domain::name),
             reverted.tables().stream().map(Table::name),
             reverted.types().stream().map(EnumType::name)));
-    requireSameTypes(branch, definitions, present, reverted);
-    requireSoundKeys(branch, reverted);
-    requireSoundDefinitions(branch, definitions, present, reverted);
+    obstacles(kept, present)
+        .findFirst()
+        .ifPresent(reason -> {
+          throw new Stopped(
+              Failure.refused(
+                  "the merge of %s cannot be reverted, because %s".formatted(branch, reason)));
+        });
     return SwitchPlan.direct(
         present.version(),
         change.withDefinitions(definitionsBetween(present, reverted)),
         revert.discardsNewData() ? Set.of() : kept.createdTables());
+  }
+
+  /** Returns why a schema, which has the merge's tables as it left them, allows no revert. */
+  static Stream<String> obstacles(KeptMerge kept, Schema present) {
+    SchemaChange back = kept.change().definitionsReversed();
+    Schema reverted = reverted(kept, present);
+    return Streams.concat(
+        changedTypes(back, present, reverted),
+        unsoundKeys(reverted),
+        unsoundDefinitions(back, present, reverted));
+  }
+
+  private static Schema reverted(KeptMerge kept, Schema present) {
+    return StoredChanges.visible(kept.revert(Map.of(), true))
+        .withDefinitions(sparingLaterComments(kept.change().definitionsReversed(), present))
+        .applyTo(present);
   }
 
   private static SchemaChange sparingLaterComments(SchemaChange back, Schema present) {
@@ -123,8 +143,7 @@ final class RevertPlanner {
   /**
    * A later change may have altered, dropped or used a type without touching the merge's tables.
    */
-  private static void requireSameTypes(
-      String branch, SchemaChange back, Schema present, Schema reverted) {
+  private static Stream<String> changedTypes(SchemaChange back, Schema present, Schema reverted) {
     Stream<EnumType> changed =
         back.types().stream()
             .filter(
@@ -135,38 +154,29 @@ final class RevertPlanner {
         reverted.tables().stream()
             .flatMap(EnumVersions::usedBy)
             .filter(type -> !reverted.types().contains(type));
-    Stream.concat(changed, missing)
-        .findFirst()
-        .ifPresent(type -> {
-          throw new Stopped(
-              Failure.refused(
-                  "the merge of %s cannot be reverted, because a later change altered or uses the type \"%s\""
-                      .formatted(branch, type.name())));
-        });
+    return Stream.concat(changed, missing)
+        .map(type -> "a later change altered or uses the type \"%s\"".formatted(type.name()));
   }
 
   /**
    * A later change may have added a key to one of the merge's tables, or taken what an old key
    * needs.
    */
-  private static void requireSoundKeys(String branch, Schema reverted) {
+  private static Stream<String> unsoundKeys(Schema reverted) {
+    List<String> reasons = new ArrayList<>();
     for (Table table : reverted.tables()) {
       for (ForeignKey key : table.foreignKeys()) {
         Reference.flawOf(table, key, reverted)
-            .ifPresent(flaw -> {
-              throw new Stopped(
-                  Failure.refused(
-                      "the merge of %s cannot be reverted, because foreign key \"%s\" of table \"%s\" would not stand: %s"
-                          .formatted(branch, key.name(), table.name(), flaw)));
-            });
+            .map(flaw -> "foreign key \"%s\" of table \"%s\" would not stand: %s".formatted(key.name(), table.name(), flaw))
+            .ifPresent(reasons::add);
       }
     }
+    return reasons.stream();
   }
 
-  private static void requireSoundDefinitions(
-      String branch, SchemaChange back, Schema present, Schema reverted) {
-    Stream.concat(
-            back.definitions().stream()
+  private static Stream<String> unsoundDefinitions(SchemaChange back, Schema present, Schema reverted) {
+    return Stream.concat(
+back.definitions().stream()
                 .filter(change ->
                     !Objects.equals(
                         change.before(), present.findDefinition(change.id()).orElse(null)))
@@ -175,16 +185,10 @@ final class RevertPlanner {
                     "a later change altered the %s \"%s\""
                         .formatted(changed.kind(), changed.name())),
             Dependencies.broken(reverted, present)
-                .map(broken -> broken.object() + " " + broken.reason()))
-        .findFirst()
-        .ifPresent(reason -> {
-          throw new Stopped(
-              Failure.refused(
-                  "the merge of %s cannot be reverted, because %s".formatted(branch, reason)));
-        });
-  }
+                .map(broken -> broken.object() + " " + broken.reason()));
+}
 
-  private static void requireFreeNames(String branch, Stream<String> all) {
+private static void requireFreeNames(String branch, Stream<String> all) {
     Set<String> names = new HashSet<>();
     all.filter(name -> !names.add(name))
         .findFirst()
