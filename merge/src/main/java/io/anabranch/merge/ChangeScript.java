@@ -94,7 +94,7 @@ public final class ChangeScript {
     renames.run();
     types.createAndAlter();
     definitions.createAndAlter();
-    altered.forEach(table -> table.changeColumns(restated));
+    altered.forEach(table -> table.changeColumns(restated, types));
     altered.forEach(TableScript::addRules);
     created.forEach(table ->
         SqlPrinter.createTable(table)

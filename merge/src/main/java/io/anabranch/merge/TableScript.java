@@ -152,7 +152,7 @@ final class TableScript {
     }
   }
 
-  void changeColumns(SchemaChange all) {
+  void changeColumns(SchemaChange all, TypeScript types) {
     var keys =
         new ColumnScript.KeyActions(
             rekeys() && before.hasPrimaryKey()
@@ -168,7 +168,7 @@ final class TableScript {
       new ColumnScript(step.before(), new ColumnScript.KeyActions(dropKey, List.of()), statements)
           .write();
       dropKey = List.of();
-      add("table " + after.name(), step.update());
+      add("table " + after.name(), step.update().or(step.written(), types::find));
     }
     new ColumnScript(updates.rest(), new ColumnScript.KeyActions(dropKey, keys.add()), statements)
         .write();

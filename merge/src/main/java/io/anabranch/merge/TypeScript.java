@@ -1,5 +1,6 @@
 package io.anabranch.merge;
 
+import java.util.Optional;
 import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -72,6 +73,11 @@ final class TypeScript {
   /** Returns what is left for the tables' statements to do. */
   SchemaChange restate(SchemaChange change) {
     return during.isEmpty() ? change : new EnumVersions(during).restate(change);
+  }
+
+  /** Finds a type as it is while the columns are converted. */
+  Optional<EnumType> find(String name) {
+    return during.values().stream().filter(type -> type.name().equals(name)).findFirst();
   }
 
   Stream<String> names() {

@@ -1,5 +1,6 @@
 package io.anabranch.merge;
 
+import io.anabranch.sql.edit.UpdateText;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Streams;
@@ -31,12 +32,12 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Cuts the change of a table's columns at each UPDATE, so that a diff can show the statement as it
- * was written, after the DDL that gives the columns the names and types which it knew.
+ * Cuts the change of a table's columns at each UPDATE, so that a diff can show the statement
+ * after the DDL that gives the columns the names and types which it knew.
  */
 final class UpdateScript {
   /** Some DDL, and the update that follows it. */
-  record Step(TableChange.Altered before, String update) {}
+  record Step(TableChange.Altered before, UpdateText update, String written) {}
 
   private final TableChange.Altered change;
   private final ColumnLineage lineage;
@@ -86,25 +87,52 @@ final class UpdateScript {
     }
     Map<ColumnId, String> names = new HashMap<>();
     Map<ColumnId, ColumnId> set = new HashMap<>();
+ var assigned = new LinkedHashMap<ColumnId, Expr>();
+ Expr condition = Exprs.TRUE;
     for (ColumnLineage.Fill next : fillsFrom(first)) {
       Expr.Updated update = Updates.find(next.value()).orElse(null);
       if (update == null
           || !update.statement().equals(statement.get())
-          || set.containsKey(next.column().id())) {
+          || set.containsKey(next.column().id())
+ || !agree(names, namesIn(update))) {
         break;
       }
       set.put(next.column().id(), ColumnLineage.versionOf(first + set.size()));
       columns.put(next.column().id(), next.column());
-      Streams.forEachPair(
-          Exprs.columns(update).stream().map(lineage::columnOf),
-          update.names().stream(),
-          names::put);
+      names.putAll(namesIn(update));
+      assigned.put(next.column().id(), overColumns(update.value(), update));
+      condition = overColumns(update.condition(), update);
     }
     Table table = tableAt(first, names);
-    steps.add(new Step(changeTo(table), underLastName(statement.get())));
+    steps.add(new Step(changeTo(table), new UpdateText(table, condition, assigned), underLastName(statement.get())));
     latestVersions.putAll(set);
     startFrom(table);
     return first + set.size();
+  }
+
+  private Map<ColumnId, String> namesIn(Expr.Updated update) {
+    Map<ColumnId, String> names = new HashMap<>();
+    Streams.forEachPair(
+        Exprs.columns(update).stream().map(lineage::columnOf), update.names().stream(), names::put);
+    return names;
+  }
+
+  /** Fills of one text are of two statements if the columns were renamed in between. */
+  private static boolean agree(Map<ColumnId, String> names, Map<ColumnId, String> others) {
+    return others.entrySet().stream()
+        .allMatch(other ->
+            names.containsKey(other.getKey())
+                ? other.getValue().equals(names.get(other.getKey()))
+                : !names.containsValue(other.getValue()));
+  }
+
+  private Expr overColumns(Expr part, Expr.Updated update) {
+    return Exprs.rewrite(
+        Updates.opened(part, update.inputs()),
+        node ->
+            node instanceof Expr.ColumnRef version
+                ? new Expr.ColumnRef(version.type(), lineage.columnOf(version.column()))
+                : node);
   }
 
   private void startFrom(Table table) {

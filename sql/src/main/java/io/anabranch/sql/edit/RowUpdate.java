@@ -1,5 +1,6 @@
 package io.anabranch.sql.edit;
 
+import java.util.Optional;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.Fallibility;
@@ -59,8 +60,7 @@ final class RowUpdate {
     if ((long) text.length() * update.assignments().size() > MOST_CHARACTERS) {
       throw UpdateRules.refusal("so long an UPDATE", UpdateRules.BACKFILL);
     }
-    Expr condition =
-        update.where() == null ? Exprs.TRUE : binder.condition(update.where(), "WHERE");
+    Expr condition = conditionOf(update, binder);
     update.assignments().forEach(this::bind);
     if (ListedKeys.areIn(condition, values.values(), present)) {
       throw UpdateRules.refusal(
@@ -86,11 +86,19 @@ final class RowUpdate {
     if (values.containsKey(column.id())) {
       throw Assignments.repeated(column);
     }
+    valueOf(assignment, column, binder).ifPresent(value -> values.put(column.id(), value));
+  }
+
+  static Expr conditionOf(Write.Update update, Binder binder) {
+    return update.where() == null ? Exprs.TRUE : binder.condition(update.where(), "WHERE");
+  }
+
+  /** Returns nothing for a generated column that is set to its default. */
+  static Optional<Expr> valueOf(Write.Assignment assignment, Column column, Binder binder) {
     if (!(assignment.value() instanceof Term.Default)) {
-      values.put(column.id(), binder.assign(assignment.value(), Assignments.settable(column)));
-    } else if (column.generated() == null) {
-      values.put(column.id(), Retyping.valueOfDefault(column));
+      return Optional.of(binder.assign(assignment.value(), Assignments.settable(column)));
     }
+    return column.generated() == null ? Optional.of(Retyping.valueOfDefault(column)) : Optional.empty();
   }
 
   private Expr fill(Column column, Expr condition, Expr value) {
