@@ -142,7 +142,8 @@ class ApprovalTest extends CatalogFixture {
         .hasSize(ends ? 1 : 0);
   }
 
-  @Test void aChangeOfAnEnumThatARevertNeedsCountsAsEndingIt() {
+  @Test
+  void aChangeOfAnEnumThatARevertNeedsCountsAsEndingIt() {
     catalog.ddl(
         "production",
         "CREATE TYPE mood AS ENUM ('sad')",

@@ -1,6 +1,5 @@
 package io.anabranch.merge;
 
-import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.change.Conversions;
 import io.anabranch.model.change.DefinitionChange;
 import io.anabranch.model.change.NamespaceChange;
@@ -11,6 +10,7 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Definition;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.EnumType;
@@ -80,7 +80,7 @@ public final class Effects {
         .filter(column -> before.findColumn(column.id()).isEmpty())
         .forEach(column -> add("create", column.id().value()));
     addForeignKeys(before, after);
- for (Rule old : Rule.allOf(before)) {
+    for (Rule old : Rule.allOf(before)) {
       old.in(after)
           .ifPresentOrElse(
               rule -> {
@@ -107,7 +107,11 @@ public final class Effects {
               key -> {
                 addUnlessEqual(LATER + "rename", old.id(), old.name(), key.name());
                 addUnlessEqual(LATER + "validate", old.id(), old.valid(), key.valid());
-                addUnlessEqual(LATER + "redefine", old.id(), old.withName(key.name()).withValidity(key.valid()), key);
+                addUnlessEqual(
+                    LATER + "redefine",
+                    old.id(),
+                    old.withName(key.name()).withValidity(key.valid()),
+                    key);
               },
               () -> add(LATER + "drop", old.id()));
     }
@@ -125,7 +129,7 @@ public final class Effects {
     addUnlessEqual("rename", id, old.name(), column.name());
     addUnlessEqual("retype", id, old.type(), column.type());
     addUnlessEqual(LATER + "domain", id, domainOf(old), domainOf(column));
- addUnlessEqual("nullability", id, old.notNull(), column.notNull());
+    addUnlessEqual("nullability", id, old.notNull(), column.notNull());
     addUnlessEqual("identity", id, old.identity(), column.identity());
     addUnlessEqual("generation", id, old.generated() == null, column.generated() == null);
     if (Expressions.changesDefault(old, column)) {

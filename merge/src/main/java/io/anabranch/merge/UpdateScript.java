@@ -1,6 +1,5 @@
 package io.anabranch.merge;
 
-import io.anabranch.sql.edit.UpdateText;
 import com.google.common.collect.BiMap;
 import com.google.common.collect.HashBiMap;
 import com.google.common.collect.Streams;
@@ -15,6 +14,7 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.RowIds;
 import io.anabranch.model.schema.Table;
+import io.anabranch.sql.edit.UpdateText;
 import io.anabranch.sql.parse.Names;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.parse.StatementText;
@@ -32,8 +32,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Cuts the change of a table's columns at each UPDATE, so that a diff can show the statement
- * after the DDL that gives the columns the names and types which it knew.
+ * Cuts the change of a table's columns at each UPDATE, so that a diff can show the statement after
+ * the DDL that gives the columns the names and types which it knew.
  */
 final class UpdateScript {
   /** Some DDL, and the update that follows it. */
@@ -87,14 +87,14 @@ final class UpdateScript {
     }
     Map<ColumnId, String> names = new HashMap<>();
     Map<ColumnId, ColumnId> set = new HashMap<>();
- var assigned = new LinkedHashMap<ColumnId, Expr>();
- Expr condition = Exprs.TRUE;
+    var assigned = new LinkedHashMap<ColumnId, Expr>();
+    Expr condition = Exprs.TRUE;
     for (ColumnLineage.Fill next : fillsFrom(first)) {
       Expr.Updated update = Updates.find(next.value()).orElse(null);
       if (update == null
           || !update.statement().equals(statement.get())
           || set.containsKey(next.column().id())
- || !agree(names, namesIn(update))) {
+          || !agree(names, namesIn(update))) {
         break;
       }
       set.put(next.column().id(), ColumnLineage.versionOf(first + set.size()));
@@ -104,7 +104,11 @@ final class UpdateScript {
       condition = overColumns(update.condition(), update);
     }
     Table table = tableAt(first, names);
-    steps.add(new Step(changeTo(table), new UpdateText(table, condition, assigned), underLastName(statement.get())));
+    steps.add(
+        new Step(
+            changeTo(table),
+            new UpdateText(table, condition, assigned),
+            underLastName(statement.get())));
     latestVersions.putAll(set);
     startFrom(table);
     return first + set.size();

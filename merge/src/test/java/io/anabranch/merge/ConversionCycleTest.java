@@ -1,41 +1,43 @@
 package io.anabranch.merge;
 
 import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.Map;
-import io.anabranch.model.expr.Environment;
-import io.anabranch.model.change.KeptMerge;
-import io.anabranch.model.change.TableChange;
-import io.anabranch.model.change.RowMapping;
-import java.util.function.Supplier;
-import io.anabranch.sql.edit.SchemaEditor;
-import io.anabranch.model.schema.Schema;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.ImmutableMap;
+import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
+import io.anabranch.model.change.KeptMerge;
+import io.anabranch.model.change.RowMapping;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.change.Translator;
+import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
-import io.anabranch.model.change.Translator;
-import io.anabranch.model.type.Zone;
-import io.anabranch.model.type.TextFormat;
-import org.jspecify.annotations.Nullable;
 import io.anabranch.model.row.RowCodec;
-import io.anabranch.base.Bytes;
-import io.anabranch.model.change.SchemaChange;
-import java.util.Optional;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.type.TextFormat;
+import io.anabranch.model.type.Zone;
+import io.anabranch.sql.edit.EditContext;
+import io.anabranch.sql.edit.SchemaEditor;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import java.time.Instant;
-import io.anabranch.sql.edit.EditContext;
-import java.util.concurrent.atomic.AtomicLong;
-import com.google.common.collect.ImmutableMap;
+
 /**
  * Takes every pair of types, and the usual forms of USING, through the mappings that shards run for
  * a merge, a later write, an older branch's feed and a revert.
@@ -84,7 +86,8 @@ class ConversionCycleTest {
     for (String to : types().toList()) {
       for (String using : List.of("", " USING v::" + to, " USING v::text::" + to)) {
         String edit = "ALTER TABLE t ALTER v TYPE " + to + using;
-        Optional<SchemaChange> change = attempt(() -> change(from, edit)).filter(each -> !each.tables().isEmpty());
+        Optional<SchemaChange> change =
+            attempt(() -> change(from, edit)).filter(each -> !each.tables().isEmpty());
         if (change.isPresent()) {
           var cycle = new Cycle(change.get());
           Bytes old = cycle.oldRow(sample);
@@ -104,9 +107,14 @@ class ConversionCycleTest {
     Bytes shown = translate(cycle.visible.rows(), old);
     Object value = new RowCodec(cycle.visible.after().layout()).get(shown, 1);
     attempt(() -> cycle.revert(cycle.insert(value)))
-        .ifPresent(back -> assertThat(translate(cycle.visible.rows(), back)).as(edit).isEqualTo(shown));
-    cycle.visible.rows().inverse(cycle.visible.before())
-        .ifPresent(feed -> assertThat(attempt(() -> translate(feed.rows(), shown))).as(edit).contains(old));
+        .ifPresent(
+            back -> assertThat(translate(cycle.visible.rows(), back)).as(edit).isEqualTo(shown));
+    cycle
+        .visible
+        .rows()
+        .inverse(cycle.visible.before())
+        .ifPresent(feed ->
+            assertThat(attempt(() -> translate(feed.rows(), shown))).as(edit).contains(old));
   }
 
   @ParameterizedTest
@@ -124,20 +132,30 @@ class ConversionCycleTest {
           int | bigint USING v * 100 | 250 |
           text | json USING v::json | {"a":  1} | {"a":  1}
           """)
-  void aLaterValueIsWorkedOutBackwards(String from, String to, String written, @Nullable String old) {
+  void aLaterValueIsWorkedOutBackwards(
+      String from, String to, String written, @Nullable String old) {
     var cycle = new Cycle(change(from, "ALTER TABLE t ALTER v TYPE " + to));
-    Bytes row = cycle.insert(TextFormat.parse(cycle.visible.after().column("v").type(), written, Zone.UTC));
-    assertThat(attempt(() -> cycle.revert(row))).isEqualTo(Optional.ofNullable(old).map(cycle::oldRow));
+    Bytes row =
+        cycle.insert(TextFormat.parse(cycle.visible.after().column("v").type(), written, Zone.UTC));
+    assertThat(attempt(() -> cycle.revert(row)))
+        .isEqualTo(Optional.ofNullable(old).map(cycle::oldRow));
   }
 
   @Test
   void aWayBackThatWasLoggedWithoutItsDateMakesMisfits() {
     var cycle =
-        new Cycle(change("int", "ALTER TABLE t ALTER v TYPE int USING extract(year FROM now())::int - v"));
+        new Cycle(
+            change(
+                "int", "ALTER TABLE t ALTER v TYPE int USING extract(year FROM now())::int - v"));
     var translator =
         new Translator(
-            cycle.visible.rows().map(value ->
-                Exprs.rewrite(value, node -> node instanceof Expr.Pinned pinned ? pinned.operand() : node)));
+            cycle
+                .visible
+                .rows()
+                .map(value ->
+                    Exprs.rewrite(
+                        value,
+                        node -> node instanceof Expr.Pinned pinned ? pinned.operand() : node)));
     assertThatThrownBy(() -> translator.translate(cycle.oldRow("5")))
         .isInstanceOf(SqlException.class)
         .hasMessageContaining("was not recorded");
@@ -146,13 +164,16 @@ class ConversionCycleTest {
   @Test
   void aLongRecodingKeepsItsOldValues() {
     String cases =
-        IntStream.range(0, 700).mapToObj(n -> "WHEN " + n + " THEN " + (n + 1000)).collect(Collectors.joining(" "));
+        IntStream.range(0, 700)
+            .mapToObj(n -> "WHEN " + n + " THEN " + (n + 1000))
+            .collect(Collectors.joining(" "));
     var cycle = new Cycle(change("int", "UPDATE t SET v = CASE v " + cases + " ELSE v END"));
     assertThat(cycle.revert(cycle.merge(cycle.oldRow("5")))).isEqualTo(cycle.oldRow("5"));
   }
 
   private SchemaChange change(String type, String edit) {
-    String create = "CREATE TYPE mood AS ENUM ('1'); CREATE TABLE t (id int PRIMARY KEY, v " + type + ")";
+    String create =
+        "CREATE TYPE mood AS ENUM ('1'); CREATE TABLE t (id int PRIMARY KEY, v " + type + ")";
     Schema base = SchemaEditor.apply(Schema.EMPTY, create, context).change().applyTo(Schema.EMPTY);
     return SchemaEditor.apply(base, edit, context).change();
   }
@@ -196,7 +217,8 @@ class ConversionCycleTest {
     }
 
     Bytes insert(@Nullable Object value) {
-      List<@Nullable Object> values = new ArrayList<>(Collections.nCopies(there.values().size(), null));
+      List<@Nullable Object> values =
+          new ArrayList<>(Collections.nCopies(there.values().size(), null));
       values.set(0, 1L);
       values.set(1, value);
       return new RowCodec(there.to()).encode(values);

@@ -1,25 +1,25 @@
 package io.anabranch.merge;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.row.RowCodec;
-import io.anabranch.model.type.Zone;
-import io.anabranch.model.type.TextFormat;
-import io.anabranch.model.change.TableChange;
-import io.anabranch.base.Bytes;
-import java.util.stream.Collectors;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.anabranch.model.change.SchemaChange;
-import io.anabranch.sql.edit.SchemaEditor;
 import io.anabranch.model.schema.Schema;
-import java.time.Instant;
+import io.anabranch.model.type.TextFormat;
+import io.anabranch.model.type.Zone;
 import io.anabranch.sql.edit.EditContext;
+import io.anabranch.sql.edit.SchemaEditor;
+import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A diff's statements, run in UTC, give a row what the merge gives it. */
 class UpdateScriptTest {
   private final AtomicLong ids = new AtomicLong();
@@ -46,8 +46,11 @@ class UpdateScriptTest {
     String swap =
         "ALTER TYPE e RENAME VALUE 'a' TO 'x'; ALTER TYPE e RENAME VALUE 'b' TO 'a'; ALTER TYPE e RENAME VALUE 'x' TO 'b'";
     MergeResult merge = merge(migration.replace("SWAP", swap));
-    String shown = merge.changes().stream().map(MergeResult.Change::sql).collect(Collectors.joining("; "));
-    assertThat(rowAfter(edit(base, shown, "UTC"))).as(shown).isEqualTo(rowAfter(merge.forProduction()));
+    String shown =
+        merge.changes().stream().map(MergeResult.Change::sql).collect(Collectors.joining("; "));
+    assertThat(rowAfter(edit(base, shown, "UTC")))
+        .as(shown)
+        .isEqualTo(rowAfter(merge.forProduction()));
   }
 
   @Test
@@ -68,6 +71,8 @@ class UpdateScriptTest {
   }
 
   private SchemaChange edit(Schema schema, String sql, String zone) {
-    return SchemaEditor.apply(schema, sql, new EditContext(ids::incrementAndGet, Instant.EPOCH, 1, zone)).change();
+    return SchemaEditor.apply(
+            schema, sql, new EditContext(ids::incrementAndGet, Instant.EPOCH, 1, zone))
+        .change();
   }
 }

@@ -1,7 +1,5 @@
 package io.anabranch.store;
 
-import java.util.stream.Stream;
-import java.util.function.BooleanSupplier;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Futures;
@@ -32,7 +30,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -418,10 +418,12 @@ final class RocksStore implements Store, Ledger.Listener {
             .flatMap(tree -> Stream.ofNullable(tree.spaces()))
             .flatMap(each -> each.all().stream())
             .toList();
-    return new SpaceCheck(rocks, spaces, donors.resolve("check-" + donorCount.incrementAndGet()), wanted);
+    return new SpaceCheck(
+        rocks, spaces, donors.resolve("check-" + donorCount.incrementAndGet()), wanted);
   }
 
-  @Override public long fileBytes() {
+  @Override
+  public long fileBytes() {
     return rocks.fileBytes();
   }
 

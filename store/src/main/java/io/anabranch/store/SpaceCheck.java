@@ -1,27 +1,33 @@
 package io.anabranch.store;
 
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CancellationException;
-import io.anabranch.model.row.KeyRange;
 import com.google.common.collect.Multimaps;
-import java.util.ArrayList;
-import java.util.List;
-import java.nio.file.Path;
-import io.anabranch.base.Folders;
 import io.anabranch.base.Caching;
-import io.anabranch.store.sst.TableCheck;
+import io.anabranch.base.Folders;
+import io.anabranch.model.row.KeyRange;
+import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.TableFile;
 import io.anabranch.store.rocks.View;
-import io.anabranch.store.rocks.Space;
-import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.sst.TableCheck;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+
 /** Checks the files of some spaces, through links in a folder of its own. */
-record SpaceCheck(Rocks rocks, List<Space> spaces, Path folder, BooleanSupplier wanted) implements Runnable {
+record SpaceCheck(Rocks rocks, List<Space> spaces, Path folder, BooleanSupplier wanted)
+    implements Runnable {
   @Override
   public void run() {
     Folders.create(folder);
     try {
       List<TableFile> links = link();
-      Caching caching = rocks.cachingFor(links.stream().mapToLong(link -> folder.resolve(link.name()).toFile().length()).sum());
+      Caching caching =
+          rocks.cachingFor(
+              links.stream()
+                  .mapToLong(link -> folder.resolve(link.name()).toFile().length())
+                  .sum());
       for (TableFile link : links) {
         Path table = folder.resolve(link.name());
         TableCheck.verify(table, caching, _ -> requireWanted());
@@ -35,10 +41,15 @@ record SpaceCheck(Rocks rocks, List<Space> spaces, Path folder, BooleanSupplier 
   private List<TableFile> link() {
     List<TableFile> links = new ArrayList<>();
     try (View _ = rocks.view()) {
-      Multimaps.index(spaces, Space::family).asMap().forEach((family, own) ->
-          links.addAll(
-              rocks.link(
-                  family, file -> own.stream().anyMatch(space -> file.overlaps(space, KeyRange.ALL)), folder, "")));
+      Multimaps.index(spaces, Space::family)
+          .asMap()
+          .forEach((family, own) ->
+              links.addAll(
+                  rocks.link(
+                      family,
+                      file -> own.stream().anyMatch(space -> file.overlaps(space, KeyRange.ALL)),
+                      folder,
+                      "")));
     }
     return links;
   }

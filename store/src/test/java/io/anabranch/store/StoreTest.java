@@ -1,8 +1,5 @@
 package io.anabranch.store;
 
-import java.nio.charset.StandardCharsets;
-import io.anabranch.base.version.Release;
-import io.anabranch.base.version.VersionGate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +8,8 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.base.version.Release;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
@@ -22,6 +21,7 @@ import io.anabranch.store.rocks.Rocks;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -422,7 +422,8 @@ class StoreTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"build.scanned", "build.verified"})
-  void aCrashRepeatsNoFinishedPieceOfTheReadBack(String step) throws Exception { crashAfterTheUpgrade(step);
+  void aCrashRepeatsNoFinishedPieceOfTheReadBack(String step) throws Exception {
+    crashAfterTheUpgrade(step);
     var read = new AtomicInteger();
     Failpoints.listen(point -> read.addAndGet(point.equals("build.piece-read") ? 1 : 0));
     replica.crash();
@@ -452,11 +453,14 @@ class StoreTest {
     Folders.list(replica.folder).stream()
         .filter(file -> file.toString().endsWith(".sst") && !older.contains(file))
         .forEach(StoreTest::damage);
-    assertThatThrownBy(check::run).isInstanceOf(StoreException.class).hasMessageContaining("checksum");
+    assertThatThrownBy(check::run)
+        .isInstanceOf(StoreException.class)
+        .hasMessageContaining("checksum");
   }
 
   private Path crashAfterTheUpgrade(String step) throws InterruptedException {
-    new VersionGate(Release.VERSIONS, VersionGate.Level.of(Release.VERSIONS.newest()), _ -> {}).install();
+    new VersionGate(Release.VERSIONS, VersionGate.Level.of(Release.VERSIONS.newest()), _ -> {})
+        .install();
     try {
       return crashAt(step);
     } finally {
@@ -464,7 +468,8 @@ class StoreTest {
     }
   }
 
-  @Test void aLoadedBuildWhoseFilesWereNotReadBackIsReadThroughTheStore() throws Exception {
+  @Test
+  void aLoadedBuildWhoseFilesWereNotReadBackIsReadThroughTheStore() throws Exception {
     Path work = crashAt("build.loaded");
     Files.delete(work.resolve("read-back.done"));
     tables(work).forEach(StoreTest::damage);

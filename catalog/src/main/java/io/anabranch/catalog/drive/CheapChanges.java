@@ -1,6 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import java.util.stream.Stream;
 import com.google.common.collect.ImmutableSet;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -12,6 +11,7 @@ import io.anabranch.model.type.Type;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Recognizes the changes whose shadows cost a write little, whoever wrote them. */
 final class CheapChanges {
@@ -30,7 +30,16 @@ final class CheapChanges {
   /** What a way back may call besides. The work of each is about the size of its operands. */
   private static final ImmutableSet<String> FUNCTIONS_OF_REVERTS =
       ImmutableSet.of(
-          "anabranch_identical", "anabranch_fingerprint", "anabranch_require", "||", "btrim", "ltrim", "rtrim", "md5", "->", "->>");
+          "anabranch_identical",
+          "anabranch_fingerprint",
+          "anabranch_require",
+          "||",
+          "btrim",
+          "ltrim",
+          "rtrim",
+          "md5",
+          "->",
+          "->>");
 
   private CheapChanges() {}
 
@@ -87,7 +96,8 @@ final class CheapChanges {
         && Exprs.storedColumn(step).isEmpty()
         && (step.type().size() < 0
             || Exprs.children(step).stream()
-                .anyMatch(operand -> !(operand instanceof Expr.Constant) && operand.type().size() < 0));
+                .anyMatch(
+                    operand -> !(operand instanceof Expr.Constant) && operand.type().size() < 0));
   }
 
   private static boolean isCheapToKeep(Expr step) {
@@ -98,7 +108,8 @@ final class CheapChanges {
               || FUNCTIONS_OF_REVERTS.contains(call.function());
       case Expr.Cast _, Expr.ExactCast _ ->
           !pads(step.type())
-              && !(holdsNumbers(step.type()) && isWritten(Exprs.children(step).getFirst().type().scalar()));
+              && !(holdsNumbers(step.type())
+                  && isWritten(Exprs.children(step).getFirst().type().scalar()));
       default -> true;
     };
   }

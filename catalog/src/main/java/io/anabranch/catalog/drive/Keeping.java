@@ -1,14 +1,11 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.model.schema.Dependencies;
-import io.anabranch.model.schema.Schema;
-import java.util.HashSet;
-import io.anabranch.catalog.state.Failure;
 import io.anabranch.base.SqlException;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
+import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.Task;
@@ -19,12 +16,15 @@ import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.TypeChange;
 import io.anabranch.model.expr.Environment;
+import io.anabranch.model.schema.Dependencies;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.protocol.SwitchPlan;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -148,24 +148,36 @@ final class Keeping {
       return false;
     }
     Schema after = change.applyTo(present);
-    Set<String> obstacles = RevertPlanner.obstacles(kept, after).collect(Collectors.toCollection(HashSet::new));
+    Set<String> obstacles =
+        RevertPlanner.obstacles(kept, after).collect(Collectors.toCollection(HashSet::new));
     if (obstacles.isEmpty()) {
       return false;
     }
     RevertPlanner.obstacles(kept, present).forEach(obstacles::remove);
     Schema withoutNew =
         after
-            .withTables(after.tables().stream().filter(table -> present.findTable(table.id()).isPresent()).toList())
-            .withDefinitions(after.definitions().stream().filter(each -> present.findDefinition(each.id()).isPresent()).toList());
+            .withTables(
+                after.tables().stream()
+                    .filter(table -> present.findTable(table.id()).isPresent())
+                    .toList())
+            .withDefinitions(
+                after.definitions().stream()
+                    .filter(each -> present.findDefinition(each.id()).isPresent())
+                    .toList());
     return RevertPlanner.obstacles(kept, withoutNew).anyMatch(obstacles::contains);
   }
 
   /** Most merges' old tables stand by themselves, which is far quicker to tell. */
   private static boolean needsNothingElse(SchemaChange merged) {
     var alone =
-        new Schema(0, merged.tables().stream()
-            .flatMap(table -> table instanceof TableChange.Altered altered ? Stream.of(altered.before()) : Stream.empty())
-            .toList());
+        new Schema(
+            0,
+            merged.tables().stream()
+                .flatMap(table ->
+                    table instanceof TableChange.Altered altered
+                        ? Stream.of(altered.before())
+                        : Stream.empty())
+                .toList());
     return merged.definitions().isEmpty()
         && alone.tables().stream().allMatch(table -> table.foreignKeys().isEmpty())
         && Dependencies.broken(alone).findAny().isEmpty();

@@ -39,7 +39,7 @@ final class MergeDriver implements SwitchDriver.Owner {
   /** When the build began, for as long as it has run without a break. */
   private @Nullable Long buildingSinceNanos;
 
- private boolean planned;
+  private boolean planned;
 
   MergeDriver(Leader leader, CutGuard cuts, Task task, long mergeId) {
     this.leader = leader;
@@ -59,7 +59,8 @@ final class MergeDriver implements SwitchDriver.Owner {
     if (!planned) {
       driver.inherited();
     }
-    driver.run(this); }
+    driver.run(this);
+  }
 
   /** Plans the switch, unless its tables are held, or production changes them meanwhile. */
   private void plan() {
@@ -92,9 +93,10 @@ final class MergeDriver implements SwitchDriver.Owner {
         complete(draft, diff, SwitchReport.NONE);
       } else {
         long id = draft.nextOrder();
-        SwitchPlan own = new ProductionQueue(now).beside(id, Keeping.planMerge(draft, mergeId, change, seed));
+        SwitchPlan own =
+            new ProductionQueue(now).beside(id, Keeping.planMerge(draft, mergeId, change, seed));
         draft.put(task, new Switch(id, DatabaseId.PRODUCTION, own, List.of()));
- planned = true;
+        planned = true;
       }
     });
   }

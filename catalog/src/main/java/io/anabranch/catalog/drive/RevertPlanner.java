@@ -1,6 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import java.util.ArrayList;
 import com.google.common.collect.Streams;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
@@ -28,6 +27,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.sql.edit.Fills;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -167,28 +167,29 @@ final class RevertPlanner {
     for (Table table : reverted.tables()) {
       for (ForeignKey key : table.foreignKeys()) {
         Reference.flawOf(table, key, reverted)
-            .map(flaw -> "foreign key \"%s\" of table \"%s\" would not stand: %s".formatted(key.name(), table.name(), flaw))
+            .map(flaw ->
+                "foreign key \"%s\" of table \"%s\" would not stand: %s"
+                    .formatted(key.name(), table.name(), flaw))
             .ifPresent(reasons::add);
       }
     }
     return reasons.stream();
   }
 
-  private static Stream<String> unsoundDefinitions(SchemaChange back, Schema present, Schema reverted) {
+  private static Stream<String> unsoundDefinitions(
+      SchemaChange back, Schema present, Schema reverted) {
     return Stream.concat(
-back.definitions().stream()
-                .filter(change ->
-                    !Objects.equals(
-                        change.before(), present.findDefinition(change.id()).orElse(null)))
-                .flatMap(DefinitionChange::versions)
-                .map(changed ->
-                    "a later change altered the %s \"%s\""
-                        .formatted(changed.kind(), changed.name())),
-            Dependencies.broken(reverted, present)
-                .map(broken -> broken.object() + " " + broken.reason()));
-}
+        back.definitions().stream()
+            .filter(change ->
+                !Objects.equals(change.before(), present.findDefinition(change.id()).orElse(null)))
+            .flatMap(DefinitionChange::versions)
+            .map(changed ->
+                "a later change altered the %s \"%s\"".formatted(changed.kind(), changed.name())),
+        Dependencies.broken(reverted, present)
+            .map(broken -> broken.object() + " " + broken.reason()));
+  }
 
-private static void requireFreeNames(String branch, Stream<String> all) {
+  private static void requireFreeNames(String branch, Stream<String> all) {
     Set<String> names = new HashSet<>();
     all.filter(name -> !names.add(name))
         .findFirst()

@@ -297,8 +297,13 @@ final class SchemaDriver implements SwitchDriver.Owner {
             new EditContext(term::reserveNumber, term.now(), seed)
                 .onShards(leader.production().count()),
             ViewDefinitions::bind);
-    if (Boolean.TRUE.equals(ddl.migration()) && !database.equals(DatabaseId.PRODUCTION)) {
-      editor.migrateAfter(term.state().branch(database).definition().edits());
+    if (!database.equals(DatabaseId.PRODUCTION)) {
+      SchemaChange unmerged = term.state().branch(database).definition().edits();
+      if (Boolean.TRUE.equals(ddl.migration())) {
+        editor.migrateAfter(unmerged);
+      } else {
+        editor.editAfter(unmerged);
+      }
     }
     if (ddl.loads()) {
       editor.load(table ->

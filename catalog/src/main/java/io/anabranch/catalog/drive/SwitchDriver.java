@@ -135,7 +135,7 @@ final class SwitchDriver {
     this.shards = leader.shardsOf(database);
     this.patience = new Patience(leader.scheduler(), Patience.LIMIT);
     this.unsent = term.state().findSwitch(task).isEmpty();
- this.hasStood = !unsent;
+    this.hasStood = !unsent;
   }
 
   /** Runs the switch to its end. That ends the task, unless the owner gives it another switch. */
@@ -171,7 +171,10 @@ final class SwitchDriver {
         if (outcome.equals(Optional.of(Outcome.COMMIT))) {
           return;
         }
-        leader.backOff(task, current().attempts()); } else { hasStood = true; }
+        leader.backOff(task, current().attempts());
+      } else {
+        hasStood = true;
+      }
     }
   }
 
@@ -194,7 +197,8 @@ final class SwitchDriver {
         // A shard that is told to go on checks its files again.
         shards.askAll(new SwitchRequests.Pause(database, current().id(), false));
         hasStood = false;
-      } else if (areReady(reports)) { return new Built(report, reports.stream().map(Progress::misfits).toList());
+      } else if (areReady(reports)) {
+        return new Built(report, reports.stream().map(Progress::misfits).toList());
       } else if (reports.stream().allMatch(shard -> isReady(shard) || isPutOff(shard))) {
         if (!owner.isParked(term.state())) {
           shards.makeWay(database);

@@ -1,20 +1,20 @@
 package io.anabranch.catalog.drive;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Map;
-import io.anabranch.model.expr.Environment;
+
 import io.anabranch.model.change.KeptMerge;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.anabranch.model.change.SchemaChange;
-import io.anabranch.sql.edit.SchemaEditor;
+import io.anabranch.model.expr.Environment;
 import io.anabranch.model.schema.Schema;
-import java.time.Instant;
 import io.anabranch.sql.edit.EditContext;
+import io.anabranch.sql.edit.SchemaEditor;
+import java.time.Instant;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** What production computes for each write without having charged for it. */
 class CheapChangesTest {
   private final AtomicLong ids = new AtomicLong();
@@ -43,7 +43,8 @@ class CheapChangesTest {
   })
   void onlyCheapShadowsAreKeptForARevert(String edit, int keptTables) {
     SchemaChange revert =
-        KeptMerge.of(change(edit), ids::incrementAndGet, Environment.DEFAULT, 1).revert(Map.of(), false);
+        KeptMerge.of(change(edit), ids::incrementAndGet, Environment.DEFAULT, 1)
+            .revert(Map.of(), false);
     assertThat(CheapChanges.ofRevert(revert).tables()).hasSize(keptTables);
   }
 
@@ -52,7 +53,8 @@ class CheapChangesTest {
     String check = "ALTER TABLE t ADD CHECK (v%s IS NOT NULL)";
     assertThat(CheapChanges.includes(change(check.formatted("::text[]")))).isTrue();
     assertThat(CheapChanges.includes(change(check.formatted("::char(256)[]")))).isFalse();
-    assertThat(CheapChanges.includes(change(check.formatted("::text[]::text".repeat(20))))).isFalse();
+    assertThat(CheapChanges.includes(change(check.formatted("::text[]::text".repeat(20)))))
+        .isFalse();
   }
 
   private SchemaChange change(String sql) {

@@ -159,7 +159,8 @@ record KeptTable(TableChange.Altered merged, Table stored) {
       }
     }
     back.replaceAll((_, value) -> Unpinned.settle(value));
- return new TableChange.Altered(stored, before, RowMapping.of(stored.layout(), before.layout(), back));
+    return new TableChange.Altered(
+        stored, before, RowMapping.of(stored.layout(), before.layout(), back));
   }
 
   private Expr keptValue(Column old, @Nullable Expr fill, Map<ColumnId, Expr> intact) {
@@ -181,9 +182,11 @@ record KeptTable(TableChange.Altered merged, Table stored) {
 
   private static Expr orElse(Expr.When unchanged, Expr preimage, Column old, @Nullable Expr fill) {
     Expr back =
-        fill == null ? preimage :
-          new Expr.OnError(
-              old.notNull() ? new Expr.Coalesce(old.type(), List.of(preimage, fill)) : preimage, fill);
+        fill == null
+            ? preimage
+            : new Expr.OnError(
+                old.notNull() ? new Expr.Coalesce(old.type(), List.of(preimage, fill)) : preimage,
+                fill);
     return new Expr.Case(old.type(), List.of(unchanged), back);
   }
 

@@ -16,7 +16,8 @@ public final class OneToOne {
             .allMatch(column -> key.values().stream().anyMatch(value -> keepsApart(value, column)));
   }
 
-  private static boolean keepsApart(Expr value, ColumnId column) {
+  /** Returns whether a value surely differs for any two values of the column. */
+  public static boolean keepsApart(Expr value, ColumnId column) {
     return Conversions.undo(value, column).isPresent()
         || switch (value) {
           case Expr.ExactCast cast -> keepsApart(cast.operand(), column);

@@ -1,6 +1,5 @@
 package io.anabranch.model.change;
 
-import io.anabranch.model.expr.Volatility;
 import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Environment;
@@ -9,6 +8,7 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
 import io.anabranch.model.expr.Updates;
+import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.Type;
@@ -55,7 +55,9 @@ public final class Preimages {
   /** Returns a value that fails on every row. It reads the column, so that it is no constant. */
   static Expr unknown(Column old, Column present) {
     return require(
-        new Expr.And(List.of(new Expr.IsNull(present.reference()), Exprs.FALSE)), Exprs.constant(old.type(), null), old);
+        new Expr.And(List.of(new Expr.IsNull(present.reference()), Exprs.FALSE)),
+        Exprs.constant(old.type(), null),
+        old);
   }
 
   /** Like {@link #of}, but empty if the rewrite is of a kind that has no way back. */
@@ -144,7 +146,8 @@ public final class Preimages {
   }
 
   private static boolean isAtLeastOne(Expr factor) {
-    return Exprs.volatility(factor) == Volatility.IMMUTABLE && Conversions.isConstant(factor)
+    return Exprs.volatility(factor) == Volatility.IMMUTABLE
+        && Conversions.isConstant(factor)
         && Evaluator.constant(factor, List.of(), Environment.DEFAULT) instanceof Number number
         && Math.abs(number.doubleValue()) >= 1;
   }
@@ -247,7 +250,14 @@ public final class Preimages {
           Expr operand = call.arguments().get(onLeft ? 0 : 1);
           Expr constant = call.arguments().get(onLeft ? 1 : 0);
           yield Conversions.isConstant(constant) && isExact(operand.type())
-              ? undo(call, result, Exprs.volatility(constant) == Volatility.IMMUTABLE ? constant : pin.apply(constant), onLeft).flatMap(back -> solve(operand, Typing.cast(back, operand.type()), old, pin))
+              ? undo(
+                      call,
+                      result,
+                      Exprs.volatility(constant) == Volatility.IMMUTABLE
+                          ? constant
+                          : pin.apply(constant),
+                      onLeft)
+                  .flatMap(back -> solve(operand, Typing.cast(back, operand.type()), old, pin))
               : Optional.empty();
         }
         default -> Optional.empty();

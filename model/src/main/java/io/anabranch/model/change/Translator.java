@@ -1,6 +1,5 @@
 package io.anabranch.model.change;
 
-import com.google.common.base.Preconditions;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -9,7 +8,6 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.expr.Steps;
-import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.row.Buffer;
 import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.row.RowFormat;

@@ -1,14 +1,14 @@
 package io.anabranch.shard.leader;
 
-import io.anabranch.base.SqlState;
-import io.anabranch.model.expr.CostlyExpressions;
-import io.anabranch.model.expr.Steps;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.LargeWork;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
+import io.anabranch.model.expr.CostlyExpressions;
+import io.anabranch.model.expr.Steps;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.TableId;
@@ -16,14 +16,11 @@ import io.anabranch.protocol.SwitchRequests.TableSize;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.TableReader;
-import io.anabranch.shard.term.LocalShard;
 import io.anabranch.store.Compression;
 import io.anabranch.store.Snapshot;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 
 /** Converts some rows of each table of one request, on one thread, within one budget. */
 final class GrowthSample {
@@ -94,7 +91,9 @@ final class GrowthSample {
     return (double) growth / Math.max(count, 1);
   }
 
-  private Bytes translated(Translator translator, Bytes row) { try { requireBudget();
+  private Bytes translated(Translator translator, Bytes row) {
+    try {
+      requireBudget();
       return translator.translate(row).row();
     } catch (SqlException _) {
       // The merge reports a row that does not fit.

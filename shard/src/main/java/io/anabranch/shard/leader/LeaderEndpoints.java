@@ -51,13 +51,13 @@ public final class LeaderEndpoints {
   private static final int MAX_NOTICE_BYTES = 4 << 20;
 
   private final LocalShard shard;
- private final RowGrowth growth;
+  private final RowGrowth growth;
   private final Supplier<@Nullable Leader> leader;
   private final List<Transport.Registration> registrations = new ArrayList<>();
 
   private LeaderEndpoints(LocalShard shard, Supplier<@Nullable Leader> leader) {
     this.shard = shard;
- this.growth = new RowGrowth(shard);
+    this.growth = new RowGrowth(shard);
     this.leader = leader;
   }
 

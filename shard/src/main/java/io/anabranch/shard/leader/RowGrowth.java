@@ -1,23 +1,11 @@
 package io.anabranch.shard.leader;
 
-import io.anabranch.base.Bytes;
-import io.anabranch.base.LargeWork;
-import io.anabranch.base.Scheduler;
-import io.anabranch.base.SqlException;
 import io.anabranch.model.change.RowMapping;
-import io.anabranch.model.change.Translator;
-import io.anabranch.model.row.KeyRange;
-import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.SwitchRequests.TableSize;
-import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.role.Database;
-import io.anabranch.shard.role.TableReader;
 import io.anabranch.shard.term.LocalShard;
-import io.anabranch.store.Compression;
 import io.anabranch.store.Snapshot;
-import java.io.ByteArrayOutputStream;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -48,10 +36,14 @@ final class RowGrowth {
     CompletableFuture<List<TableSize>> measured =
         latest
             .thenCompose(_ ->
-                shard.scheduler().offload(() -> {
-                  var sample = new GrowthSample(shard.scheduler());
-                  return sizes.stream().map(size -> sample.of(size, copies, database, snapshot)).toList();
-                }))
+                shard
+                    .scheduler()
+                    .offload(() -> {
+                      var sample = new GrowthSample(shard.scheduler());
+                      return sizes.stream()
+                          .map(size -> sample.of(size, copies, database, snapshot))
+                          .toList();
+                    }))
             .whenCompleteAsync(
                 (_, _) -> {
                   waiting--;

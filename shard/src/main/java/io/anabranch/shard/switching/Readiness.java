@@ -1,14 +1,13 @@
 package io.anabranch.shard.switching;
 
-import io.anabranch.protocol.DatabaseId;
-import io.anabranch.base.Futures;
-import java.util.Objects;
 import io.anabranch.base.Failpoints;
+import io.anabranch.base.Futures;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests.Phase;
@@ -27,6 +26,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -99,7 +99,9 @@ final class Readiness {
       shadows.quorum = CompletableFuture.completedFuture(null);
       ready(shadows);
     } else if (shadows.quorum == null) {
-      verify(key, shadows); } return shadows.phase;
+      verify(key, shadows);
+    }
+    return shadows.phase;
   }
 
   /**
@@ -133,7 +135,7 @@ final class Readiness {
                 .or(() ->
                     Optional.ofNullable(database.switchPlanned() ? null : database.standstill()))
                 .or(() -> damageOf(key))
- .orElse("the replicas of shard " + term.shard().shard() + " built different tables")
+                .orElse("the replicas of shard " + term.shard().shard() + " built different tables")
             : null;
     TreeProgress built = outlook.progress();
     return new Progress(
@@ -190,7 +192,8 @@ final class Readiness {
     for (SwitchKey key : known.keySet().stream().filter(gone).toList()) {
       Shadows dropped = known.remove(key);
       if (dropped != null && dropped.quorum != null) {
-        dropped.quorum.cancel(false); }
+        dropped.quorum.cancel(false);
+      }
       if (dropped != null && dropped.damage != null) {
         dropped.damage.cancel(false);
       }
@@ -263,12 +266,15 @@ final class Readiness {
     var damage = new CompletableFuture<Optional<String>>();
     Runnable check = term.shard().store().fileCheck(trees, () -> !damage.isDone());
     term.onLoop(
-            term.shard().scheduler().offload(() -> {
+            term.shard()
+                .scheduler()
+                .offload(() -> {
                   check.run();
                   return Optional.<String>empty();
                 })
                 .exceptionally(failure ->
-                    Optional.of("their files cannot be read back: " + Futures.cause(failure).getMessage())))
+                    Optional.of(
+                        "their files cannot be read back: " + Futures.cause(failure).getMessage())))
         .thenAccept(damage::complete);
     return damage;
   }

@@ -1,6 +1,5 @@
 package io.anabranch.sql.edit;
 
-import java.util.Optional;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.Fallibility;
@@ -25,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -98,7 +98,9 @@ final class RowUpdate {
     if (!(assignment.value() instanceof Term.Default)) {
       return Optional.of(binder.assign(assignment.value(), Assignments.settable(column)));
     }
-    return column.generated() == null ? Optional.of(Retyping.valueOfDefault(column)) : Optional.empty();
+    return column.generated() == null
+        ? Optional.of(Retyping.valueOfDefault(column))
+        : Optional.empty();
   }
 
   private Expr fill(Column column, Expr condition, Expr value) {

@@ -79,6 +79,11 @@ public final class SchemaEditor {
     watch = new MigrationWatch(schema, unmerged)::run;
   }
 
+  /** Takes the statements for those of any other session on such a branch. */
+  public void editAfter(SchemaChange unmerged) {
+    watch = new LossWatch(schema, unmerged)::run;
+  }
+
   /** Takes the statements for a dump's. It may replace tables that are said to be empty. */
   public void load(Predicate<TableId> isEmpty) {
     loading.begin(isEmpty);

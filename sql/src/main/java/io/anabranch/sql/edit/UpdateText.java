@@ -1,20 +1,21 @@
 package io.anabranch.sql.edit;
 
-import io.anabranch.sql.parse.Names;
-import java.util.stream.Collectors;
-import io.anabranch.sql.print.SqlPrinter;
+import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Environment;
+import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;
-import java.util.LinkedHashMap;
-import io.anabranch.sql.parse.Parser;
-import io.anabranch.sql.syntax.Write;
-import io.anabranch.base.SqlException;
-import io.anabranch.sql.bind.Binder;
 import io.anabranch.model.schema.ColumnId;
-import java.util.SequencedMap;
-import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Table;
+import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.parse.Names;
+import io.anabranch.sql.parse.Parser;
+import io.anabranch.sql.print.SqlPrinter;
+import io.anabranch.sql.syntax.Write;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.stream.Collectors;
+
 /** Writes a migration's UPDATE so that it means, in a diff, what the merge does. */
 public record UpdateText(Table table, Expr condition, SequencedMap<ColumnId, Expr> values) {
   /**
@@ -37,9 +38,13 @@ public record UpdateText(Table table, Expr condition, SequencedMap<ColumnId, Exp
     for (Write.Assignment assignment : update.assignments()) {
       Column column = table.column(assignment.column());
       RowUpdate.valueOf(assignment, column, binder)
-          .ifPresent(value -> assigned.put(column.id(), Exprs.readLiterals(value, Environment.DEFAULT)));
+          .ifPresent(
+              value -> assigned.put(column.id(), Exprs.readLiterals(value, Environment.DEFAULT)));
     }
-    return new UpdateText(table, Exprs.readLiterals(RowUpdate.conditionOf(update, binder), Environment.DEFAULT), assigned);
+    return new UpdateText(
+        table,
+        Exprs.readLiterals(RowUpdate.conditionOf(update, binder), Environment.DEFAULT),
+        assigned);
   }
 
   private String print() {
@@ -47,7 +52,10 @@ public record UpdateText(Table table, Expr condition, SequencedMap<ColumnId, Exp
         + SqlPrinter.name(table)
         + " SET "
         + values.entrySet().stream()
-            .map(set -> Names.quote(table.column(set.getKey()).name()) + " = " + SqlPrinter.assigned(set.getValue(), table))
+            .map(set ->
+                Names.quote(table.column(set.getKey()).name())
+                    + " = "
+                    + SqlPrinter.assigned(set.getValue(), table))
             .collect(Collectors.joining(", "))
         + (condition.equals(Exprs.TRUE) ? "" : " WHERE " + SqlPrinter.expression(condition, table));
   }

@@ -1,13 +1,12 @@
 package io.anabranch.store.build;
 
-import java.util.Arrays;
 import com.google.common.hash.Hashing;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Caching;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Wire;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Failures;
@@ -16,6 +15,7 @@ import io.anabranch.store.rocks.TableFile;
 import io.anabranch.store.tree.Build;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -33,7 +33,7 @@ record BuildFolder(Path folder, Caching caching, long markBytes, ToLongFunction<
 
   private static final String SCAN = "scan.";
   private static final String RECORD = ".done";
- private static final String CHECKSUM = ".sum";
+  private static final String CHECKSUM = ".sum";
 
   /** A build must not take the room that writes and compactions need. */
   private static final long RESERVE_BYTES = 1L << 30;
@@ -89,7 +89,9 @@ record BuildFolder(Path folder, Caching caching, long markBytes, ToLongFunction<
   boolean isIntact(String task) {
     Path sum = file(task + CHECKSUM);
     return Files.exists(sum)
-        && Failures.call(() -> Arrays.equals(Files.readAllBytes(sum), checksum(Files.readAllBytes(file(task + RECORD)))));
+        && Failures.call(() ->
+            Arrays.equals(
+                Files.readAllBytes(sum), checksum(Files.readAllBytes(file(task + RECORD)))));
   }
 
   private static byte[] checksum(byte[] record) {

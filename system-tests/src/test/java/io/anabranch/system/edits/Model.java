@@ -105,7 +105,7 @@ final class Model implements AutoCloseable {
 
   /** Starts a merge of those of some edits that fit, and that touch nothing that another holds. */
   void postpone(String name, int tries, Function<Schema, String> edits) throws SQLException {
-    TrackedSchema schema = productionSchema.fork();
+    TrackedSchema schema = productionSchema.branch();
     List<String> made = new ArrayList<>();
     assertThat(oracle.replay(productionLog)).isTrue();
     for (int i = 0; i < tries; i++) {
@@ -280,12 +280,13 @@ final class Model implements AutoCloseable {
     control.create("other");
     assertThat(oracle.replay(productionLog)).isTrue();
     int known = productionLog.size();
+    TrackedSchema other = productionSchema.branch();
     while (productionLog.size() < known + count) {
       String sql = edits.get();
-      if (!productionSchema.departsFromPostgres(sql)
-          && oracle.attempt(sql).equals(Session.SUCCESS)) {
+      if (!other.departsFromPostgres(sql) && oracle.attempt(sql).equals(Session.SUCCESS)) {
         control.note("other", sql);
         cluster.execute("other", sql);
+        other.apply(sql);
         productionSchema.apply(sql);
         productionLog.add(sql);
       }
@@ -416,7 +417,7 @@ final class Model implements AutoCloseable {
   private void startOver() {
     steps.clear();
     pausedAt = -1;
-    branchSchema = productionSchema.fork();
+    branchSchema = productionSchema.branch();
   }
 
   private void expectBranch() {

@@ -173,7 +173,7 @@ class RandomRevertsTest {
   }
 
   private TrackedSchema edit(RandomSql random) throws SQLException {
-    TrackedSchema after = before.fork();
+    TrackedSchema after = before.branch();
     try (var branch = new Session(cluster, MERGED)) {
       for (int left = 2 + random.below(10); left > 0 || after.change().isEmpty(); left--) {
         String sql = random.edit(after.schema());

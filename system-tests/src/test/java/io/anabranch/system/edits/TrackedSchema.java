@@ -9,6 +9,9 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.query.bind.ViewDefinitions;
 import io.anabranch.sql.edit.EditContext;
 import io.anabranch.sql.edit.SchemaEditor;
+import io.anabranch.sql.parse.Parser;
+import io.anabranch.sql.syntax.Ddl;
+import io.anabranch.sql.syntax.Parsed;
 import java.time.Instant;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -17,6 +20,7 @@ final class TrackedSchema {
   private final EditContext context;
   private volatile Schema schema;
   private SchemaChange change = SchemaChange.NONE;
+  private boolean ofBranch;
 
   TrackedSchema() {
     this(Schema.EMPTY, new EditContext(new AtomicLong()::incrementAndGet, Instant.EPOCH, 1));
@@ -31,6 +35,13 @@ final class TrackedSchema {
     return new TrackedSchema(schema, context);
   }
 
+  /** Returns a fork that also refuses what only a real branch does. */
+  TrackedSchema branch() {
+    TrackedSchema fork = fork();
+    fork.ofBranch = true;
+    return fork;
+  }
+
   Schema schema() {
     return schema;
   }
@@ -40,7 +51,14 @@ final class TrackedSchema {
   }
 
   SchemaChange plan(String sql) {
-    return SchemaEditor.apply(schema, sql, context, ViewDefinitions::bind).change();
+    var editor = new SchemaEditor(schema, context, ViewDefinitions::bind);
+    if (ofBranch) {
+      editor.editAfter(change);
+    }
+    for (Parsed parsed : Parser.parse(sql)) {
+      editor.run(Ddl.of(parsed).orElseThrow(), context.timeZone(), false, context.placement());
+    }
+    return editor.change();
   }
 
   void apply(String sql) {

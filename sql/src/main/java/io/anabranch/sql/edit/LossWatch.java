@@ -1,0 +1,130 @@
+package io.anabranch.sql.edit;
+
+import com.google.common.collect.Streams;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.change.OneToOne;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Table;
+import io.anabranch.sql.syntax.Ddl;
+import io.anabranch.sql.syntax.RelationName;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Refuses a branch's DDL that destroys values of production's together with a new constraint on
+ * them. A merge tests only the last schema, so it would destroy rows at which PostgreSQL stops.
+ * Unlike {@link MigrationWatch}, it lets any edit be taken back that destroys nothing.
+ */
+record LossWatch(SchemaDraft schema, SchemaChange unmerged) {
+  private record Watched(TableDraft draft, MigrationStage committed, MigrationStage before) {}
+
+  /** A constraint that no row of production's has had to meet yet. */
+  private record Untested(String name, Collection<ColumnId> columns) {}
+
+  void run(Ddl statement, Runnable edit) {
+    List<Watched> watched = new ArrayList<>();
+    for (TableDraft draft : mayLoseValues(statement)) {
+      if (draft.origin != null
+          && unmerged.find(draft.id()).orElse(TableChange.Altered.none(draft.origin))
+              instanceof TableChange.Altered edits) {
+        MigrationStage committed = MigrationStage.after(edits);
+        watched.add(new Watched(draft, committed, committed.then(draft)));
+      }
+    }
+    edit.run();
+    for (Watched table : watched) {
+      requireNoLoss(
+          table.before(),
+          schema.tables().contains(table.draft())
+              ? table.committed().then(table.draft()).values()
+              : Map.of());
+    }
+  }
+
+  private List<TableDraft> mayLoseValues(Ddl statement) {
+    List<RelationName> names =
+        switch (statement) {
+          case Ddl.AlterTable alter -> List.of(alter.name());
+          case Ddl.DropTable drop -> drop.names();
+          default -> List.of();
+        };
+    return names.stream().flatMap(name -> schema.ownerOf(name).stream()).toList();
+  }
+
+  private static void requireNoLoss(MigrationStage before, Map<ColumnId, Expr> after) {
+    Set<ColumnId> dropped = new HashSet<>();
+    Set<ColumnId> destroyed = new HashSet<>();
+    for (Column column : before.production().visibleColumns()) {
+      Expr old = before.values().get(column.id());
+      Expr next = after.get(column.id());
+      if (old == null || column.generated() != null) {
+        continue;
+      }
+      if (next == null) {
+        dropped.add(column.id());
+      }
+      if (next == null
+          || (OneToOne.keepsApart(old, column.id()) && !OneToOne.keepsApart(next, column.id()))) {
+        destroyed.add(column.id());
+      }
+    }
+    if (!destroyed.isEmpty()) {
+      refuseAnyOn(destroyed, checks(before));
+      refuseAnyOn(dropped, others(before));
+    }
+  }
+
+  private static Stream<Untested> checks(MigrationStage stage) {
+    return stage.table().validChecks().stream()
+        .filter(check ->
+            stage.production().validChecks().stream().noneMatch(old -> old.id() == check.id()))
+        .map(check ->
+            new Untested("check \"%s\"".formatted(check.name()), Exprs.columns(check.condition())));
+  }
+
+  private static Stream<Untested> others(MigrationStage stage) {
+    Table production = stage.production();
+    return Streams.concat(
+        stage.table().columns().stream()
+            .filter(column ->
+                column.notNull()
+                    && production.findColumn(column.id()).filter(Column::notNull).isEmpty())
+            .map(column ->
+                new Untested(
+                    "the NOT NULL of column \"%s\"".formatted(column.name()),
+                    List.of(column.id()))),
+        TableRules.keys(stage.table())
+            .filter(key -> TableRules.keys(production).noneMatch(old -> old.implies(key)))
+            .map(key ->
+                new Untested("unique key \"%s\"".formatted(key.name()), key.columns().toList())),
+        stage.table().foreignKeys().stream()
+            .filter(key -> key.valid() && !TableRules.enforces(production, key))
+            .map(key -> new Untested("foreign key \"%s\"".formatted(key.name()), key.columns())));
+  }
+
+  private static void refuseAnyOn(Set<ColumnId> columns, Stream<Untested> constraints) {
+    constraints
+        .filter(constraint -> !Collections.disjoint(constraint.columns(), columns))
+        .findFirst()
+        .ifPresent(constraint -> {
+          throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "a statement that destroys values before the merge has tested them with %s is not supported"
+                  .formatted(constraint.name()),
+              "A row that production writes later could break the constraint, and lose its values all the same.",
+              "Merge the statements so far first. If the constraint need not hold, drop it first.");
+        });
+  }
+}

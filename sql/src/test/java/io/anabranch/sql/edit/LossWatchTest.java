@@ -1,0 +1,67 @@
+package io.anabranch.sql.edit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TablePlacement;
+import io.anabranch.sql.parse.Parser;
+import io.anabranch.sql.syntax.Ddl;
+import java.time.Instant;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A branch may take a new constraint back, but not destroy values together with it. */
+class LossWatchTest {
+  private final EditContext context =
+      new EditContext(new AtomicLong()::incrementAndGet, Instant.EPOCH, 1).onShards(1);
+  private final Schema base =
+      SchemaEditor.apply(
+              Schema.EMPTY,
+              "CREATE TABLE t (id int PRIMARY KEY, a numeric CHECK (a > 0), b int)",
+              context)
+          .change()
+          .applyTo(Schema.EMPTY);
+
+  @ParameterizedTest
+  @CsvSource({
+    "ADD CHECK (b = a * 100), ALTER TABLE t DROP a",
+    "ADD CHECK (a = round(a)), ALTER TABLE t ALTER a TYPE int",
+    "ADD CHECK (b IS NULL), DROP TABLE t",
+    "ADD UNIQUE (b), ALTER TABLE t DROP b",
+    "ADD FOREIGN KEY (b) REFERENCES t, ALTER TABLE t DROP b",
+    "ALTER b SET NOT NULL, ALTER TABLE t DROP b"
+  })
+  void refuses(String first, String second) {
+    assertThatThrownBy(() -> run(first, second))
+        .isInstanceOf(SqlException.class)
+        .hasMessageContaining("destroys values before the merge has tested them");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ADD CONSTRAINT c CHECK (b = a * 100), ALTER TABLE t DROP CONSTRAINT c",
+    "ADD c int CHECK (c > b), ALTER TABLE t DROP c",
+    "ADD CHECK (b > 0), ALTER TABLE t DROP a",
+    "ADD CHECK (b > 0) NOT VALID, ALTER TABLE t DROP b",
+    "ADD CHECK (b > 0), ALTER TABLE t ALTER b TYPE bigint USING b * 100"
+  })
+  void allows(String first, String second) {
+    assertThat(run(first, second).tables()).hasSize(1);
+  }
+
+  private SchemaChange run(String first, String second) {
+    SchemaChange unmerged = SchemaEditor.apply(base, "ALTER TABLE t " + first, context).change();
+    var editor = new SchemaEditor(unmerged.applyTo(base), context, ViewBinder.NONE);
+    editor.editAfter(unmerged);
+    editor.run(
+        Ddl.of(Parser.parse(second).getFirst()).orElseThrow(),
+        "UTC",
+        false,
+        TablePlacement.SHARDED);
+    return editor.change();
+  }
+}
