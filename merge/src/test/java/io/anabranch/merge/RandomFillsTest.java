@@ -1,5 +1,6 @@
 package io.anabranch.merge;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.model.change.SchemaChange;
@@ -40,6 +41,14 @@ class RandomFillsTest {
     assertThat(token(merge, converted)).isEqualTo(token(fill, "2"));
     assertThat(List.of(token(merge, converted), token(merge, other), token(merge, another)))
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aKeyThatWasATimeIsWorkedOutBackwards() {
+    Schema times = edit(Schema.EMPTY, "CREATE TABLE t (id int, k time, PRIMARY KEY (id, k))").applyTo(Schema.EMPTY);
+    SchemaChange fill = edit(times, "ALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()");
+    SchemaChange merge = ThreeWayMerge.merge(times, edit(times, "ALTER TABLE t ALTER k TYPE text"), fill).forProduction();
+    assertThat(token(merge, "08:00:00")).isEqualTo(token(fill, "08:00"));
   }
 
   private static Object token(SchemaChange change, String k) {

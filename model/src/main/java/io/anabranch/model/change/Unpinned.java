@@ -1,5 +1,6 @@
 package io.anabranch.model.change;
 
+import java.util.List;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -21,6 +22,13 @@ final class Unpinned {
   static Expr settle(Expr value) {
     if (Exprs.volatility(value) == Volatility.IMMUTABLE) {
       return value;
+    }
+    if (value instanceof Expr.Seeded(long seed, List<Expr> key, Expr operand)) {
+      // Its operand is volatile only by itself.
+      Expr seeded = new Expr.Seeded(seed, key.stream().map(Unpinned::settle).toList(), operand);
+      if (Exprs.volatility(seeded) == Volatility.IMMUTABLE) {
+        return seeded;
+      }
     }
     Expr node = Exprs.mapChildren(value, Unpinned::settle);
     if (Exprs.volatility(node) == Volatility.IMMUTABLE) {
