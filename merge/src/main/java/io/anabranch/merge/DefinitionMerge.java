@@ -1,5 +1,9 @@
 package io.anabranch.merge;
 
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.ViewPart;
+import io.anabranch.model.change.Meanings;
+import com.google.common.collect.Streams;
 import com.google.common.base.Suppliers;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Definition;
@@ -45,6 +49,29 @@ final class DefinitionMerge {
       Dependencies.broken(result, production, branch).forEach(this::report);
     }
     return result;
+  }
+
+  /** Reports what one side has made, and the other's edits would give another meaning. */
+  void requireSameMeanings(Schema merged, SchemaChange forProduction, SchemaChange forBranch) {
+    Streams.concat(
+            Meanings.ofViews(forProduction, merged, view -> isKnownTo(branch, production, view)),
+            Meanings.ofViews(forBranch, merged, view -> isKnownTo(production, branch, view)),
+            Meanings.ofDefaults(merged, base, List.of(production, branch)))
+        .forEach(this::report);
+  }
+
+  /** Returns whether the side has written the view's query too, or the other side has not. */
+  private boolean isKnownTo(Schema side, Schema other, View view) {
+    return wrote(side, view) || !wrote(other, view);
+  }
+
+  private boolean wrote(Schema side, View view) {
+    Optional<List<ViewPart>> old = base.findDefinition(view.id()).map(each -> ((View) each).text());
+    return side.findDefinition(view.id())
+        .map(View.class::cast)
+        .or(() -> side.find(View.class, view.name()).filter(this::isNew))
+        .filter(own -> !old.equals(Optional.of(own.text())))
+        .isPresent();
   }
 
   private void report(Dependencies.Broken broken) {

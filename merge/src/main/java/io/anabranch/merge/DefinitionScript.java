@@ -1,5 +1,6 @@
 package io.anabranch.merge;
 
+import java.util.HashSet;
 import io.anabranch.model.change.DefinitionChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -40,6 +41,9 @@ final class DefinitionScript {
   /** The names of those that must go early, since something else takes the name. */
   private final Set<String> displaced;
 
+/** The old names of the sequences that get others. */
+private final Set<String> renamed = new HashSet<>();
+
   DefinitionScript(Schema before, SchemaChange change, List<MergeResult.Change> script) {
     this.after = change.applyTo(before);
     this.changes =
@@ -49,6 +53,11 @@ final class DefinitionScript {
                     .allMatch(version -> version instanceof Sequence || version instanceof Domain))
             .toList();
     this.script = script;
+    for (DefinitionChange each : changes) {
+      if (each.before() instanceof Sequence old && each.after() instanceof Sequence now && !old.name().equals(now.name())) {
+        renamed.add(old.name());
+      }
+    }
     changes.stream()
         .filter(each -> each.after() == null)
         .flatMap(DefinitionChange::versions)
@@ -72,13 +81,20 @@ final class DefinitionScript {
   }
 
   private boolean drawsFromDisplaced(Column old) {
-    return SequenceCalls.usedBy(old).anyMatch(displaced::contains);
+    return SequenceCalls.usedBy(old).anyMatch(name -> displaced.contains(name) || movesToNamesake(old, name));
+  }
+
+  /** A default follows its sequence's rename, so one that keeps the old name must be set again. */
+  private boolean movesToNamesake(Column old, String name) {
+    return renamed.contains(name)
+        && after.tableOf(old.id()).stream()
+            .flatMap(table -> SequenceCalls.usedBy(table.column(old.id())))
+            .anyMatch(name::equals);
   }
 
   /** Returns whether an old table uses a domain or a sequence that goes early. */
   boolean needsRelease(Table old) {
-    return !displaced.isEmpty()
-        && old.columns().stream()
+    return !(displaced.isEmpty() && renamed.isEmpty()) && old.columns().stream()
             .anyMatch(column -> isStranded(column) || drawsFromDisplaced(column));
   }
 

@@ -1,5 +1,8 @@
 package io.anabranch.merge;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Collection;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.anabranch.model.change.SchemaChange;
@@ -44,7 +47,7 @@ record NewConstraints(Schema base, Schema production, Schema branch, Conflicts c
                 table.foreignKeys().stream()
                     .filter(key -> key.columns().stream().anyMatch(updated::contains))
                     .map(ForeignKey::name))
-            .filter(name -> !has(base, table.id(), name) && !has(branch, table.id(), name));
+            .filter(name -> !wasKnown(table.id(), name));
     List<Long> oldKeys = keys(base).map(ForeignKey::id).toList();
     Stream<String> referencing =
         keys(production)
@@ -69,13 +72,20 @@ record NewConstraints(Schema base, Schema production, Schema branch, Conflicts c
     }
   }
 
-  private static boolean has(Schema schema, TableId id, String constraint) {
-    return schema.findTable(id).stream()
-        .flatMap(table ->
-            Stream.concat(
-                Rule.allOf(table).stream().map(Rule::name),
-                table.foreignKeys().stream().map(ForeignKey::name)))
-        .anyMatch(constraint::equals);
+  /** Returns whether a constraint of production's is the base's, or one that the branch added too. */
+  private boolean wasKnown(TableId table, String name) {
+    Collection<Long> old = idsByName(base, table).values();
+    Long twin = idsByName(branch, table).get(name);
+    return old.contains(idsByName(production, table).get(name)) || (twin != null && !old.contains(twin));
+  }
+
+  private static Map<String, Long> idsByName(Schema schema, TableId id) {
+    Map<String, Long> ids = new HashMap<>();
+    schema.findTable(id).ifPresent(table -> {
+      Rule.allOf(table).forEach(rule -> ids.put(rule.name(), rule.id()));
+      table.foreignKeys().forEach(key -> ids.put(key.name(), key.id()));
+    });
+    return ids;
   }
 
   private static Stream<ForeignKey> keys(Schema schema) {

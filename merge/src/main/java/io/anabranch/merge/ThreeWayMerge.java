@@ -81,8 +81,10 @@ public final class ThreeWayMerge {
             toTables.applyTo(ours),
             conflicts.count() == 0 ? conflicts : new Conflicts());
     SchemaChange toMerged = keys.addTo(toTables, ours);
-    Schema merged = new DefinitionMerge(base, ours, theirs, conflicts).into(toMerged.applyTo(ours));
+    var definitions = new DefinitionMerge(base, ours, theirs, conflicts);
+    Schema merged = definitions.into(toMerged.applyTo(ours));
     if (conflicts.count() == 0) {
+      definitions.requireSameMeanings(merged, ofTables, SchemaChange.join(tables.forBranch.values()));
       types.requireNoneDropped(merged);
       new NewConstraints(base, ours, theirs, conflicts).findIn(ofTables);
     }

@@ -1,5 +1,6 @@
 package io.anabranch.merge;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.model.change.SchemaChange;
@@ -67,6 +68,8 @@ class DefinitionMergeTest {
           DROP SEQUENCE free | ALTER SEQUENCE free INCREMENT 3 | sequence free
           DROP SEQUENCE free | ALTER TABLE t ALTER v SET DEFAULT nextval('free') | column t.v
           ALTER TABLE t DROP v | ALTER SEQUENCE free OWNED BY t.v | sequence free
+          DROP SEQUENCE free; CREATE SEQUENCE free | ALTER TABLE t ALTER v SET DEFAULT nextval('free') | column t.v
+          ALTER SEQUENCE free RENAME TO a; CREATE SEQUENCE free | CREATE TABLE u (k int DEFAULT nextval('free')) | column u.k
           DROP DOMAIN unused | ALTER TABLE t ADD w unused | column t.w
           ALTER DOMAIN unused ADD CHECK (VALUE > 1) | ALTER TABLE t ADD w unused | column t.w
           ALTER TABLE t ALTER v TYPE bigint | ALTER TABLE t ALTER v TYPE unused | column t.v
@@ -81,6 +84,15 @@ class DefinitionMergeTest {
           .extracting(MergeResult.Conflict::object)
           .containsExactly(object);
     }
+  }
+
+  @Test
+  void theDiffShowsAMoveToASequenceOfTheSameName() {
+    SchemaChange move =
+        edit("ALTER SEQUENCE ids RENAME TO a; CREATE SEQUENCE ids; ALTER TABLE t ALTER k SET DEFAULT nextval('ids')");
+    assertThat(ThreeWayMerge.merge(base, SchemaChange.NONE, move).changes())
+        .extracting(MergeResult.Change::sql)
+        .contains("ALTER TABLE t ALTER COLUMN k SET DEFAULT nextval('ids'::regclass)");
   }
 
   private String merged(SchemaChange production, SchemaChange branch) {

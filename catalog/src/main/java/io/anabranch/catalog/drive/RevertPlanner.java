@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.model.change.Meanings;
 import com.google.common.collect.Streams;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
@@ -100,7 +101,17 @@ final class RevertPlanner {
     return Streams.concat(
         changedTypes(back, present, reverted),
         unsoundKeys(reverted),
-        unsoundDefinitions(back, present, reverted));
+        unsoundDefinitions(back, present, reverted),
+        changedMeanings(StoredChanges.visible(kept.change()), present, reverted)); }
+
+  private static Stream<String> changedMeanings(SchemaChange merged, Schema present, Schema reverted) {
+    Set<Long> own = merged.definitions().stream().map(DefinitionChange::id).collect(Collectors.toSet());
+    Schema restored =
+        reverted.withTables(reverted.tables().stream().filter(table -> merged.find(table.id()).isPresent()).toList());
+    return Stream.concat(
+            Meanings.ofViews(merged, reverted, view -> own.contains(view.id())),
+            Meanings.ofDefaults(reverted, reverted, List.of(present, restored)))
+        .map(broken -> broken.object() + " " + broken.reason());
   }
 
   private static Schema reverted(KeptMerge kept, Schema present) {
