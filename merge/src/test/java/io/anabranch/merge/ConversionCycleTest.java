@@ -1,5 +1,7 @@
 package io.anabranch.merge;
 
+import io.anabranch.model.schema.Layout;
+import io.anabranch.model.change.InPlace;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -130,6 +132,8 @@ class ConversionCycleTest {
           int | int USING extract(year FROM current_date)::int - v | 2020 | 7
           int | bigint USING v * extract(day FROM now())::int | 18 | 2
           int | bigint USING v * 100 | 250 |
+          numeric(6,2)[] | numeric[] | {2.500000} | {2.50}
+          char(3)[] | bpchar[] | {"b     "} | {"b  "}
           text | json USING v::json | {"a":  1} | {"a":  1}
           """)
   void aLaterValueIsWorkedOutBackwards(
@@ -224,8 +228,14 @@ class ConversionCycleTest {
       return new RowCodec(there.to()).encode(values);
     }
 
+    /** A shard that only checks a column leaves its bytes. */
     Bytes revert(Bytes row) {
-      return translate(back, row);
+      Bytes old = translate(back, row);
+      if (InPlace.sameBytes(back.values().get(1)).isPresent()) {
+        List<Expr> stored = back.from().fields().stream().limit(2).<Expr>map(Layout.Field::reference).toList();
+        assertThat(translate(new RowMapping(back.from(), back.to(), stored), row)).isEqualTo(old);
+      }
+      return old;
     }
   }
 }

@@ -98,9 +98,23 @@ public record InPlace(Table before, Table after, RowMapping rows) {
 
   /** A length pads a {@code char}, and a scale pads a {@code numeric} that had none. */
   private static boolean onlyLimits(Type wide, Type narrow) {
-    boolean pads =
-        narrow.kind() == Type.Kind.CHAR || (wide.kind() == Type.Kind.NUMERIC && wide.length() < 0);
-    return Casts.keepsBytes(narrow, wide) && !pads;
+    return Casts.keepsBytes(narrow, wide) && !pads(wide, narrow);
+  }
+
+  private static boolean pads(Type wide, Type narrow) {
+    return narrow.kind() == Type.Kind.CHAR || (wide.kind() == Type.Kind.NUMERIC && wide.length() < 0);
+  }
+
+  /**
+   * Writes an exact cast that pads an array's elements so that it is computed. {@link #sameBytes}
+   * takes the plain one for a limit, and must, since it chooses trees while old logs are applied.
+   */
+  static Expr copiedIfItPads(Expr value) {
+    return value instanceof Expr.ExactCast(Type type, Expr operand, _)
+            && type.isArray()
+            && pads(operand.type().scalar(), type.scalar())
+        ? new Expr.Bounded(value)
+        : value;
   }
 
   /** Returns whether the rows must be read, to check a constraint or to build an index. */

@@ -158,7 +158,7 @@ record KeptTable(TableChange.Altered merged, Table stored) {
             old.id(), undo(merged, old.id()).orElseGet(() -> Exprs.substitute(generated, back)));
       }
     }
-    back.replaceAll((_, value) -> Unpinned.settle(value));
+    back.replaceAll((_, value) -> Unpinned.settle(InPlace.copiedIfItPads(value)));
     return new TableChange.Altered(
         stored, before, RowMapping.of(stored.layout(), before.layout(), back));
   }
