@@ -44,7 +44,8 @@ import org.jspecify.annotations.Nullable;
 final class Readiness {
   private static final int MISFITS_LISTED = 100;
 
-  private static final Duration TIE_PAUSE = Duration.ofSeconds(2);
+  private static final Duration BEFORE_GIVING_WAY = Duration.ofSeconds(10);
+ private static final Duration TIE_PAUSE = Duration.ofSeconds(2);
 
   /** What is known of one set of trees. The role may replace a switch's trees until it is armed. */
   private static final class Shadows {
@@ -71,6 +72,7 @@ final class Readiness {
   private final ReplicaSurvey survey;
   private final Runnable onChange;
   private final Map<SwitchKey, Shadows> known = new HashMap<>();
+ private boolean givingWay;
 
   Readiness(ShardTerm term, ReplicaSurvey survey, Runnable onChange) {
     this.term = term;
@@ -87,11 +89,7 @@ final class Readiness {
     }
     Set<TreeId> trees = database.switchTrees(plan(key));
     if (!Trees.complete(store, trees)) {
-      // One bad disk fails nothing, since the lead goes to a replica that has finished.
-      return Trees.failure(store, trees).isPresent()
-              && !shadows(key, trees).peers.maySuffice(quorum())
-          ? Phase.FAILED
-          : Phase.BUILDING;
+      return Trees.failure(store, trees).isPresent() ? afterFailure(key, shadows(key, trees)) : Phase.BUILDING;
     }
     Shadows shadows = shadows(key, trees);
     if (shadows.quorum == null && startsEmpty(plan(key), trees)) {
@@ -102,6 +100,29 @@ final class Readiness {
       verify(key, shadows);
     }
     return shadows.phase;
+  }
+
+  /**
+   * One bad disk fails nothing, since the lead goes to a replica that can build. Raft moves it only
+   * to one that is as quick, so after a while this leader gives way to any.
+   */
+  private Phase afterFailure(SwitchKey key, Shadows shadows) {
+    if (!shadows.peers.maySuffice(quorum())) {
+      return Phase.FAILED;
+    }
+    if (!givingWay) {
+      givingWay = true;
+      term.schedule(
+          BEFORE_GIVING_WAY,
+          () -> {
+            givingWay = false;
+            if (known.containsKey(key) && Trees.failure(term.shard().store(), shadows.trees).isPresent()
+                && shadows.peers.maySuffice(quorum())) {
+              var _ = term.shard().raft().handOver();
+            }
+          });
+    }
+    return Phase.BUILDING;
   }
 
   /**
