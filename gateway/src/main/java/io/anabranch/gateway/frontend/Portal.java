@@ -39,7 +39,8 @@ final class Portal implements AutoCloseable {
   final SentParameters parameters;
   final Formats resultFormats;
   private State state = State.OPEN;
-  private boolean cursor;
+  private @Nullable String written;
+ private boolean cursor;
   private boolean held;
   private @Nullable Started started;
   private @Nullable SqlException postponed;
@@ -47,7 +48,17 @@ final class Portal implements AutoCloseable {
   Portal(PreparedStatement statement, SentParameters parameters, Formats resultFormats) {
     this.statement = statement;
     this.parameters = parameters;
-    this.resultFormats = resultFormats;
+    this.resultFormats = resultFormats; }
+
+  /** Gives it its own text, since a statement that is shared by its shape has its first user's. */
+  Portal writtenAs(String text) {
+    written = text;
+    return this;
+  }
+
+  /** Returns the statement as this session sent it. */
+  String text() {
+    return written != null ? written : Objects.requireNonNull(statement.shared).parsed().text();
   }
 
   /**

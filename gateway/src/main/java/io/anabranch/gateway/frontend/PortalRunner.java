@@ -88,8 +88,7 @@ final class PortalRunner {
     }
     requireUsable(portal.state() == Portal.State.ABORTED ? null : statement);
     try {
-      session.observe(
-          statement.parsed().text(), () -> run(portal, statement, maxRows, description, last));
+      session.observe(portal.text(), () -> run(portal, statement, maxRows, description, last));
     } catch (RuntimeException | StackOverflowError e) {
       portal.end(Portal.State.FAILED);
       throw e;

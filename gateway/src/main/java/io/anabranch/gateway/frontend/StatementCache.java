@@ -65,7 +65,7 @@ public final class StatementCache {
     if (known == null) {
       statements.put(key, statement);
     }
-    return Optional.of(textPortal(statement, shape.values(), session));
+    return Optional.of(textPortal(statement, shape.values(), session).writtenAs(written.text()));
   }
 
   private static Portal textPortal(
