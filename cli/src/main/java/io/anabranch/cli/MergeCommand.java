@@ -1,5 +1,6 @@
 package io.anabranch.cli;
 
+import java.util.Set;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Diff;
@@ -81,14 +82,13 @@ final class MergeCommand extends Subcommand {
           @Nullable Duration keep) {
     ApiClient client = tool.client();
     MergeStatus started = client.applyMerge(branch, postponeSwap, keep);
-    return report(noWait ? started : settle(client, branch));
+    return noWait ? report(started) : follow(client, branch, started);
   }
 
   @Command(name = "swap", description = "Swap a merge that was postponed.")
   int swap(@Parameters(paramLabel = "NAME") String branch) {
     ApiClient client = tool.client();
-    client.swapMerge(branch);
-    return report(settle(client, branch));
+    return follow(client, branch, client.swapMerge(branch));
   }
 
   @Command(name = "pause", description = "Stop a merge's copying, and keep what it has built.")
@@ -108,8 +108,11 @@ final class MergeCommand extends Subcommand {
       description = "Cancel a merge and remove what it built. Exits 3 if it is too late.")
   int cancel(@Parameters(paramLabel = "NAME") String branch) {
     ApiClient client = tool.client();
-    client.cancelMerge(branch);
+    long id = client.cancelMerge(branch).id();
     MergeStatus merge = settle(client, branch);
+    if (merge.id() != id) {
+      return reportEarlier(client, id, Set.of(MergeStatus.State.CANCELLED));
+    }
     tool.print(merge, Reports::merge);
     return merge.state() == MergeStatus.State.CANCELLED ? ExitCode.DONE : ExitCode.REFUSED;
   }
@@ -233,6 +236,23 @@ final class MergeCommand extends Subcommand {
                         merge.endedAt(),
                         merge.revertibleUntil(),
                         merge.changes().stream().map(Diff.Change::object).distinct().toList())));
+  }
+
+  private int follow(ApiClient client, String branch, MergeStatus own) {
+    MergeStatus latest = settle(client, branch);
+    return latest.id() == own.id()
+        ? report(latest)
+        : reportEarlier(client, own.id(), Set.of(MergeStatus.State.MERGED, MergeStatus.State.REVERTED));
+  }
+
+  /** Says how a merge ended whose branch has had a newer request since the last look. */
+  private int reportEarlier(ApiClient client, long id, Set<MergeStatus.State> wanted) {
+    MergeHistory.Entry ended =
+        client.merges().merges().stream().filter(merge -> merge.id() == id).findFirst().orElseThrow();
+    tool.print(
+        ended,
+        merge -> "Merge %d of %s was %s, and the branch has a newer request.".formatted(id, merge.branch(), Words.name(merge.state())));
+    return wanted.contains(ended.state()) ? ExitCode.DONE : ExitCode.REFUSED;
   }
 
   private MergeStatus settle(ApiClient client, String branch) {

@@ -27,6 +27,12 @@ class ReportsTest {
         .endsWith("branch rebase tax");
   }
 
+  @Test
+  void sqlIsShownWithItsMeaningAndWithoutControlCharacters() {
+    assertThat(Words.plainSql("UPDATE t\r\n\tSET a = '\t', b = 'it''s\\\r\n' -- \033"))
+        .isEqualTo("UPDATE t\n\tSET a = '\t', b = E'it''s\\\\\\u000d\n' -- ?");
+  }
+
   private static BranchStatus status(BranchState state, long ownRows, boolean locked) {
     return new BranchStatus(
         "tax", state, false, 0, false, ownRows, List.of(), "ana", null, 0, null, null, locked, null,

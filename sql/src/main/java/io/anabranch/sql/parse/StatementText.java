@@ -1,5 +1,7 @@
 package io.anabranch.sql.parse;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.SqlException;
@@ -25,6 +27,23 @@ public final class StatementText {
           throw new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED, "the statement is too long with its parameters");
         }
+      }
+    }
+    return text.append(sql, copied, sql.length()).toString();
+  }
+
+  /** Writes each string that holds one of some characters with escapes in their place. */
+  public static String withEscapes(String sql, Pattern unwanted) {
+    var text = new StringBuilder();
+    int copied = 0;
+    for (Token token : tokens(sql)) {
+      if (token.kind() == Token.Kind.STRING && unwanted.matcher(sql).region(token.start(), token.end()).find()) {
+        String escaped =
+            unwanted
+                .matcher(token.value().replace("\\", "\\\\").replace("'", "''"))
+                .replaceAll(found -> Matcher.quoteReplacement("\\u%04x".formatted((int) found.group().charAt(0))));
+        text.append(sql, copied, token.start()).append(token.start() > 0 && sql.charAt(token.start() - 1) != ' ' ? " E'" : "E'").append(escaped).append('\'');
+        copied = token.end();
       }
     }
     return text.append(sql, copied, sql.length()).toString();
