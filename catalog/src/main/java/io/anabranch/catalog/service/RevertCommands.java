@@ -46,13 +46,15 @@ final class RevertCommands {
         keepMerged(draft, caller, merge, Duration.ofSeconds(seconds));
       }
     } else if (!merge.isUnderWay()) {
-      draft.put(
-          RevertWindow.wanted(
-              merge.id(), seconds == null ? DEFAULT_KEEP : Duration.ofSeconds(seconds)));
+      RevertWindow usual = RevertWindow.wanted(merge.id(), DEFAULT_KEEP);
+      draft.put(usual);
+      if (seconds != null) {
+        setLength(draft, caller, merge, usual, Duration.ofSeconds(seconds));
+      }
     } else if (seconds != null
         && window != null
         && (window.planned() != null || !draft.state().switches().containsKey(merge.taskId()))) {
-      draft.put(window.withLength(Duration.ofSeconds(seconds)));
+      setLength(draft, caller, merge, window, Duration.ofSeconds(seconds));
     } else if (seconds != null && seconds > 0) {
       throw Guards.refused(
           "the merge of %s was built to keep nothing; cancel it and request it again"
@@ -71,6 +73,12 @@ final class RevertCommands {
       }
     } else if (!window.length().equals(length)) {
       requireSteward(caller, state, merge, "keep");
+      setLength(draft, caller, merge, window, length);
+    }
+  }
+
+  private static void setLength(Draft draft, Caller caller, Merge merge, RevertWindow window, Duration length) {
+    if (!window.length().equals(length)) {
       draft.put(window.withLength(length));
       draft.audit(caller.name(), "merge.keep", merge.branchName(), length.toSeconds() + " s");
     }
@@ -174,7 +182,7 @@ final class RevertCommands {
   /** Whoever may apply a merge may revert it. */
   private static void requireSteward(Caller caller, CatalogState state, Merge merge, String verb) {
     Branch branch = state.branches().get(merge.branch());
-    if (!caller.name().equals(merge.signatures().requested().user())
+    if (!merge.signatures().isSteward(caller.name())
         && !(branch == null
             ? caller.user().may(Role.APPROVER)
             : Guards.isSteward(caller, branch))) {

@@ -77,15 +77,20 @@ public record Merge(
    * Who moved the merge along.
    *
    * @param revised the last request that gave the open merge another revision
+   * @param owner of the branch, which may be dropped; null before version 6
    */
   public record Signatures(
-      Act requested, @Nullable Act approved, @Nullable Act applied, @Nullable Act revised) {
-    public Signatures(Act requested) {
-      this(requested, null, null, null);
+      Act requested, @Nullable Act approved, @Nullable Act applied, @Nullable Act revised, @Nullable String owner) {
+    public Signatures(Act requested, @Nullable String owner) { this(requested, null, null, null, owner); }
+
+    /** Returns whether a user requested it, applied it, or owned its branch. */
+    public boolean isSteward(String user) {
+      return user.equals(requested.user()) || user.equals(owner) || (applied != null && user.equals(applied.user()));
     }
 
+
     private Signatures with(@Nullable Act approval, @Nullable Act application) {
-      return new Signatures(requested, approval, application, revised);
+      return new Signatures(requested, approval, application, revised, owner);
     }
   }
 
@@ -239,7 +244,7 @@ public record Merge(
 
   public Merge revised(Act act) {
     return with(
-        new Signatures(signatures.requested(), signatures.approved(), signatures.applied(), act));
+        new Signatures(signatures.requested(), signatures.approved(), signatures.applied(), act, signatures.owner()));
   }
 
   public Merge approved(Act act) {

@@ -32,7 +32,8 @@ public final class Redaction {
     return tree;
   }
 
-  private static void redact(JsonNode node) {
+  /** SQL stays whole, or its author could hide its end from an approver behind a phrase. */
+ private static void redact(JsonNode node) {
     if (node instanceof ObjectNode object) {
       if (object.get("key") instanceof ObjectNode key) {
         key.removeAll();
@@ -40,14 +41,14 @@ public final class Redaction {
       if (object.has("rule")) {
         object.set("reason", object.get("rule"));
       }
-      for (String field : List.of("message", "problem")) {
-        if (object.path(field).isTextual()) {
-          object.put(field, withoutQuote(object.get(field)));
-        }
-      }
-      if (object.get("warnings") instanceof ArrayNode warnings) {
-        for (int i = 0; i < warnings.size(); i++) {
-          warnings.set(i, withoutQuote(warnings.get(i)));
+      object.properties().stream()
+          .filter(field -> field.getValue().isTextual() && !field.getKey().equals("sql"))
+          .toList()
+          .forEach(field -> object.put(field.getKey(), withoutQuote(field.getValue())));
+    } else if (node instanceof ArrayNode array) {
+      for (int i = 0; i < array.size(); i++) {
+        if (array.get(i).isTextual()) {
+          array.set(i, withoutQuote(array.get(i)));
         }
       }
     }

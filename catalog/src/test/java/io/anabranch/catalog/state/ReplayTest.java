@@ -46,7 +46,7 @@ class ReplayTest {
                   "b",
                   1,
                   Merge.Proposal.NONE.showing(List.of(new Diff.Change("t", MEGABYTE)), List.of()),
-                  new Merge.Signatures(new Act("admin", Instant.EPOCH)),
+                  new Merge.Signatures(new Act("admin", Instant.EPOCH), null),
                   standing,
                   null,
                   null,
