@@ -242,6 +242,7 @@ final class FakeShards {
                   Map.copyOf(Maps.filterKeys(names, branches::containsKey)),
                   Map.copyOf(lastSwaps),
                   Map.of()));
+      serve(ShardRequests.ReadCounter.class, _ -> new ShardRequests.Leased(40_000));
       serve(ShardRequests.ReadMark.class, _ -> Mark.START);
       serve(ShardRequests.Witness.class, _ -> Done.DONE);
       serve(ShardRequests.ReadNotice.class, _ -> notice);

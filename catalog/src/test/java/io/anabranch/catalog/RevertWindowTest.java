@@ -10,6 +10,7 @@ import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +58,58 @@ class RevertWindowTest extends CatalogFixture {
     merge("b", "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id, v)", null);
     admin.await(admin.dropBranch("b"), _ -> {});
     assertThat(catalog.branches.hasMirror()).isFalse();
+  }
+
+  @Test
+  void neitherAMergeNorARevertEndsACounterBelowItsValues() {
+    catalog.ddl(
+        "production", "CREATE SEQUENCE s", "CREATE TABLE u (id int PRIMARY KEY, n smallserial)");
+    catalog.createBranch(admin, "low");
+    catalog.ddl("low", "ALTER SEQUENCE s MAXVALUE 1000");
+    assertProblem(Kind.REFUSED, "would end at 1000", () -> admin.requestMerge("low"));
+    merge("wide", "ALTER TABLE u ALTER n TYPE bigint", null);
+    assertProblem(Kind.REFUSED, "would end at 32767", () -> revert("wide"));
+  }
+
+  @Test
+  void aViewKeepsItsMeaningThroughMergesAndReverts() {
+    approve("b", "ALTER TABLE t ALTER v TYPE text USING lower(v)");
+    catalog.ddl("production", "CREATE VIEW w AS SELECT id FROM t WHERE v = 'A'");
+    assertThat(admin.diff("b").conflicts())
+        .singleElement()
+        .asString()
+        .contains("would be converted");
+    catalog.ddl("production", "DROP VIEW w");
+    catalog.merge("b", false);
+    catalog.ddl("production", "CREATE VIEW w AS SELECT id FROM t WHERE v = 'a'");
+    assertProblem(Kind.REFUSED, "would be converted", () -> revert("b"));
+  }
+
+  @Test
+  void aRevertMovesNoLaterColumnToAnotherSequence() {
+    catalog.ddl("production", "CREATE SEQUENCE s");
+    merge("b", "ALTER SEQUENCE s RENAME TO old; CREATE SEQUENCE s", null);
+    catalog.ddl("production", "CREATE TABLE u (id bigint PRIMARY KEY DEFAULT nextval('s'))");
+    assertProblem(Kind.REFUSED, "whose name another would have", () -> revert("b"));
+  }
+
+  @Test
+  void whoeverAppliedAMergeMayRevertItWithoutItsBranch() {
+    var owner = catalog.user("owner", Role.DEVELOPER);
+    catalog.createBranch(owner, "b");
+    catalog.ddl("b", "ALTER TABLE t DROP v");
+    admin.requestMerge("b");
+    admin.approveMerge("b", null);
+    owner.applyMerge("b", true);
+    owner.awaitMerge("b", _ -> {});
+    owner.applyMerge("b", false, Duration.ofHours(1));
+    owner.awaitMerge("b", _ -> {});
+    owner.recorded("b", owner.mergeStatus("b").id(), List.of());
+    owner.await(owner.dropBranch("b"), _ -> {});
+    owner.await(owner.revertMerge("b", Messages.Revert.PLAIN), _ -> {});
+    assertThat(admin.audit().entries())
+        .extracting(entry -> entry.action())
+        .contains("merge.keep", "merge.recorded", "merge.reverted");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.anabranch.cli;
 
-import java.util.Set;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Diff;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -242,16 +242,22 @@ final class MergeCommand extends Subcommand {
     MergeStatus latest = settle(client, branch);
     return latest.id() == own.id()
         ? report(latest)
-        : reportEarlier(client, own.id(), Set.of(MergeStatus.State.MERGED, MergeStatus.State.REVERTED));
+        : reportEarlier(
+            client, own.id(), Set.of(MergeStatus.State.MERGED, MergeStatus.State.REVERTED));
   }
 
   /** Says how a merge ended whose branch has had a newer request since the last look. */
   private int reportEarlier(ApiClient client, long id, Set<MergeStatus.State> wanted) {
     MergeHistory.Entry ended =
-        client.merges().merges().stream().filter(merge -> merge.id() == id).findFirst().orElseThrow();
+        client.merges().merges().stream()
+            .filter(merge -> merge.id() == id)
+            .findFirst()
+            .orElseThrow();
     tool.print(
         ended,
-        merge -> "Merge %d of %s was %s, and the branch has a newer request.".formatted(id, merge.branch(), Words.name(merge.state())));
+        merge ->
+            "Merge %d of %s was %s, and the branch has a newer request."
+                .formatted(id, merge.branch(), Words.name(merge.state())));
     return wanted.contains(ended.state()) ? ExitCode.DONE : ExitCode.REFUSED;
   }
 

@@ -1,8 +1,8 @@
 package io.anabranch.cli;
 
-import io.anabranch.sql.parse.StatementText;
 import io.anabranch.api.config.ConfigException;
 import io.anabranch.base.TextTable;
+import io.anabranch.sql.parse.StatementText;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Duration;
@@ -117,7 +117,8 @@ final class Words {
 
   /** Does the same for a statement, and keeps its meaning. */
   static String plainSql(String sql) {
-    String escaped = HIDDEN_IN_SQL.matcher(sql).find() ? StatementText.withEscapes(sql, HIDDEN_IN_SQL) : sql;
+    String escaped =
+        HIDDEN_IN_SQL.matcher(sql).find() ? StatementText.withEscapes(sql, HIDDEN_IN_SQL) : sql;
     return HIDDEN_IN_SQL.matcher(escaped.lines().collect(Collectors.joining("\n"))).replaceAll("?");
   }
 }

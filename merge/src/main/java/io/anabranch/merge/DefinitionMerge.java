@@ -1,16 +1,16 @@
 package io.anabranch.merge;
 
-import io.anabranch.model.change.SchemaChange;
-import io.anabranch.model.schema.ViewPart;
-import io.anabranch.model.change.Meanings;
-import com.google.common.collect.Streams;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Streams;
+import io.anabranch.model.change.Meanings;
+import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.Dependencies;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Sequence;
 import io.anabranch.model.schema.View;
+import io.anabranch.model.schema.ViewPart;
 import io.anabranch.sql.print.DefinitionPrinter;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

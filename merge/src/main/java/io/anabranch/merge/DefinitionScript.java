@@ -1,6 +1,5 @@
 package io.anabranch.merge;
 
-import java.util.HashSet;
 import io.anabranch.model.change.DefinitionChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -17,6 +16,7 @@ import io.anabranch.sql.parse.Names;
 import io.anabranch.sql.print.DefinitionPrinter;
 import io.anabranch.sql.print.SqlPrinter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,8 +41,8 @@ final class DefinitionScript {
   /** The names of those that must go early, since something else takes the name. */
   private final Set<String> displaced;
 
-/** The old names of the sequences that get others. */
-private final Set<String> renamed = new HashSet<>();
+  /** The old names of the sequences that get others. */
+  private final Set<String> renamed = new HashSet<>();
 
   DefinitionScript(Schema before, SchemaChange change, List<MergeResult.Change> script) {
     this.after = change.applyTo(before);
@@ -54,7 +54,9 @@ private final Set<String> renamed = new HashSet<>();
             .toList();
     this.script = script;
     for (DefinitionChange each : changes) {
-      if (each.before() instanceof Sequence old && each.after() instanceof Sequence now && !old.name().equals(now.name())) {
+      if (each.before() instanceof Sequence old
+          && each.after() instanceof Sequence now
+          && !old.name().equals(now.name())) {
         renamed.add(old.name());
       }
     }
@@ -81,7 +83,8 @@ private final Set<String> renamed = new HashSet<>();
   }
 
   private boolean drawsFromDisplaced(Column old) {
-    return SequenceCalls.usedBy(old).anyMatch(name -> displaced.contains(name) || movesToNamesake(old, name));
+    return SequenceCalls.usedBy(old)
+        .anyMatch(name -> displaced.contains(name) || movesToNamesake(old, name));
   }
 
   /** A default follows its sequence's rename, so one that keeps the old name must be set again. */
@@ -94,7 +97,8 @@ private final Set<String> renamed = new HashSet<>();
 
   /** Returns whether an old table uses a domain or a sequence that goes early. */
   boolean needsRelease(Table old) {
-    return !(displaced.isEmpty() && renamed.isEmpty()) && old.columns().stream()
+    return !(displaced.isEmpty() && renamed.isEmpty())
+        && old.columns().stream()
             .anyMatch(column -> isStranded(column) || drawsFromDisplaced(column));
   }
 

@@ -1,8 +1,5 @@
 package io.anabranch.merge;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Collection;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.anabranch.model.change.SchemaChange;
@@ -15,7 +12,10 @@ import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -72,19 +72,24 @@ record NewConstraints(Schema base, Schema production, Schema branch, Conflicts c
     }
   }
 
-  /** Returns whether a constraint of production's is the base's, or one that the branch added too. */
+  /**
+   * Returns whether a constraint of production's is the base's, or one that the branch added too.
+   */
   private boolean wasKnown(TableId table, String name) {
     Collection<Long> old = idsByName(base, table).values();
     Long twin = idsByName(branch, table).get(name);
-    return old.contains(idsByName(production, table).get(name)) || (twin != null && !old.contains(twin));
+    return old.contains(idsByName(production, table).get(name))
+        || (twin != null && !old.contains(twin));
   }
 
   private static Map<String, Long> idsByName(Schema schema, TableId id) {
     Map<String, Long> ids = new HashMap<>();
-    schema.findTable(id).ifPresent(table -> {
-      Rule.allOf(table).forEach(rule -> ids.put(rule.name(), rule.id()));
-      table.foreignKeys().forEach(key -> ids.put(key.name(), key.id()));
-    });
+    schema
+        .findTable(id)
+        .ifPresent(table -> {
+          Rule.allOf(table).forEach(rule -> ids.put(rule.name(), rule.id()));
+          table.foreignKeys().forEach(key -> ids.put(key.name(), key.id()));
+        });
     return ids;
   }
 

@@ -84,7 +84,8 @@ public final class ThreeWayMerge {
     var definitions = new DefinitionMerge(base, ours, theirs, conflicts);
     Schema merged = definitions.into(toMerged.applyTo(ours));
     if (conflicts.count() == 0) {
-      definitions.requireSameMeanings(merged, ofTables, SchemaChange.join(tables.forBranch.values()));
+      definitions.requireSameMeanings(
+          merged, ofTables, SchemaChange.join(tables.forBranch.values()));
       types.requireNoneDropped(merged);
       new NewConstraints(base, ours, theirs, conflicts).findIn(ofTables);
     }

@@ -1,7 +1,5 @@
 package io.anabranch.merge;
 
-import io.anabranch.model.schema.Layout;
-import io.anabranch.model.change.InPlace;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.ImmutableMap;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
+import io.anabranch.model.change.InPlace;
 import io.anabranch.model.change.KeptMerge;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
@@ -18,6 +17,7 @@ import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Zone;
@@ -232,7 +232,8 @@ class ConversionCycleTest {
     Bytes revert(Bytes row) {
       Bytes old = translate(back, row);
       if (InPlace.sameBytes(back.values().get(1)).isPresent()) {
-        List<Expr> stored = back.from().fields().stream().limit(2).<Expr>map(Layout.Field::reference).toList();
+        List<Expr> stored =
+            back.from().fields().stream().limit(2).<Expr>map(Layout.Field::reference).toList();
         assertThat(translate(new RowMapping(back.from(), back.to(), stored), row)).isEqualTo(old);
       }
       return old;

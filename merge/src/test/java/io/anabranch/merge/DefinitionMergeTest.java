@@ -1,6 +1,5 @@
 package io.anabranch.merge;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.model.change.SchemaChange;
@@ -12,6 +11,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -89,7 +89,8 @@ class DefinitionMergeTest {
   @Test
   void theDiffShowsAMoveToASequenceOfTheSameName() {
     SchemaChange move =
-        edit("ALTER SEQUENCE ids RENAME TO a; CREATE SEQUENCE ids; ALTER TABLE t ALTER k SET DEFAULT nextval('ids')");
+        edit(
+            "ALTER SEQUENCE ids RENAME TO a; CREATE SEQUENCE ids; ALTER TABLE t ALTER k SET DEFAULT nextval('ids')");
     assertThat(ThreeWayMerge.merge(base, SchemaChange.NONE, move).changes())
         .extracting(MergeResult.Change::sql)
         .contains("ALTER TABLE t ALTER COLUMN k SET DEFAULT nextval('ids'::regclass)");

@@ -159,13 +159,15 @@ class MergeCasesTest {
 
   @Test
   void anUpdateConflictsWithANewConstraintOfAnOldName() {
-    String replaced = "items: DROP CONSTRAINT positive, ADD CONSTRAINT positive CHECK (owner > 0) NOT VALID";
+    String replaced =
+        "items: DROP CONSTRAINT positive, ADD CONSTRAINT positive CHECK (owner > 0) NOT VALID";
     assertThat(merge(replaced, "UPDATE items SET cents = 0").conflicts())
         .extracting(MergeResult.Conflict::object)
         .containsExactly("table items");
   }
 
-  @Test void showsAllThreeSidesOfAConflict() {
+  @Test
+  void showsAllThreeSidesOfAConflict() {
     MergeResult.Conflict conflict =
         merge("items: ALTER cents TYPE bigint", "items: ALTER cents TYPE bigint USING cents * 100")
             .conflicts()

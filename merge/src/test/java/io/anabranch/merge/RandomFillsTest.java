@@ -1,6 +1,5 @@
 package io.anabranch.merge;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.model.change.SchemaChange;
@@ -15,6 +14,7 @@ import io.anabranch.sql.edit.SchemaEditor;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -45,9 +45,13 @@ class RandomFillsTest {
 
   @Test
   void aKeyThatWasATimeIsWorkedOutBackwards() {
-    Schema times = edit(Schema.EMPTY, "CREATE TABLE t (id int, k time, PRIMARY KEY (id, k))").applyTo(Schema.EMPTY);
+    Schema times =
+        edit(Schema.EMPTY, "CREATE TABLE t (id int, k time, PRIMARY KEY (id, k))")
+            .applyTo(Schema.EMPTY);
     SchemaChange fill = edit(times, "ALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()");
-    SchemaChange merge = ThreeWayMerge.merge(times, edit(times, "ALTER TABLE t ALTER k TYPE text"), fill).forProduction();
+    SchemaChange merge =
+        ThreeWayMerge.merge(times, edit(times, "ALTER TABLE t ALTER k TYPE text"), fill)
+            .forProduction();
     assertThat(token(merge, "08:00:00")).isEqualTo(token(fill, "08:00"));
   }
 

@@ -230,7 +230,11 @@ final class MergeDriver implements SwitchDriver.Owner {
           state -> state.merge(mergeId).state() != after.state() || state.isCancelled(task),
           PARKED_CHECK);
     }
-    return stands && after.state() == State.SWAPPING;
+    boolean swaps = stands && after.state() == State.SWAPPING;
+    if (swaps) {
+      CounterRoom.requireAtSwap(leader, term.state().switchOf(task).plan().change());
+    }
+    return swaps;
   }
 
   private Merge timed(Merge built) {

@@ -69,6 +69,7 @@ public final class MergePlanner {
     if (!diff.isClean()) {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
     }
+    CounterRoom.require(leader, diff.forProduction());
     Map<TableId, TableCost> costs = costsOf(Keeping.foreseen(state, branch, diff.forProduction()));
     List<Sizes> sizes = measure(leader, costs);
     requireRoom(leader, sizes, costs, room);

@@ -129,6 +129,7 @@ final class RevertDriver implements SwitchDriver.Owner {
     if (built.misfitCount() > 0) {
       throw new Stopped(blocked(built));
     }
+    CounterRoom.requireAtSwap(leader, term.state().switchOf(task).plan().change());
     return true;
   }
 

@@ -1,6 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.model.change.Meanings;
 import com.google.common.collect.Streams;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
@@ -12,6 +11,7 @@ import io.anabranch.model.change.CommentChange;
 import io.anabranch.model.change.DefinitionChange;
 import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.change.KeptMerge;
+import io.anabranch.model.change.Meanings;
 import io.anabranch.model.change.NamespaceChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
@@ -102,12 +102,18 @@ final class RevertPlanner {
         changedTypes(back, present, reverted),
         unsoundKeys(reverted),
         unsoundDefinitions(back, present, reverted),
-        changedMeanings(StoredChanges.visible(kept.change()), present, reverted)); }
+        changedMeanings(StoredChanges.visible(kept.change()), present, reverted));
+  }
 
-  private static Stream<String> changedMeanings(SchemaChange merged, Schema present, Schema reverted) {
-    Set<Long> own = merged.definitions().stream().map(DefinitionChange::id).collect(Collectors.toSet());
+  private static Stream<String> changedMeanings(
+      SchemaChange merged, Schema present, Schema reverted) {
+    Set<Long> own =
+        merged.definitions().stream().map(DefinitionChange::id).collect(Collectors.toSet());
     Schema restored =
-        reverted.withTables(reverted.tables().stream().filter(table -> merged.find(table.id()).isPresent()).toList());
+        reverted.withTables(
+            reverted.tables().stream()
+                .filter(table -> merged.find(table.id()).isPresent())
+                .toList());
     return Stream.concat(
             Meanings.ofViews(merged, reverted, view -> own.contains(view.id())),
             Meanings.ofDefaults(reverted, reverted, List.of(present, restored)))

@@ -173,7 +173,9 @@ final class MergeCommands {
                           branch.name(),
                           branch.definition().revision(),
                           Merge.Proposal.NONE,
-                          new Merge.Signatures(new Act(caller.name(), draft.now()), VersionGate.allows(6) ? branch.created().user() : null),
+                          new Merge.Signatures(
+                              new Act(caller.name(), draft.now()),
+                              VersionGate.allows(6) ? branch.created().user() : null),
                           Merge.Standing.REQUESTED,
                           null,
                           null,

@@ -49,7 +49,7 @@ final class RecordingCommands {
                 Kind.NOT_FOUND, "branch %s has no merge %d".formatted(name, done.id()));
           }
           MigrationHistory.recorded(draft, merge, marks);
- draft.audit(caller.name(), "merge.recorded", name, "merge " + merge.id());
+          draft.audit(caller.name(), "merge.recorded", name, "merge " + merge.id());
           long version = draft.state().production().current().version();
           for (Branch other : List.copyOf(draft.state().branches().values())) {
             if (!other.id().equals(branch.id()) && other.definition().baseVersion() == version) {

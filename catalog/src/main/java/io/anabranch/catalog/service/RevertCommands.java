@@ -77,7 +77,8 @@ final class RevertCommands {
     }
   }
 
-  private static void setLength(Draft draft, Caller caller, Merge merge, RevertWindow window, Duration length) {
+  private static void setLength(
+      Draft draft, Caller caller, Merge merge, RevertWindow window, Duration length) {
     if (!window.length().equals(length)) {
       draft.put(window.withLength(length));
       draft.audit(caller.name(), "merge.keep", merge.branchName(), length.toSeconds() + " s");

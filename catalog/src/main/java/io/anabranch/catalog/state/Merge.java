@@ -80,14 +80,21 @@ public record Merge(
    * @param owner of the branch, which may be dropped; null before version 6
    */
   public record Signatures(
-      Act requested, @Nullable Act approved, @Nullable Act applied, @Nullable Act revised, @Nullable String owner) {
-    public Signatures(Act requested, @Nullable String owner) { this(requested, null, null, null, owner); }
+      Act requested,
+      @Nullable Act approved,
+      @Nullable Act applied,
+      @Nullable Act revised,
+      @Nullable String owner) {
+    public Signatures(Act requested, @Nullable String owner) {
+      this(requested, null, null, null, owner);
+    }
 
     /** Returns whether a user requested it, applied it, or owned its branch. */
     public boolean isSteward(String user) {
-      return user.equals(requested.user()) || user.equals(owner) || (applied != null && user.equals(applied.user()));
+      return user.equals(requested.user())
+          || user.equals(owner)
+          || (applied != null && user.equals(applied.user()));
     }
-
 
     private Signatures with(@Nullable Act approval, @Nullable Act application) {
       return new Signatures(requested, approval, application, revised, owner);
@@ -244,7 +251,12 @@ public record Merge(
 
   public Merge revised(Act act) {
     return with(
-        new Signatures(signatures.requested(), signatures.approved(), signatures.applied(), act, signatures.owner()));
+        new Signatures(
+            signatures.requested(),
+            signatures.approved(),
+            signatures.applied(),
+            act,
+            signatures.owner()));
   }
 
   public Merge approved(Act act) {

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.anabranch.api.Json;
-import java.util.List;
 import java.util.regex.Pattern;
 
 /**
@@ -33,7 +32,7 @@ public final class Redaction {
   }
 
   /** SQL stays whole, or its author could hide its end from an approver behind a phrase. */
- private static void redact(JsonNode node) {
+  private static void redact(JsonNode node) {
     if (node instanceof ObjectNode object) {
       if (object.get("key") instanceof ObjectNode key) {
         key.removeAll();

@@ -40,7 +40,7 @@ final class Portal implements AutoCloseable {
   final Formats resultFormats;
   private State state = State.OPEN;
   private @Nullable String written;
- private boolean cursor;
+  private boolean cursor;
   private boolean held;
   private @Nullable Started started;
   private @Nullable SqlException postponed;
@@ -48,7 +48,8 @@ final class Portal implements AutoCloseable {
   Portal(PreparedStatement statement, SentParameters parameters, Formats resultFormats) {
     this.statement = statement;
     this.parameters = parameters;
-    this.resultFormats = resultFormats; }
+    this.resultFormats = resultFormats;
+  }
 
   /** Gives it its own text, since a statement that is shared by its shape has its first user's. */
   Portal writtenAs(String text) {

@@ -43,6 +43,14 @@ public record Counter(
             identity.increment(),
             -column.largestCount() - 1,
             column.largestCount());
+    long skipped = skipped(database, range, range.maximum());
+    if (identity.countsAsSerial() != null) {
+      long floor =
+          LongMath.saturatedAdd(
+              identity.start() - 1, LongMath.saturatedMultiply(skipped, identity.increment()));
+      return new Counter(
+          column.id().value(), column.name(), false, range, 1, 1, identity.increment(), floor);
+    }
     return new Counter(
         column.id().value(),
         column.name(),
@@ -51,7 +59,7 @@ public record Counter(
         identity.start(),
         identity.increment(),
         1,
-        skipped(database, range, range.maximum()));
+        skipped);
   }
 
   public static Counter of(DatabaseId database, Sequence sequence, Schema schema) {

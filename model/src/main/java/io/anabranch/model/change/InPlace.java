@@ -102,7 +102,8 @@ public record InPlace(Table before, Table after, RowMapping rows) {
   }
 
   private static boolean pads(Type wide, Type narrow) {
-    return narrow.kind() == Type.Kind.CHAR || (wide.kind() == Type.Kind.NUMERIC && wide.length() < 0);
+    return narrow.kind() == Type.Kind.CHAR
+        || (wide.kind() == Type.Kind.NUMERIC && wide.length() < 0);
   }
 
   /**

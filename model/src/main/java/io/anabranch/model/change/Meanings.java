@@ -1,25 +1,26 @@
 package io.anabranch.model.change;
 
-import java.util.LinkedHashSet;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.List;
-import io.anabranch.model.expr.Updates;
 import io.anabranch.model.expr.Expr;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
+import io.anabranch.model.expr.Updates;
 import io.anabranch.model.schema.Column;
-import io.anabranch.model.schema.SequenceCalls;
-import io.anabranch.model.schema.Sequence;
-import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.ColumnId;
-import io.anabranch.model.schema.ViewPart;
-import io.anabranch.model.schema.View;
-import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Dependencies.Broken;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Sequence;
+import io.anabranch.model.schema.SequenceCalls;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.View;
+import io.anabranch.model.schema.ViewPart;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** Finds what would still stand after a change that did not know of it, but mean something else. */
 public final class Meanings {
   private Meanings() {}
@@ -33,11 +34,13 @@ public final class Meanings {
     Map<ColumnId, String> converted = new HashMap<>();
     for (TableChange table : change.tables()) {
       if (table instanceof TableChange.Altered(Table before, Table after, RowMapping rows)) {
-        rows.valuesById().forEach((id, value) -> {
-          if (!isOnlyUpdated(value, id) && before.findColumn(id).filter(old -> old.generated() == null).isPresent()) {
-            converted.put(id, after.name() + "." + after.column(id).name());
-          }
-        });
+        rows.valuesById()
+            .forEach((id, value) -> {
+              if (!isOnlyUpdated(value, id)
+                  && before.findColumn(id).filter(old -> old.generated() == null).isPresent()) {
+                converted.put(id, after.name() + "." + after.column(id).name());
+              }
+            });
       }
     }
     return result.all(View.class).stream()
@@ -46,17 +49,23 @@ public final class Meanings {
                 .flatMap(read -> Stream.ofNullable(converted.get(read.id())))
                 .limit(1)
                 .filter(_ -> !known.test(view))
-                .map(column -> new Broken("view " + view.name(), "reads column " + column + ", which would be converted")));
+                .map(column ->
+                    new Broken(
+                        "view " + view.name(),
+                        "reads column " + column + ", which would be converted")));
   }
 
   private static boolean isOnlyUpdated(Expr value, ColumnId column) {
     return switch (Conversions.unwidened(value)) {
       case Expr.ColumnRef reference -> reference.column().equals(column);
       // An enum's values follow it into its next version.
-      case Expr.Cast cast when cast.type().scalar().isEnum() && cast.operand().type().scalar().isEnum() ->
+      case Expr.Cast cast
+          when cast.type().scalar().isEnum() && cast.operand().type().scalar().isEnum() ->
           isOnlyUpdated(cast.operand(), column);
       case Expr other ->
-          Updates.find(other).filter(update -> isOnlyUpdated(update.inputs().getFirst(), column)).isPresent();
+          Updates.find(other)
+              .filter(update -> isOnlyUpdated(update.inputs().getFirst(), column))
+              .isPresent();
     };
   }
 
@@ -70,7 +79,8 @@ public final class Meanings {
     List<Broken> broken = new ArrayList<>();
     for (Sequence sequence : result.all(Sequence.class)) {
       Map<Boolean, List<Schema>> byAgreement =
-          sides.stream().collect(Collectors.partitioningBy(side -> !hasNamesake(side, sequence, base)));
+          sides.stream()
+              .collect(Collectors.partitioningBy(side -> !hasNamesake(side, sequence, base)));
       Set<ColumnId> moved = users(byAgreement.getOrDefault(false, List.of()), sequence);
       if (!moved.isEmpty()) {
         moved.removeAll(users(byAgreement.getOrDefault(true, List.of()), sequence));
@@ -90,7 +100,10 @@ public final class Meanings {
   private static boolean hasNamesake(Schema side, Sequence sequence, Schema base) {
     return side.find(Sequence.class, sequence.name())
         .filter(other -> other.id() != sequence.id())
-        .filter(other -> base.findDefinition(other.id()).or(() -> base.findDefinition(sequence.id())).isPresent())
+        .filter(other ->
+            base.findDefinition(other.id())
+                .or(() -> base.findDefinition(sequence.id()))
+                .isPresent())
         .isPresent();
   }
 

@@ -1,11 +1,11 @@
 package io.anabranch.model.change;
 
-import java.util.List;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.type.Type;
+import java.util.List;
 
 /**
  * Gives one meaning, the same on every replica, to the parts of a way back that depend on a

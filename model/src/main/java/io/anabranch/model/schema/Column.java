@@ -1,5 +1,6 @@
 package io.anabranch.model.schema;
 
+import com.google.common.math.LongMath;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.type.Type;
@@ -36,13 +37,35 @@ public record Column(
    *
    * @param sequence its sequence's name, unless that follows from the table's and the column's
    */
-  public record Identity(Kind kind, long start, long increment, @Nullable String sequence) {
+  public record Identity(
+      Kind kind,
+      long start,
+      long increment,
+      @Nullable String sequence,
+      @Nullable Boolean countsAsSerial) {
     public Identity(Kind kind, long start, long increment) {
-      this(kind, start, increment, null);
+      this(kind, start, increment, null, null);
+    }
+
+    /**
+     * Returns the same identity for a column that may have counted as a serial. Its counter keeps
+     * that meaning, so that neither the change nor its revert moves the values that are left.
+     */
+    public Identity afterSerial() {
+      return start < 1 || increment < 1 || (start == 1 && increment == 1)
+          ? this
+          : new Identity(kind, start, increment, sequence, true);
+    }
+
+    /** Returns the value at a position of its counter, or the end of a bigint. */
+    public long valueAt(long position) {
+      return countsAsSerial != null
+          ? LongMath.saturatedAdd(position, 1)
+          : LongMath.saturatedAdd(start, LongMath.saturatedMultiply(position, increment));
     }
 
     public Identity withSequence(String name) {
-      return new Identity(kind, start, increment, name);
+      return new Identity(kind, start, increment, name, countsAsSerial);
     }
 
     /** How the column was declared. */

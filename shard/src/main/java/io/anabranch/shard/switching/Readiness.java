@@ -45,7 +45,7 @@ final class Readiness {
   private static final int MISFITS_LISTED = 100;
 
   private static final Duration BEFORE_GIVING_WAY = Duration.ofSeconds(10);
- private static final Duration TIE_PAUSE = Duration.ofSeconds(2);
+  private static final Duration TIE_PAUSE = Duration.ofSeconds(2);
 
   /** What is known of one set of trees. The role may replace a switch's trees until it is armed. */
   private static final class Shadows {
@@ -72,7 +72,7 @@ final class Readiness {
   private final ReplicaSurvey survey;
   private final Runnable onChange;
   private final Map<SwitchKey, Shadows> known = new HashMap<>();
- private boolean givingWay;
+  private boolean givingWay;
 
   Readiness(ShardTerm term, ReplicaSurvey survey, Runnable onChange) {
     this.term = term;
@@ -89,7 +89,9 @@ final class Readiness {
     }
     Set<TreeId> trees = database.switchTrees(plan(key));
     if (!Trees.complete(store, trees)) {
-      return Trees.failure(store, trees).isPresent() ? afterFailure(key, shadows(key, trees)) : Phase.BUILDING;
+      return Trees.failure(store, trees).isPresent()
+          ? afterFailure(key, shadows(key, trees))
+          : Phase.BUILDING;
     }
     Shadows shadows = shadows(key, trees);
     if (shadows.quorum == null && startsEmpty(plan(key), trees)) {
@@ -116,7 +118,8 @@ final class Readiness {
           BEFORE_GIVING_WAY,
           () -> {
             givingWay = false;
-            if (known.containsKey(key) && Trees.failure(term.shard().store(), shadows.trees).isPresent()
+            if (known.containsKey(key)
+                && Trees.failure(term.shard().store(), shadows.trees).isPresent()
                 && shadows.peers.maySuffice(quorum())) {
               var _ = term.shard().raft().handOver();
             }

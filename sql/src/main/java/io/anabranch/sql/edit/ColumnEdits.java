@@ -2,6 +2,7 @@ package io.anabranch.sql.edit;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.change.Conversions;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -118,7 +119,11 @@ final class ColumnEdits {
 
   void addIdentity(TableAction.AddIdentity add) {
     Column old = table.column(add.column());
-    Column column = old.withIdentity(add.identity());
+    Column column =
+        old.withIdentity(
+            table.origin != null && VersionGate.allows(6)
+                ? add.identity().afterSerial()
+                : add.identity());
     requireCountable(column);
     String obstacle =
         !old.notNull()

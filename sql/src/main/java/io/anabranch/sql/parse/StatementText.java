@@ -1,13 +1,13 @@
 package io.anabranch.sql.parse;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Changes parts of a statement's text, and leaves the rest as it was written. */
@@ -37,12 +37,17 @@ public final class StatementText {
     var text = new StringBuilder();
     int copied = 0;
     for (Token token : tokens(sql)) {
-      if (token.kind() == Token.Kind.STRING && unwanted.matcher(sql).region(token.start(), token.end()).find()) {
+      if (token.kind() == Token.Kind.STRING
+          && unwanted.matcher(sql).region(token.start(), token.end()).find()) {
         String escaped =
             unwanted
                 .matcher(token.value().replace("\\", "\\\\").replace("'", "''"))
-                .replaceAll(found -> Matcher.quoteReplacement("\\u%04x".formatted((int) found.group().charAt(0))));
-        text.append(sql, copied, token.start()).append(token.start() > 0 && sql.charAt(token.start() - 1) != ' ' ? " E'" : "E'").append(escaped).append('\'');
+                .replaceAll(found ->
+                    Matcher.quoteReplacement("\\u%04x".formatted((int) found.group().charAt(0))));
+        text.append(sql, copied, token.start())
+            .append(token.start() > 0 && sql.charAt(token.start() - 1) != ' ' ? " E'" : "E'")
+            .append(escaped)
+            .append('\'');
         copied = token.end();
       }
     }
