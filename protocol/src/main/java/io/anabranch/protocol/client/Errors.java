@@ -8,6 +8,11 @@ import io.anabranch.net.CallException;
 final class Errors {
   private Errors() {}
 
+  /** Returns the error of a statement that failed, in one of its rows or as a whole. */
+  static SqlException of(RuntimeException failure) {
+    return failure instanceof RejectedRowException row ? row.error() : (SqlException) failure;
+  }
+
   static SqlException unavailable(CallException cause) {
     return cause instanceof CallException.Refused
         ? new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, cause.getMessage())

@@ -20,8 +20,7 @@ final class MirrorWait {
       try {
         return (losses == 0 ? sent : anew).get();
       } catch (SqlException | RejectedRowException e) {
-        SqlException error = e instanceof RejectedRowException row ? row.error() : (SqlException) e;
-        if (!LostMirror.caused(error) || losses >= shards * MOST_LOSSES_OF_A_SHARD) {
+        if (!LostMirror.caused(Errors.of(e)) || losses >= shards * MOST_LOSSES_OF_A_SHARD) {
           throw e;
         }
       }

@@ -102,8 +102,8 @@ final class Statements {
     return () -> {
       try {
         return atOnce.await();
-      } catch (RejectedRowException e) {
-        if (e.error().state() != SqlState.LOCK_NOT_AVAILABLE) {
+      } catch (SqlException | RejectedRowException e) {
+        if (Errors.of(e).state() != SqlState.LOCK_NOT_AVAILABLE) {
           throw e;
         }
         return lockInTurn(plan, shards);

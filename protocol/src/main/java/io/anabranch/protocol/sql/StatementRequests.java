@@ -126,7 +126,12 @@ public final class StatementRequests {
    *
    * @param token names the transaction's state in one leader's memory; 0 before it has any
    */
-  public record Step(TransactionId transaction, long token, int number, int keepThrough) {}
+  public record Step(TransactionId transaction, long token, int number, int keepThrough) {
+    /** Returns it as a step that undoes nothing of its own earlier run. */
+    public Step keepingItself() {
+      return new Step(transaction, token, number, number);
+    }
+  }
 
   /**
    * An encoded {@link Plan} and its arguments.

@@ -138,8 +138,12 @@ final class KeyWork implements AutoCloseable {
     pause = event.state() == Future.State.SUCCESS ? null : event;
   }
 
-  private CompletableFuture<Void> awaitPrepared(Predicate<ShardTransaction> which) {
-    return step.transactions.prepared().awaitAll(transaction.database(), which);
+  private void pauseForOthers(CompletableFuture<Void> event) {
+    pauseUntil(event.isDone() ? event : step.withinLockTimeout(event));
+  }
+
+  private void pauseForPrepared(Predicate<ShardTransaction> which) {
+    pauseForOthers(step.transactions.prepared().awaitAll(transaction.database(), which));
   }
 
   /** Does one small thing. Returns false if there is nothing left to do. */
@@ -181,9 +185,8 @@ final class KeyWork implements AutoCloseable {
   private void begin(Duty duty) {
     Link link = tables.link(duty.reference()).orElse(null);
     if (link != null && cleared.add(link.key().id())) {
-      pauseUntil(
-          awaitPrepared(
-              other -> other.isCarriedOver() && link.reference().joins(other.tables()::contains)));
+      pauseForPrepared(
+          other -> other.isCarriedOver() && link.reference().joins(other.tables()::contains));
     } else if (link == null) {
       duties.pop();
     } else if (duty.acts()
@@ -192,7 +195,7 @@ final class KeyWork implements AutoCloseable {
       duties.pop();
       duties.putOff(duty);
     } else if (step.awaits(link.child()) || step.awaits(link.parent())) {
-      pause = step.nextLook();
+      pauseForOthers(step.nextLook());
     } else if (duty instanceof Duty.Vacated vacated) {
       findChildren(link, vacated);
     } else {
@@ -210,7 +213,9 @@ final class KeyWork implements AutoCloseable {
     } else {
       // The commit that brings the parent may be visible on another shard already.
       secondTry = duty;
-      pauseUntil(awaitPrepared(other -> other.tables().contains(link.parent())));
+      pauseForPrepared(other -> other.tables().contains(link.parent()));
+      // Or it has passed a row on to this transaction, and no index shows its parent yet.
+      pauseUntil(pause == null ? step.term.settled() : pause.thenCompose(_ -> step.term.settled()));
     }
   }
 

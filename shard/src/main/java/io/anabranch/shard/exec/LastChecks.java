@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
  * knows of, so these are left by a swap or a change of leader since its last step.
  */
 final class LastChecks {
-  /** Other shards may have voted, and nothing can cancel the wait. */
-  private static final Duration LOCK_PATIENCE = Duration.ofMillis(100);
+  /**
+   * The longest wait for a lock or a prepared transaction. Other shards may have voted, so the one
+   * that it waits for may be waiting for this vote, and nothing else could end that.
+   */
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private final ShardTerm term;
   private final Transactions transactions;
@@ -52,7 +55,7 @@ final class LastChecks {
             plan.schemaVersion(),
             plan.encoded(),
             plan.arguments(List.of(), Environment.DEFAULT),
-            LOCK_PATIENCE,
+            PATIENCE,
             List.of());
     CompletableFuture<Void> checked =
         term.onLoop(
@@ -72,6 +75,6 @@ final class LastChecks {
     return reply instanceof Reply.Failed failed && failed.state() != SqlState.LOCK_NOT_AVAILABLE
         ? failed.error()
         : Carryover.overtaken(
-            "Its writes could not be checked against a foreign key of the new schema.");
+            "Its writes could not be checked against a foreign key after a change of schema or leader.");
   }
 }

@@ -116,8 +116,13 @@ abstract class RunningStep implements ShardTransaction.Running {
     }
   }
 
+  /** Returns the tables that the actions of foreign keys may have written in this step. */
+  List<TableId> writtenByKeys() {
+    return keys == null ? List.of() : keys.writtenTables();
+  }
+
   StatementRequests.@Nullable KeyReport keyReport() {
-    List<TableId> written = keys == null ? List.of() : keys.writtenTables();
+    List<TableId> written = writtenByKeys();
     Duties duties = transaction.duties();
     return written.isEmpty() && duties.isEmpty()
         ? null
@@ -157,7 +162,16 @@ abstract class RunningStep implements ShardTransaction.Running {
     } else {
       turn.thenRun(granted);
     }
+    startLockTimer();
+  }
 
+  /** Limits a wait that the search for deadlocks cannot see, as if it were one for a lock. */
+  CompletableFuture<Void> withinLockTimeout(CompletableFuture<Void> awaited) {
+    startLockTimer();
+    return awaited.thenRun(this::cancelLockTimer);
+  }
+
+  private void startLockTimer() {
     if (statement.lockTimeout() != null) {
       lockTimer =
           term.schedule(

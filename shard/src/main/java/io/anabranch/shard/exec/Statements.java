@@ -102,12 +102,13 @@ public final class Statements {
   public CompletableFuture<Answer> execute(Execute request) {
     Step step = request.step();
     transactions.beginIfNew(step, request.statement().database());
-    ShardTransaction transaction = transactions.enter(step);
+    boolean acted = checksKeys(request) && transactions.inheritedWritesOf(step);
+    ShardTransaction transaction = transactions.enter(acted ? step.keepingItself() : step);
     if (transaction.answers().statement() == null) {
       // A write's answer tells what it found. Asking while it waits holds a hot row no longer.
       CompletableFuture<Void> ledAtStart = term.confirmBrief();
       transaction.readsAt(request.origin().snapshot());
-      RunningStep running = stepFor(request, transaction);
+      RunningStep running = stepFor(request, transaction, acted);
       transaction
           .answers()
           .answerStatementWith(
@@ -139,9 +140,17 @@ public final class Statements {
     return attach(transaction).thenApply(answer -> answer.within(pageBytes));
   }
 
-  private RunningStep stepFor(Execute request, ShardTransaction transaction) {
+  private static boolean checksKeys(Execute request) {
+    return request.statement().plan().equals(Plan.CHECK_KEYS.encoded());
+  }
+
+  private RunningStep stepFor(Execute request, ShardTransaction transaction, boolean acted) {
     StatementRequests.Statement statement = request.statement();
-    return statement.plan().equals(Plan.CHECK_KEYS.encoded())
+    if (acted) {
+      return new InheritedCheck(
+          term, transactions, reads, transaction, statement, request.deferral());
+    }
+    return checksKeys(request)
         ? new RunningCheck(term, transactions, reads, transaction, statement, request.deferral())
         : new RunningStatement(
             term,

@@ -49,6 +49,9 @@ public final class Duties {
   /** The actions that wait for the end of their statement. */
   private final List<Duty> held = new ArrayList<>(0);
 
+  /** Those of earlier steps that the present one has taken up, which may yet be undone alone. */
+  private final List<Duty> heldBefore = new ArrayList<>(0);
+
   private final Map<Long, Waiting> waiting = new TreeMap<>();
   private final Map<Long, TakenUp> takenUp = new TreeMap<>();
   private final Set<Long> overtaken = new TreeSet<>();
@@ -155,6 +158,7 @@ public final class Duties {
       takenUp.put(duty.key().id(), new TakenUp(duty.reference(), step));
       queue.addFirst(duty);
     }
+    held.stream().filter(duty -> duty.step() < step).map(this::counted).forEach(heldBefore::add);
     held.clear();
   }
 
@@ -179,6 +183,7 @@ public final class Duties {
 
   /** Notes that all that was taken up is done. */
   public void statementEnded() {
+    remove(heldBefore, _ -> true);
     firstHeldStep = Integer.MAX_VALUE;
     overtaken.retainAll(waiting.keySet());
   }
@@ -206,6 +211,8 @@ public final class Duties {
     if (firstHeldStep > step) {
       firstHeldStep = Integer.MAX_VALUE;
     }
+    held.addAll(0, heldBefore);
+    heldBefore.clear();
     if (isEmpty() && takenUp.isEmpty()) {
       return;
     }

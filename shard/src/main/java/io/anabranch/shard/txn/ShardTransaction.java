@@ -216,6 +216,13 @@ public final class ShardTransaction {
     return number > step || restored;
   }
 
+  boolean inheritedWritesOf(int number) {
+    StagedWrites staged = staging.writes();
+    return restored
+        && number == step
+        && (writes.wroteIn(step) || (staged != null && staged.highestStep() == step));
+  }
+
   void startStep(int number, boolean keepsEarlierSteps) {
     step = number;
     restored = false;

@@ -186,6 +186,12 @@ public final class Transactions {
     }
   }
 
+  /** Returns whether an earlier leader finished the step, and saved what it wrote. */
+  public boolean inheritedWritesOf(Step step) {
+    ShardTransaction transaction = find(step.transaction());
+    return transaction != null && transaction.inheritedWritesOf(step.number());
+  }
+
   /** Takes a step in a transaction that is here. Fails with 40001 if it is lost or has moved on. */
   public ShardTransaction enter(Step step) {
     ShardTransaction transaction = all.get(step.transaction());

@@ -38,6 +38,18 @@ class KeySwitchTest extends ShardsFixture {
     goOn.complete(null);
   }
 
+  /** The prepared one could as well be waiting, on its other shard, for this very vote. */
+  @Test
+  void aVoteDoesNotWaitWithoutEndForAPreparedTransaction() {
+    shards.build(KEY);
+    Transaction open = shards.session().begin();
+    c.insert(1, 3, 1).count(open);
+    prepare(c.insert(1, 2, 2));
+    shards.swap(1);
+
+    assertThat(stateOf(open::commit)).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
   @Test
   void lateOrphansStandAndBlockTheSwitchOnAnyLeaderUntilTheyAreFixed() {
     shards.build(KEY);

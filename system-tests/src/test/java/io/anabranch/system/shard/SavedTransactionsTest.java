@@ -27,6 +27,39 @@ class SavedTransactionsTest extends ShardsFixture {
       "ALTER TABLE t ALTER v TYPE bigint, ADD twice bigint GENERATED ALWAYS AS (v * 2) STORED";
 
   @Test
+  void aCascadeWhoseAnswerIsLostWithItsLeaderStands() {
+    shards.alter(
+        "CREATE TABLE tree (k bigint, id bigint, v bigint, PRIMARY KEY (k, id), FOREIGN KEY (k, v) REFERENCES tree ON UPDATE CASCADE)");
+    TestTable tree = shards.table("tree");
+    tree.insert(0, 2, null).count(session);
+    tree.insert(0, 3, null).count(session);
+    tree.insert(0, 10, 2).count(session);
+    ShardSession other = shards.gateway(new NodeId("other")).database(Shards.DATABASE).session();
+    Transaction holder = other.begin();
+    tree.lock(0, 10).count(holder);
+    Transaction transaction = session.begin();
+    transaction.startWrite(true);
+    tree.set(0, 2, "id", "1").count(transaction);
+    tree.set(0, 3, "id", "2").count(transaction);
+    var ending =
+        shards.spawn(() -> {
+          transaction.endWrite();
+          return transaction;
+        });
+    untilWaiting(0, 1);
+
+    NodeId leader = shards.leader(0);
+    shards.lose((from, to) -> from.equals(leader) && to.equals(Shards.GATEWAY));
+    holder.rollback();
+shards.table("t").set(0, 1, "v", "11").count(other);
+    shards.changeLeader(0);
+    shards.heal();
+    ending.join().commit();
+
+    assertThat(tree.get(0, 10).rows(session)).containsExactly("10|1");
+  }
+
+  @Test
   void handoversKeepWritesLocksAndSavepoints() {
     Transaction transaction = session.begin();
     t.set(0, 1, "v", "v + 1").count(transaction);
