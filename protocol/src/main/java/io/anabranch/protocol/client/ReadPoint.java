@@ -41,8 +41,13 @@ public final class ReadPoint implements AutoCloseable {
   private final Cancellation cancellation;
   private final SortedSet<Integer> shards;
   private final Map<Integer, CompletableFuture<Stamp>> confirmations = new TreeMap<>();
+  private final Map<Integer, CompletableFuture<Fenced>> fences = new TreeMap<>();
   private final Set<Integer> read = new HashSet<>();
   private final Set<Long> pauses = new HashSet<>();
+
+  /** The shards that had not fenced the stamp when reading began. */
+  private final Set<Integer> unfixed = new HashSet<>();
+
   private long stamp = ReadAt.NEWEST;
   private boolean oneShard;
   private boolean closed;
@@ -144,8 +149,8 @@ public final class ReadPoint implements AutoCloseable {
     if (closed || !shards.contains(shard)) {
       throw new IllegalStateException("the read point is closed, or not for shard " + shard);
     }
-    // A shard that answered too late for the choice may hold earlier commits at a higher stamp.
-    if (!oneShard && confirmedStamp(shard) > stamp) {
+    // A shard that answered too late may hold earlier commits above the stamp, or later ones in it.
+    if (!oneShard && (confirmedStamp(shard) > stamp || unfixed.contains(shard))) {
       throw StampRequests.tooOld(shard);
     }
     read.add(shard);
@@ -188,30 +193,50 @@ public final class ReadPoint implements AutoCloseable {
       var request = new ReadStamp(database.id(), schemaVersion, null);
       choose(cancellation.await(cluster.router().call(shards.first(), request)).value());
     }
+    sendFences(database, schemaVersion);
+    Maps.filterKeys(fences, shard -> !read.contains(shard))
+        .forEach((shard, fence) -> {
+          Fenced fenced = cancellation.await(fence);
+          pauses.add(fenced.pausedAt());
+          Schema other = fenced.otherSchema();
+          if (other != null) {
+            throw other.version() > schemaVersion
+                ? new StaleSchemaException(database.learn(other))
+                : StampRequests.tooOld(shard);
+          }
+        });
+  }
+
+  /**
+   * Fixes the instant on all its shards before any is read. A shard that fenced the stamp only in
+   * its turn would meanwhile give it to commits that follow ones which another shard leaves out.
+   * Closes this point if it fails.
+   */
+  ReadPoint fixed(DatabaseClient database, long schemaVersion, Set<Integer> needed) {
+    if (shards.size() <= 1) {
+      return this;
+    }
+    try {
+      sendFences(database, schemaVersion);
+      Maps.filterKeys(fences, needed::contains).values().forEach(cancellation::await);
+      cluster.awaitAtMost(WAIT_FOR_UNNEEDED, List.copyOf(fences.values()));
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+    unfixed.addAll(shards);
+    unfixed.removeAll(Maps.filterValues(fences, fence -> fence.state() == SUCCESS).keySet());
+    return this;
+  }
+
+  private void sendFences(DatabaseClient database, long schemaVersion) {
     var request = new Fence(database.id(), stamp, schemaVersion);
-    var fences = new TreeMap<Integer, CompletableFuture<Fenced>>();
     for (int shard : shards) {
       CompletableFuture<Stamp> confirmation = confirmations.get(shard);
       if (!read.contains(shard) && (confirmation == null || confirmation.state() == SUCCESS)) {
-        fences.put(shard, cluster.router().call(shard, request));
+        fences.computeIfAbsent(shard, _ -> cluster.router().call(shard, request));
       }
     }
-    fences.forEach((shard, fence) -> {
-      Fenced fenced = cancellation.await(fence);
-      pauses.add(fenced.pausedAt());
-      Schema other = fenced.otherSchema();
-      if (other != null) {
-        throw other.version() > schemaVersion
-            ? new StaleSchemaException(database.learn(other))
-            : StampRequests.tooOld(shard);
-      }
-    });
-  }
-
-  /** Has the shards fence the stamp now rather than each when its turn comes. */
-  void fenceEarly(DatabaseClient database, long schemaVersion, Set<Integer> some) {
-    var fence = new Fence(database.id(), stamp, schemaVersion);
-    new TreeSet<>(some).forEach(shard -> cluster.router().call(shard, fence));
   }
 
   @Override

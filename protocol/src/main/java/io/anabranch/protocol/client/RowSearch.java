@@ -39,17 +39,16 @@ record RowSearch(Statements statements, Steps steps, ShardSession session) {
   }
 
   private Result atOneInstant(Plan plan, Map<Integer, Arguments> shards) {
-    try (ReadPoint point = session.readPoint(plan, shards)) {
+    try (ReadPoint point =
+        session
+            .readPoint(plan, shards)
+            .fixed(session.database(), plan.schemaVersion(), shards.keySet())) {
       return atPoint(plan, shards, point);
     }
   }
 
   Result atPoint(Plan plan, Map<Integer, Arguments> shards, ReadPoint point) {
-    Map<Integer, Arguments> begun = point.findingRows(shards);
-    if (shards.size() > 1) {
-      point.fenceEarly(session.database(), plan.schemaVersion(), shards.keySet());
-    }
-    return statements.lockInTurn(plan, begun);
+    return statements.lockInTurn(plan, point.findingRows(shards));
   }
 
   /** Notes where each later shard stands now, so that it can tell if a row leaves it meanwhile. */

@@ -177,7 +177,8 @@ public final class ShardSession {
             needed,
             mayReadAny ? database.shards() : needed,
             _ -> new ReadStamp(database.id(), schemaVersion, null, trees.tables()))
-        .requireFinished(trees.indexes()::contains);
+        .requireFinished(trees.indexes()::contains)
+        .fixed(database, schemaVersion, needed);
   }
 
   /** Makes sure that no later read as of the point can find another schema. */

@@ -36,6 +36,17 @@ class ReadPointTest extends ShardsFixture {
   private static final List<String> AT_FIRST = List.of("1|10", "2|20");
 
   @Test
+  void aShardThatIsReadLateShowsNoCommitWithoutAnotherGatewaysEarlierOne() {
+    try (ReadPoint point = session.readPoint(shards.schema().version(), Set.of(0, 1), false)) {
+      assertThat(scan(session, 0, point)).isEqualTo(AT_FIRST);
+      t.set(0, 1, "v", "11").count(sessionOn("first"));
+      t.set(1, 1, "v", "11").count(sessionOn("second"));
+
+      assertThat(scan(session, 1, point)).isEqualTo(AT_FIRST);
+    }
+  }
+
+  @Test
   void aSnapshotOutlivesItsLeadersAndASwapAndBindsTheNextLeaders() {
     ShardSession other = sessionOn("other");
     try (ReadPoint point = session.snapshot().point()) {
