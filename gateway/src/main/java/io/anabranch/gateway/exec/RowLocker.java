@@ -101,11 +101,19 @@ public final class RowLocker implements Relation {
           lockKeys(
               execution, target, Lists.transform(rows, row -> pick(row.found(), target.key())));
       rows.removeIf(row -> !locked.containsKey(pick(row.found(), target.key())));
+      Set<List<Object>> changed = new TreeSet<>(target.keyOrder());
       for (Versions row : rows) {
-        List<Object> values = Objects.requireNonNull(locked.get(pick(row.found(), target.key())));
+        List<Object> key = pick(row.found(), target.key());
+        List<Object> values = Objects.requireNonNull(locked.get(key));
+        if (!pick(row.found(), target.values()).equals(values)) {
+          changed.add(key);
+        }
         for (int i = 0; i < values.size(); i++) {
           row.newest().set(target.values().get(i), values.get(i));
         }
+      }
+      if (batch.size() > 1) {
+        requireOwnKeys(execution, target, List.copyOf(changed));
       }
     }
     return RowSource.of(
@@ -115,6 +123,25 @@ public final class RowLocker implements Relation {
                     || stillQualifies(execution, row.found(), row.newest()))
             .map(Versions::newest)
             .toList());
+  }
+
+  /**
+   * Fails unless each of these keys still names the row that was found under it. Shards follow a
+   * row to its new key, which may be one that another row of the batch had. So the keys are
+   * numbered, and asked for again once for each bit: that parts any two of them at least once.
+   */
+  private static void requireOwnKeys(Execution execution, Target target, List<List<Object>> keys) {
+    for (int bit = 1; bit <= keys.size(); bit <<= 1) {
+      List<List<Object>> some = new ArrayList<>();
+      for (int number = 1; number <= keys.size(); number++) {
+        if ((number & bit) != 0) {
+          some.add(keys.get(number - 1));
+        }
+      }
+      if (lockKeys(execution, target, some).size() != some.size()) {
+        throw StatementRequests.joinedRowChanged();
+      }
+    }
   }
 
   private boolean stillQualifies(Execution execution, List<Object> found, List<Object> newest) {

@@ -72,6 +72,70 @@ class RowLocksTest {
         "INSERT INTO ballast SELECT i, 0 FROM generate_series(1, 400) i");
   }
 
+  @Test
+  void aJoinedWriteTakesTheRowsThatAnotherTransactionRenumbers() throws Exception {
+    run(
+        first,
+        "CREATE TABLE lines (invoice int, line int, product int, price int, PRIMARY KEY (invoice, line))",
+        "INSERT INTO lines SELECT 1, n, n, 0 FROM generate_series(1, 4) n");
+    for (String numbers :
+        List.of("-line - 1", "CASE line WHEN -1 THEN 2 WHEN -2 THEN 1 ELSE -line END")) {
+      run(
+          first,
+          "UPDATE lines SET price = 0",
+          "BEGIN",
+          "DELETE FROM lines WHERE product = 1",
+          "UPDATE lines SET line = -line",
+          "UPDATE lines SET line = " + numbers);
+      Future<String> writer =
+          start(second, "UPDATE lines SET price = p.u FROM @ p WHERE p.id = product");
+      assertStillWaits(writer);
+      run(first, "COMMIT");
+
+      assertThat(writer.get(1, MINUTES)).isEqualTo("done");
+      assertThat(Sql.query(first, "SELECT price FROM lines ORDER BY product"))
+          .containsExactly("2", "3", "4");
+    }
+  }
+
+  @Test
+  void aCascadeGoesOnAfterASwapOfAnotherTableOfItsTransaction() throws Exception {
+    run(
+        first,
+        "CREATE TABLE sections (book int, id int, number int, parent int, PRIMARY KEY (book, id), UNIQUE (book, number),"
+            + " FOREIGN KEY (book, parent) REFERENCES sections (book, number) ON UPDATE CASCADE)",
+        "INSERT INTO sections VALUES (1, 1, 2, NULL), (1, 2, 3, NULL), (1, 3, 10, 2)",
+        "CREATE TABLE audit (id int PRIMARY KEY)",
+        "BEGIN",
+        "SELECT * FROM sections WHERE book = 1 AND id = 3 FOR UPDATE");
+    run(second, "BEGIN", "INSERT INTO audit VALUES (1)");
+    Future<String> writer =
+        start(
+            second,
+            "UPDATE sections s SET number = v.id FROM (VALUES (1), (2)) v (id) WHERE book = 1 AND s.id = v.id");
+    assertStillWaits(writer);
+    run(prober, "ALTER TABLE audit ADD note text");
+    run(first, "COMMIT");
+
+    assertThat(writer.get(1, MINUTES)).isEqualTo("done");
+    run(second, "COMMIT");
+    assertThat(Sql.query(first, "SELECT parent FROM sections WHERE id = 3")).containsExactly("1");
+  }
+
+  @Test
+  void childrenOnSeveralShardsWaitForALockedParent() throws Exception {
+    run(
+        first,
+        "CREATE TABLE children (id int PRIMARY KEY REFERENCES @)",
+        "BEGIN",
+        "SELECT * FROM @ WHERE id = 1 FOR UPDATE");
+    Future<String> writer = start(second, "INSERT INTO children SELECT generate_series(1, 12)");
+    assertStillWaits(writer);
+    run(first, "COMMIT");
+
+    assertThat(writer.get(1, MINUTES)).isEqualTo("done");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theSamePairsConflictAsInPostgres(boolean large) throws Exception {
