@@ -7,6 +7,7 @@ import io.anabranch.gateway.activity.SessionDirectory;
 import io.anabranch.gateway.frontend.Listener;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.gateway.limits.MessageRoom;
+import io.anabranch.gateway.session.CounterNews;
 import io.anabranch.gateway.session.Counters;
 import io.anabranch.gateway.session.Databases;
 import io.anabranch.gateway.session.SchemaChanges;
@@ -62,13 +63,13 @@ public final class Gateway implements AutoCloseable {
 
   private final Listener listener;
   private final SessionDirectory sessions;
-  private final Transport.Registration latencyRequests;
+  private final List<Transport.Registration> served;
 
   private Gateway(
-      Listener listener, SessionDirectory sessions, Transport.Registration latencyRequests) {
+      Listener listener, SessionDirectory sessions, List<Transport.Registration> served) {
     this.listener = listener;
     this.sessions = sessions;
-    this.latencyRequests = latencyRequests;
+    this.served = served;
   }
 
   /** Starts listening. It waits for no other node. */
@@ -86,6 +87,7 @@ public final class Gateway implements AutoCloseable {
             Runtime.getRuntime().maxMemory() / 5, Limits.MESSAGE_WAIT, scheduler::nanos);
     var shards = settings.branches() ? topology.branch() : topology.production();
     var sessions = new SessionDirectory(transport, scheduler, settings.gateways());
+    var counterNews = new CounterNews(transport, sessions::gateways);
     Supplier<Services> services =
         () -> {
           var cluster =
@@ -98,7 +100,7 @@ public final class Gateway implements AutoCloseable {
               cluster,
               new Databases(cluster, settings.branches()),
               new SchemaChanges(transport, scheduler, topology.catalog()),
-              new Counters(cluster, scheduler),
+              new Counters(cluster, scheduler, counterNews),
               sessions,
               memory,
               latency,
@@ -112,11 +114,13 @@ public final class Gateway implements AutoCloseable {
     return new Gateway(
         listener,
         sessions,
-        transport.serve(
-            Topology.NODE_GROUP,
-            HealthRequests.SampleLatency.class,
-            Set.of(NodeKind.CATALOG),
-            (_, _) -> CompletableFuture.completedFuture(latency.lastSecond())));
+        List.of(
+            counterNews.serve(),
+            transport.serve(
+                Topology.NODE_GROUP,
+                HealthRequests.SampleLatency.class,
+                Set.of(NodeKind.CATALOG),
+                (_, _) -> CompletableFuture.completedFuture(latency.lastSecond()))));
   }
 
   public int port() {
@@ -130,7 +134,7 @@ public final class Gateway implements AutoCloseable {
 
   @Override
   public void close() {
-    latencyRequests.close();
+    served.forEach(Transport.Registration::close);
     listener.close();
     sessions.close();
   }

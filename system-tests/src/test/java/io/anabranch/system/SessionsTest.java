@@ -71,6 +71,25 @@ class SessionsTest {
   }
 
   @Test
+  void noGatewayGivesAValueThatASetvalOrARestartHasPassed() throws Exception {
+    String insert = "INSERT INTO drawn DEFAULT VALUES RETURNING id";
+    try (Connection other = TestCluster.connect(application);
+        Connection own = cluster.connect(PRODUCTION)) {
+      run(
+          own,
+          "CREATE SEQUENCE ids; CREATE TABLE drawn (k int DEFAULT 1, id int DEFAULT nextval('ids'), PRIMARY KEY (k, id))");
+      assertThat(run(other, insert)).isEqualTo("1");
+
+      run(own, "SELECT setval('ids', 1000)");
+      run(other, "BEGIN");
+      assertThat(run(other, insert)).isEqualTo("1001");
+
+      run(own, "ALTER SEQUENCE ids RESTART 5000");
+      assertThat(run(other, insert)).isEqualTo("5000");
+    }
+  }
+
+  @Test
   void aWaitIsTracedToItsHolderWhoCanBeEnded() throws Exception {
     try (Connection holder = TestCluster.connect(application);
         Connection waiter = cluster.connect(PRODUCTION)) {

@@ -4,18 +4,33 @@ import com.google.common.cache.CacheBuilder;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.schema.Sequence;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.ClusterClient;
+import io.anabranch.protocol.control.SessionRequests.CounterSet;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * Hands out the values of sequences and of serial and identity columns, from blocks leased from a
  * shard.
+ *
+ * <p>A setval must reach the blocks of every gateway. So it notes its position on the shard, and a
+ * block is good only for a while after a look at that note. The setval tells all gateways to look
+ * again, and if one does not answer, waits until that one must have.
  */
 public final class Counters {
+  private static final Duration GOOD_FOR = Duration.ofSeconds(2);
+
+  /** It allows for timers that run at different rates. */
+  private static final Duration SURELY_EXPIRED = GOOD_FOR.plusMillis(200);
+
+  /** What is added to a counter's id for the id of its note, which is a counter too. */
+  private static final long NOTE_OF_SETVAL = 1L << 41;
+
   private static final long SMALLEST_BLOCK = 32;
   private static final long LARGEST_BLOCK = 1 << 16;
   private static final long BUSY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -36,26 +51,58 @@ public final class Counters {
     long end;
     long size;
     long leasedAtNanos;
+    long lookedAtNanos;
+
+    /** How many setvals of the counter this gateway had heard of before that look. */
+    long heardAtLook;
   }
 
   private final ClusterClient cluster;
   private final Scheduler scheduler;
+  private final CounterNews news;
   private final ConcurrentMap<Key, Block> blocks =
       CacheBuilder.newBuilder().maximumSize(100_000).<Key, Block>build().asMap();
   private final ConcurrentMap<Id, Mark> marks =
       CacheBuilder.newBuilder().maximumSize(100_000).<Id, Mark>build().asMap();
 
-  public Counters(ClusterClient cluster, Scheduler scheduler) {
+  /** Counts the setvals heard of. Counters that share a place only look more often. */
+  private final AtomicLongArray heard = new AtomicLongArray(1024);
+
+  public Counters(ClusterClient cluster, Scheduler scheduler, CounterNews news) {
     this.cluster = cluster;
     this.scheduler = scheduler;
+    this.news = news;
+    news.deliverTo(set -> heard.incrementAndGet(placeOf(set.counterId())));
   }
 
   long next(DatabaseId database, Counter counter, Cancellation cancellation) {
     return counter.valueAt(nextPosition(new Key(database, counter), cancellation));
   }
 
+  /** Like {@link #skipTo}, for a counter of which gateways may hold blocks. */
+  void set(
+      DatabaseId database,
+      Counter counter,
+      long position,
+      boolean afterValue,
+      Cancellation cancellation) {
+    skipTo(database, counter, position, afterValue);
+    if (position <= counter.floor() || !VersionGate.allows(6)) {
+      return;
+    }
+    cluster.database(database).lease(counter.id() + NOTE_OF_SETVAL, position, 0);
+    CompletableFuture<Void> expired = scheduler.after(SURELY_EXPIRED);
+    try {
+      cancellation.await(
+          news.tellAll(new CounterSet(database, counter.id()), SURELY_EXPIRED)
+              .exceptionallyCompose(_ -> expired));
+    } finally {
+      expired.cancel(false);
+    }
+  }
+
   /**
-   * Moves a counter on. It never goes back, and other gateways finish the blocks that they hold.
+   * Moves a counter on. It never goes back.
    *
    * @param afterValue whether the position is one step after a value that counts as given
    */
@@ -84,21 +131,53 @@ public final class Counters {
 
   private long nextPosition(Key key, Cancellation cancellation) {
     Block block = blocks.computeIfAbsent(key, _ -> new Block());
+    long askedAtNanos = scheduler.nanos();
+    long heardBefore = heardOf(key);
     while (true) {
       CompletableFuture<?> lease;
       synchronized (block) {
-        if (block.next < block.end) {
+        boolean hasValues = block.next < block.end;
+        if (hasValues
+            && block.heardAtLook >= heardBefore
+            && askedAtNanos - block.lookedAtNanos < GOOD_FOR.toNanos()) {
           long position = block.next;
           block.next += key.counter().stride();
           return position;
         }
         if (block.lease.isDone()) {
-          block.lease = lease(key, block);
+          block.lease =
+              hasValues
+                  ? scheduler.spawnVirtual("counter-look", () -> look(key, block))
+                  : lease(key, block);
         }
         lease = block.lease;
       }
       cancellation.await(lease.copy());
     }
+  }
+
+  /** Leaves out those values of a block that a setval has passed, and returns where it was set. */
+  private long look(Key key, Block block) {
+    long startNanos = scheduler.nanos();
+    long heardBefore = heardOf(key);
+    long set = cluster.database(key.database()).counter(key.counter().id() + NOTE_OF_SETVAL);
+    long stride = key.counter().stride();
+    synchronized (block) {
+      if (set > block.next) {
+        block.next += Math.ceilDiv(Math.min(set, block.end) - block.next, stride) * stride;
+      }
+      block.lookedAtNanos = startNanos;
+      block.heardAtLook = heardBefore;
+    }
+    return set;
+  }
+
+  private long heardOf(Key key) {
+    return heard.get(placeOf(key.counter().id()));
+  }
+
+  private int placeOf(long counterId) {
+    return Math.floorMod(counterId, heard.length());
   }
 
   /** Fills a block on a thread of its own, so that each statement that waits can be cancelled. */
@@ -114,6 +193,8 @@ public final class Counters {
   }
 
   private long fill(Key key, Block block, long size) {
+    long startNanos = scheduler.nanos();
+    long heardBefore = heardOf(key);
     long stride = key.counter().stride();
     long positions = size * stride;
     long first;
@@ -139,6 +220,9 @@ public final class Counters {
       block.end = first + positions;
       block.size = size;
       block.leasedAtNanos = scheduler.nanos();
+      // A new block lies above every earlier setval.
+      block.lookedAtNanos = startNanos;
+      block.heardAtLook = heardBefore;
     }
     return first;
   }

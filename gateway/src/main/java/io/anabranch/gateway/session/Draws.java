@@ -60,7 +60,10 @@ public final class Draws {
         highestUnissued.merge(counter.name(), value, Math::max);
       }
     } else {
-      session.services().counters().skipTo(session.databaseId(), counter, position, taken);
+      session
+          .services()
+          .counters()
+          .set(session.databaseId(), counter, position, taken, session.cancellation());
     }
     if (taken) {
       latest.put(keyOf(counter), value);

@@ -4,6 +4,7 @@ import io.anabranch.base.WireTag;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.TransactionId;
 import java.util.List;
 
@@ -20,6 +21,9 @@ public final class SessionRequests {
 
   /** Makes a gateway known to those whose cluster file is older than it. */
   public record Greet() implements Request<Done> {}
+
+  /** Has a gateway look where a counter was set, before it gives another value of its blocks. */
+  public record CounterSet(DatabaseId database, long counterId) implements Request<Done> {}
 
   /** Lists a gateway's sessions. */
   public record ListSessions(Viewer viewer) implements Request<SessionList> {}
