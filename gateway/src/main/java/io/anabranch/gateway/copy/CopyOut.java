@@ -45,12 +45,17 @@ public final class CopyOut {
       escapes[ESCAPED.charAt(i)] = (byte) ESCAPE_LETTERS.charAt(i);
     }
     this.alwaysQuoted = new boolean[columns.size()];
-    CopyColumns.requireAmong(
-        columns.stream().map(ResultColumn::name).toList(), options.forceQuote(), "FORCE_QUOTE");
+    requireFits(options, columns);
     for (int i = 0; i < alwaysQuoted.length; i++) {
       alwaysQuoted[i] =
           options.forceQuoteAll() || options.forceQuote().contains(columns.get(i).name());
     }
+  }
+
+  /** Refuses options that name other columns. A query that writes must ask before it runs. */
+  public static void requireFits(Copy.Options options, List<ResultColumn> columns) {
+    CopyColumns.requireAmong(
+        columns.stream().map(ResultColumn::name).toList(), options.forceQuote(), "FORCE_QUOTE");
   }
 
   /** Returns the query that reads what a COPY of a table gives. */

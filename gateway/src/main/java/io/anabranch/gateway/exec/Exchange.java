@@ -31,6 +31,7 @@ public final class Exchange implements Execution.Host {
   private @Nullable ReadSet onlyRead;
   private @Nullable ReadPoint readPoint;
   private LinkedReads.@Nullable Answer linked;
+  private boolean sentToShards;
   private boolean askedShards;
   private boolean schemaIsSure;
   private boolean cursor;
@@ -90,6 +91,22 @@ public final class Exchange implements Execution.Host {
 
   public boolean isCursor() {
     return cursor;
+  }
+
+  void noteSent() {
+    sentToShards = true;
+  }
+
+  /** Returns whether a shard has had the chance to find the plan stale. */
+  public boolean wasSent() {
+    return sentToShards || askedShards;
+  }
+
+  /** Makes sure that the planned schema is the newest, if a write has ended without any shard. */
+  public void requireSchemaOfWrite(long version) {
+    if (!askedShards && session.isolation().transactionPoint() == null) {
+      session.isolation().requireSchema(version);
+    }
   }
 
   /** Takes note of the shards' answer, and warns of misfits, once for each table. */

@@ -111,6 +111,7 @@ public final class ShardStep {
     Work work = Exchange.of(execution).session().work();
 
     boolean reads = !plan.operation().locks();
+    Exchange.of(execution).noteSent();
     Result result;
     if (reads && Exchange.of(execution).isSchemaSure() && !work.hasWritten(table.id())) {
       result = work.queryCommitted(plan, arguments, point);

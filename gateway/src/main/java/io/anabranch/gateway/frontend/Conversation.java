@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -232,9 +233,21 @@ final class Conversation implements AutoCloseable {
           if (shared != null) {
             runner.requireUsable(shared);
           }
-          return new PreparedStatement(shared, declared, parameterTypes(shared, declared));
+          var statement = new PreparedStatement(shared, declared, parameterTypes(shared, declared));
+          // An unnamed statement is mostly run once, with texts, and then needs no types.
+          if (!(name.isEmpty() && input.nextIs('B'))) {
+            settleTypes(statement);
+          }
+          return statement;
         });
     output.empty('1');
+  }
+
+  private void settleTypes(PreparedStatement statement) {
+    if (statement.hasUnsettledTypes()) {
+      refreshFor(statement.shared);
+      statement.settleParameters(parameterTypes(statement.shared, statement.declared));
+    }
   }
 
   private List<Type> parameterTypes(
@@ -268,6 +281,10 @@ final class Conversation implements AutoCloseable {
     }
     Formats resultFormats = Formats.read(message);
     message.expectEnd();
+    if (IntStream.range(0, count)
+        .anyMatch(i -> parameterFormats.isBinary(i) && statement.isInferred(i))) {
+      settleTypes(statement);
+    }
     if (statement.shared == null || !runner.givesRows(statement.shared)) {
       resultFormats = Formats.TEXT;
     }
@@ -337,8 +354,8 @@ final class Conversation implements AutoCloseable {
   }
 
   private void refreshFor(@Nullable SharedStatement shared) {
-    if (shared != null && shared.isPlanned() && shared.plan(session).usesTables()) {
-      session.refreshSchema();
+    if (shared != null && shared.isPlanned()) {
+      var _ = shared.confirmedPlan(session);
     }
   }
 

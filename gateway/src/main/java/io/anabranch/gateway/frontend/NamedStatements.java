@@ -36,7 +36,7 @@ record NamedStatements(Session session, NamedObjects objects) {
         memory -> {
           var shared =
               new SharedStatement(memory.parse(prepare.statement().text()).getFirst(), declared);
-          List<Type> types = shared.plan(session).parameterTypes();
+          List<Type> types = shared.confirmedPlan(session).parameterTypes();
           var statement = new PreparedStatement(shared, declared, types);
           var _ = statement.describeParameters(types);
           return statement;

@@ -3,6 +3,7 @@ package io.anabranch.gateway.frontend;
 import io.anabranch.base.AbsentTable;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.copy.CopyOut;
 import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.plan.Planned;
@@ -17,6 +18,7 @@ import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.RowOrder;
 import io.anabranch.query.run.RowSource;
 import io.anabranch.query.run.Sorter;
+import io.anabranch.sql.syntax.Copy;
 import io.anabranch.sql.syntax.SessionStatement;
 import java.util.List;
 import java.util.Objects;
@@ -34,6 +36,9 @@ final class PlanRunner {
 
   private final Session session;
   private final Work work;
+
+  /** Whether the last attempt has shown its plan to a shard, which refuses one that is stale. */
+  private boolean wasSent;
 
   PlanRunner(Session session) {
     this.session = session;
@@ -123,21 +128,27 @@ final class PlanRunner {
     return session.isolation().transactionPoint() != null;
   }
 
-  /** The gateway rejects some values by itself, before any shard can tell it of a newer schema. */
+  /** The gateway raises some errors by itself, before any shard can tell it of a newer schema. */
   private boolean mayBeStale(SqlException error, Planned plan) {
-    return isAboutValues(error)
+    boolean interrupted =
+        error.state() == SqlState.QUERY_CANCELED || error.state() == SqlState.CANNOT_CONNECT_NOW;
+    return (isAboutValues(error) || !(wasSent || interrupted))
         && plan.usesTables()
         && session.refreshSchema().version() > plan.schemaVersion();
   }
 
   private Portal.Started attempt(
       Portal portal, SharedStatement statement, Planned plan, boolean alone) {
+    wasSent = false;
     List<ResultColumn> columns =
         plan.columns() == null ? null : portal.statement.expected(plan.columns());
     boolean reshaped = columns != null && !columns.equals(plan.columns());
     if (columns != null) {
       columns = reshaped ? Reshaper.withEnumsAsText(columns) : columns;
       portal.resultFormats.requireFor(columns.size(), "result columns");
+    }
+    if (statement.statement() instanceof Copy.QueryOut copy) {
+      CopyOut.requireFits(copy.options(), Objects.requireNonNull(columns));
     }
     enter(plan, alone, reshaped);
     Execution execution = Exchange.begin(session, plan.slots(), portal.parameters.values(plan));
@@ -188,6 +199,9 @@ final class PlanRunner {
       if (cursor && locks && !skips) {
         rows = whileUnwritten(rows, plan);
       }
+      if (plan.writes() && !work.hasDdl()) {
+        Exchange.of(execution).requireSchemaOfWrite(plan.schemaVersion());
+      }
       if (plan.effect() == Planned.Effect.WRITES) {
         work.transaction().endWrite();
       }
@@ -201,6 +215,7 @@ final class PlanRunner {
       return new Portal.Started(
           new Outcome(outcome.command(), outcome.count(), rows), columns, plan.positions());
     } catch (RuntimeException e) {
+      wasSent = Exchange.of(execution).wasSent();
       execution.close();
       throw e instanceof RejectedRowException rejected ? rejected.error() : e;
     }

@@ -25,8 +25,7 @@ final class PortalBinder {
     try {
       check(portal, statement, plan);
     } catch (SqlException e) {
-      // No shard has seen the statement, so none could say that its plan is stale.
-      if (!plan.usesTables() || session.refreshSchema().version() <= plan.schemaVersion()) {
+      if (statement.confirmedPlan(session).schemaVersion() <= plan.schemaVersion()) {
         throw e;
       }
       check(portal, statement, portal.typedStatement(session).plan(session));

@@ -6,6 +6,7 @@ import io.anabranch.query.bind.Positions;
 import io.anabranch.query.bind.ResultColumn;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ final class PreparedStatement {
 
   final Reshaper reshaper = new Reshaper();
 
+  private boolean parametersSettled;
   private boolean parametersDescribed;
   private @Nullable List<ResultColumn> described;
 
@@ -43,9 +45,25 @@ final class PreparedStatement {
     return parametersDescribed;
   }
 
-  List<Type> describeParameters(List<Type> planned) {
+  /** Returns whether a type was inferred from a cached schema, which may have been stale. */
+  boolean hasUnsettledTypes() {
+    return !parametersSettled
+        && IntStream.range(0, parameterTypes.size()).anyMatch(this::isInferred);
+  }
+
+  boolean isInferred(int parameter) {
+    return parameter >= declared.size() || declared.get(parameter) == null;
+  }
+
+  /** Takes the types of a confirmed plan, by which binary values are read from now on. */
+  void settleParameters(List<Type> confirmed) {
+    parameterTypes = confirmed;
+    parametersSettled = true;
+  }
+
+  List<Type> describeParameters(List<Type> confirmed) {
     if (!parametersDescribed) {
-      parameterTypes = planned;
+      settleParameters(confirmed);
     }
     parametersDescribed = true;
     return parameterTypes;

@@ -62,6 +62,10 @@ final class Reshaper {
                   column, position, ExactConversion.of(now.get(position).type(), column.type()));
             })
             .toList();
+    if (plan.returnsDeleted() && sources.size() < now.size()) {
+      throw OutdatedStatement.error(
+          "It would delete the values of a new column, and not return them.");
+    }
     // With the same columns in the same order, the client gets what a new statement would.
     if (!plan.positions().keeps(describedPositions)
         && !sources.stream()

@@ -122,6 +122,18 @@ final class SharedStatement {
     }
   }
 
+  /** Plans on the newest schema, for an answer that no shard will see and could find stale. */
+  Planned confirmedPlan(Session session) {
+    Planned plan = plan(session);
+    boolean mayBeStale =
+        plan.usesTables()
+            && !plan.needsNewestSchema()
+            && session.isolation().transactionSchema() == null;
+    return mayBeStale && session.refreshSchema().version() > plan.schemaVersion()
+        ? plan(session)
+        : plan;
+  }
+
   /** Returns the newest plan that is still kept, without looking at the schema. */
   @Nullable Planned lastPlan() {
     return planned.get();

@@ -109,6 +109,7 @@ public final class Planner {
   }
 
   static WritePlan write(Planning planning, Write write, Names names) {
+    planning.noteWrite(write);
     return switch (write) {
       case Write.With with ->
           new WithClause(with, names).around(() -> write(planning, with.write(), names));

@@ -70,6 +70,9 @@ final class Planning implements Database {
 
   private boolean usesTables;
   private boolean readsSequences;
+  private boolean usesViews;
+  private boolean callsWithEffect;
+  private boolean returnsDeleted;
   private boolean isQuery;
 
   Planning(
@@ -141,6 +144,7 @@ final class Planning implements Database {
   public Optional<ViewSource> view(RelationName name) {
     Optional<ViewSource> found = views.apply(name);
     usesTables |= found.isPresent();
+    usesViews |= found.isPresent();
     return found;
   }
 
@@ -164,6 +168,7 @@ final class Planning implements Database {
 
   @Override
   public Optional<Routine> function(String name) {
+    callsWithEffect |= SystemFunctions.hasEffect(name);
     return SystemFunctions.find(name)
         .map(function ->
             new Routine(
@@ -246,7 +251,10 @@ final class Planning implements Database {
         verb,
         usesTables,
         shards.tables(),
-        readsSequences || (binding.namesEnums() && !usesTables),
+        readsSequences
+            || (binding.namesEnums() && !usesTables)
+            || (usesViews && (callsWithEffect || statement.writes())),
+        returnsDeleted,
         HEAP_PER_VALUE * (slots().size() + binding.tokensOfViews()));
   }
 
@@ -259,6 +267,10 @@ final class Planning implements Database {
         .<Planned.Command>map(
             reads -> execution -> (reads.fetch(execution) ? command : stepByStep).run(execution))
         .orElse(stepByStep);
+  }
+
+  void noteWrite(Write write) {
+    returnsDeleted |= write instanceof Write.Delete delete && !delete.returning().isEmpty();
   }
 
   /** Notes that the statement is a query, and not a write that has one. */

@@ -24,6 +24,61 @@ class PreparedAcrossMergesTest {
   @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
 
   @Test
+  void anIdleGatewayTypesParametersByTheNewestSchema() throws Exception {
+    cluster.execute(
+        PRODUCTION, "CREATE TABLE idle (id int PRIMARY KEY, a int, b int)", "SELECT * FROM idle");
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      merge("idle-a", "ALTER TABLE idle ALTER a TYPE numeric");
+      say(client, "Query PREPARE add AS INSERT INTO idle VALUES (1, $1); EXECUTE add (19.6)");
+      merge("idle-b", "ALTER TABLE idle ALTER b TYPE real");
+      say(client, "Parse - UPDATE idle SET b = $1", "Bind - - 0x40a00000", "Execute - 0", "Sync");
+    }
+
+    assertThat(cluster.query(PRODUCTION, "SELECT a, b::int FROM idle")).containsExactly("19.6|5");
+  }
+
+  @Test
+  void aReplacedViewOfConstantsGivesNoWriteErrorOrEffectByItsOldText() throws Exception {
+    String view = "CREATE OR REPLACE VIEW chosen (n) AS ";
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE marked (id int PRIMARY KEY); CREATE SEQUENCE marks",
+        "INSERT INTO marked VALUES (1), (2)",
+        view + "SELECT 1 WHERE false",
+        "SELECT * FROM chosen",
+        view + "VALUES (1), (900)",
+        "DELETE FROM marked USING chosen WHERE id = n");
+    assertThat(cluster.query(PRODUCTION, "SELECT * FROM marked")).containsExactly("2");
+
+    cluster.execute(PRODUCTION, view + "VALUES (800)");
+    assertThat(cluster.query(PRODUCTION, "SELECT (SELECT n FROM chosen)")).containsExactly("800");
+
+    cluster.execute(PRODUCTION, view + "VALUES (7)", "SELECT setval('marks', n) FROM chosen");
+    assertThat(cluster.query(PRODUCTION, "SELECT nextval('marks')")).containsExactly("8");
+  }
+
+  @Test
+  void aDeleteThatCannotReturnItsWholeRowsDeletesNone() throws Exception {
+    cluster.execute(
+        PRODUCTION, "CREATE TABLE outbox (id int PRIMARY KEY)", "INSERT INTO outbox VALUES (1)");
+    String taking = "WITH gone AS (DELETE FROM outbox RETURNING *) SELECT * FROM gone";
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      prepare(client, "plain", "DELETE FROM outbox RETURNING *");
+      prepare(client, "with", taking);
+      merge("outbox", "ALTER TABLE outbox ADD tax int DEFAULT 19");
+
+      assertThat(run(client, "plain")).isEqualTo("E 0A000");
+      assertThat(run(client, "with")).isEqualTo("E 0A000");
+      assertThat(
+              say(
+                  client,
+                  "Query COPY (" + taking + ") TO STDOUT (FORMAT csv, FORCE_QUOTE (other))"))
+          .contains("E 42P10");
+    }
+    assertThat(cluster.query(PRODUCTION, "SELECT * FROM outbox")).containsExactly("1|19");
+  }
+
+  @Test
   void parametersKeepTheTypesThatWereDescribed() throws Exception {
     cluster.execute(
         PRODUCTION,
