@@ -51,7 +51,7 @@ class SavedTransactionsTest extends ShardsFixture {
     NodeId leader = shards.leader(0);
     shards.lose((from, to) -> from.equals(leader) && to.equals(Shards.GATEWAY));
     holder.rollback();
-shards.table("t").set(0, 1, "v", "11").count(other);
+    shards.table("t").set(0, 1, "v", "11").count(other);
     shards.changeLeader(0);
     shards.heal();
     ending.join().commit();
