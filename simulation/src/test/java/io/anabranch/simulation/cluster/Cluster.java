@@ -10,6 +10,7 @@ import io.anabranch.catalog.service.Member;
 import io.anabranch.catalog.service.Token;
 import io.anabranch.gateway.activity.SessionDirectory;
 import io.anabranch.gateway.frontend.SqlConnection;
+import io.anabranch.gateway.session.CounterNews;
 import io.anabranch.gateway.session.Counters;
 import io.anabranch.gateway.session.Databases;
 import io.anabranch.gateway.session.SchemaChanges;
@@ -272,7 +273,7 @@ public final class Cluster implements AutoCloseable {
                 client,
                 new Databases(client, branches),
                 new SchemaChanges(transport, process, topology.catalog()),
-                new Counters(client, process),
+                new Counters(client, process, new CounterNews(transport, List::of)),
                 new SessionDirectory(transport, process, List.of()),
                 new MemoryBudget(64 << 20),
                 new WriteLatency(process),
