@@ -1,5 +1,6 @@
 package io.anabranch.system;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -51,8 +52,7 @@ class SqlMatchesPostgresTest {
         "statements",
         "edges",
         "joins",
-        "windows",
-        "joined-writes",
+        "windows", "evaluation", "joined-writes",
         "arrays",
         "json-time-inet",
         "views",
@@ -65,7 +65,7 @@ class SqlMatchesPostgresTest {
               .lines()
               .filter(line -> !line.isBlank() && !line.startsWith("--"))
               .toList(),
-          Set.of("expressions", "types", "joins", "windows", "arrays", "json-time-inet")
+          Set.of("expressions", "types", "joins", "windows", "evaluation", "arrays", "json-time-inet")
               .contains(name));
     }
   }
@@ -118,6 +118,21 @@ class SqlMatchesPostgresTest {
                 TestCluster.PRODUCTION,
                 "SELECT string_agg(DISTINCT word || id % 2, ', ') FROM words"))
         .containsExactly("w0, w1");
+  }
+
+  @Test
+  void anOffsetCountsTheRowsOfItsOwnInstant() {
+    cluster.execute(
+        TestCluster.PRODUCTION,
+        "CREATE TABLE tallies (account int, id int, PRIMARY KEY (account, id))",
+        "INSERT INTO tallies VALUES (1, 1), (1, 2)");
+    String[] writes = IntStream.range(0, 300).mapToObj(i -> i % 2 == 0 ? "INSERT INTO tallies VALUES (1, 3)" : "DELETE FROM tallies WHERE account = 1 AND id = 3").toArray(String[]::new);
+    var writing = CompletableFuture.runAsync(() -> cluster.execute(TestCluster.PRODUCTION, writes));
+    String last = "SELECT id %1$s ORDER BY id OFFSET (SELECT count(*) - 1 %1$s)".formatted("FROM tallies WHERE account = 1");
+    do {
+      assertThat(cluster.query(TestCluster.PRODUCTION, last)).hasSize(1);
+    } while (!writing.isDone());
+    writing.join();
   }
 
   @Test

@@ -109,7 +109,7 @@ final class Linker {
     boolean endsEarly =
         candidate.read().paging().limit() != null
             && path.direction() != AccessPath.Direction.UNORDERED;
-    if (path.spans().size() > 1
+    if (path.spans().size() > 1 || !candidate.read().paging().expressions().stream().allMatch(this::isKnownAtStart)
         || span.size() > MOST_PREFIXES
         || (span.prefix().isEmpty() && !endsEarly)
         || span.prefix().stream().anyMatch(List::isEmpty)) {
@@ -147,6 +147,11 @@ final class Linker {
         edge(span.lower()),
         edge(span.upper()),
         new Expr.Parameter(Type.BIGINT, place));
+  }
+
+  /** The request is made before there is an outer row or an instant to read at. */
+  private boolean isKnownAtStart(Expr value) {
+    return slots.readsOnlyParameters(value) && !slots.isVolatile(value);
   }
 
   /** Returns whether a read's shard is known at the start, or is that of its parent. */

@@ -57,7 +57,8 @@ final class ShardWork implements Shards {
 
   private final Map<Expr, Expr> sources = new LinkedHashMap<>();
   private boolean readsAgainOrLate;
-  private boolean isOneScan;
+  private boolean hasSubtotals;
+ private boolean isOneScan;
   private boolean skipsChangedRows;
 
   ShardWork(Schema schema) {
@@ -110,9 +111,14 @@ final class ShardWork implements Shards {
     sources.put(definition.variable(), definition.value());
   }
 
+  @Override
+  public void noteSubtotals() {
+    hasSubtotals = true;
+  }
+
   /** Returns one request for all the reads of a statement that only reads, if there can be one. */
   Optional<LinkedReads> linked(ParameterSlots slots, int shardCount) {
-    return linkable.size() < 2 || linkable.size() < plainReads.size()
+    return hasSubtotals || linkable.size() < 2 || linkable.size() < plainReads.size()
         ? Optional.empty()
         : new Linker(linkable.stream().map(Supplier::get).toList(), sources, slots, shardCount)
             .link(schema.version());

@@ -109,6 +109,11 @@ public record Aggregate(
     return new Aggregate(function, other, distinct, type, separator);
   }
 
+  /** Returns the same without DISTINCT. */
+  public Aggregate ofAllValues() {
+    return new Aggregate(function, argument, false, type, separator);
+  }
+
   private static @Nullable Kind resultKind(Function function, Kind argument) {
     return switch (function) {
       case COUNT -> Kind.BIGINT;

@@ -44,7 +44,8 @@ public sealed interface Node {
       case Limit(var input, var paging) -> new Limit(change.apply(input), paging);
       case Distinct(var input) -> new Distinct(change.apply(input));
       case FirstOfEach(var input, var keys) -> new FirstOfEach(change.apply(input), keys);
-      case With(var input, var queries) -> new With(change.apply(input), queries);
+      case Lateral(var input, var outer) -> new Lateral(change.apply(input), outer);
+ case With(var input, var queries) -> new With(change.apply(input), queries);
       case Lock(var input, var rows, var locking, var recheck, var fixed) ->
           new Lock(change.apply(input), rows, locking, recheck, fixed);
       case Join(var kind, var left, var right, var conditions) ->
@@ -60,7 +61,8 @@ public sealed interface Node {
   default List<? extends Expr> expressions() {
     return switch (this) {
       case Mention _, With _ -> List.of();
-      case Scan scan -> scan.conditions();
+      case Lateral lateral -> lateral.outer();
+ case Scan scan -> scan.conditions();
       case Source source -> source.arguments();
       case Filter filter -> filter.conditions();
       case Project project -> Definition.values(project.outputs());
@@ -224,6 +226,9 @@ public sealed interface Node {
 
   /** Its input, for each run of which these correlated WITH queries run anew. */
   record With(Node input, List<CommonQuery> queries) implements Unary {}
+
+  /** Its input, which runs anew for each row with these variables, whether or not it reads them. */
+  record Lateral(Node input, List<Expr.Parameter> outer) implements Unary {}
 
   /** WITH RECURSIVE. The step finds the last round's rows in the working register. */
   record Recursive(

@@ -144,7 +144,8 @@ record Aggregates(Names names, Binder binder) {
           List.of(value),
           result,
           (rows, _) -> {
-            Accumulator accumulator = aggregate.newAccumulator();
+            // The rows are distinct already, and an accumulator that made them so would sort them.
+            Accumulator accumulator = aggregate.ofAllValues().newAccumulator();
             rows.forEach(row -> accumulator.add(row.getFirst()));
             return accumulator.result();
           });
@@ -231,13 +232,16 @@ record Aggregates(Names names, Binder binder) {
     List<Expr> inputs = new ArrayList<>(arguments);
     List<RowOrder.Key> order = new ArrayList<>();
     for (Query.SortKey key : call.orderBy()) {
-      int position = call.arguments().indexOf(key.value());
+      Expr bound = binder.bind(key.value());
+      int position =
+          call.arguments().contains(key.value())
+              ? call.arguments().indexOf(key.value())
+              : Lists.transform(arguments, Aggregates::asWritten).indexOf(bound);
       if (call.distinct() && position < 0) {
         throw new SqlException(
             SqlState.INVALID_COLUMN_REFERENCE,
             "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
       }
-      Expr bound = binder.bind(key.value());
       if (position < 0
           || position >= arguments.size()
           || !arguments.get(position).type().equals(bound.type())) {
@@ -261,6 +265,10 @@ record Aggregates(Names names, Binder binder) {
         filter(call),
         inputs,
         Optional.empty());
+  }
+
+  private static Expr asWritten(Expr argument) {
+    return argument instanceof Expr.Cast cast && !cast.explicit() ? cast.operand() : argument;
   }
 
   private Expr filter(Term.Call call) {

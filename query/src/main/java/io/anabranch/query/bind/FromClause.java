@@ -1,5 +1,6 @@
 package io.anabranch.query.bind;
 
+import io.anabranch.query.algebra.Variables;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
@@ -215,28 +216,32 @@ public final class FromClause {
         if (!(query.query().from() instanceof Query.FromValues)) {
           unlockable.add(query.alias());
         }
-        yield item(
+        BoundQuery rows =
             QueryBinder.bind(query.query(), (query.lateral() ? lateral : names).inner(), List.of())
-                .renamed(query.columnAliases(), binding.positions()),
-            query.alias(),
-            false);
+                .renamed(query.columnAliases(), binding.positions());
+        yield item(new BoundQuery(rows.columns(), tied(rows.node())), query.alias(), false);
       }
     };
+  }
+
+  /** A query that draws does so for each row that it mentions, even in a result that nobody reads. */
+  private Node tied(Node query) {
+    Variables variables = binding.variables();
+    return variables.free(query).isEmpty() || !variables.isVolatile(query)
+        ? query
+        : new Node.Lateral(query, List.copyOf(variables.free(query)));
   }
 
   /** The alias of a function with one column stands for that column too. */
   private Item function(Query.FromFunction function, Names lateral) {
     Item item = item(new SetFunctions(lateral).bind(function), function.alias(), false);
-    Names.Attribute first = item.visible().getFirst();
+    
     return item.visible().size() > 1
         ? item
         : new Item(
             item.node(),
-            item.ranges(),
-            List.of(
-                first,
-                new Names.Attribute(
-                    first.column().withName(function.alias()), first.value(), true)));
+            List.of(new Names.Range(function.alias(), item.visible(), List.of(), true)),
+            item.visible());
   }
 
   private Item named(RelationName name, String alias) {

@@ -35,8 +35,13 @@ public final class Names implements Scope {
    * The columns of one FROM item.
    *
    * @param key columns that the others depend on, or none
+   * @param scalar whether its row is one plain value, as that of a function with one column is
    */
-  record Range(String alias, List<Attribute> attributes, List<? extends Expr> key) {}
+  record Range(String alias, List<Attribute> attributes, List<? extends Expr> key, boolean scalar) {
+    Range(String alias, List<Attribute> attributes, List<? extends Expr> key) {
+      this(alias, attributes, key, false);
+    }
+  }
 
   private final Binding binding;
   private final @Nullable Names outer;
@@ -171,9 +176,12 @@ public final class Names implements Scope {
     return attribute(name).value();
   }
 
-  /** Finds a column of this level or of one around it, or fails. */
+  /**
+   * Finds a column of this level or of one around it, or fails. The name of an item stands for its row only
+   * if no level has such a column.
+   */
   Attribute attribute(Term.Name name) {
-    boolean namesTable = false;
+    Range named = null;
     for (Names level = this; level != null; level = level.outer) {
       Optional<Attribute> found = level.find(name);
       if (found.isPresent()) {
@@ -182,12 +190,17 @@ public final class Names implements Scope {
       if (name.qualifier() != null && level.range(name.qualifier()).isPresent()) {
         throw Scope.undefined(name);
       }
-      namesTable |= level.range(name.name()).isPresent();
+      if (named == null) {
+        named = level.range(name.name()).orElse(null);
+      }
     }
     if (name.qualifier() != null) {
       throw missingTable(name.qualifier());
     }
-    throw namesTable
+    if (named != null && named.scalar()) {
+      return named.attributes().getFirst();
+    }
+    throw named != null
         ? SqlException.unsupported("the whole row of \"" + name.name() + "\" as a value")
         : Scope.undefined(name);
   }

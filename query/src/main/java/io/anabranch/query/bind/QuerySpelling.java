@@ -223,9 +223,9 @@ final class QuerySpelling {
       }
       case Query.FromFunction function -> {
         String alias = computed(function.alias(), item);
-        // The alias stands for a lone column too, which may also take its name from the alias.
+        
         List<Names.Attribute> own = item.ranges().getFirst().attributes();
-        item.visible().forEach(each -> columns.putIfAbsent(each, () -> column(own.getFirst())));
+        
         yield () -> {
           terms(lateral).write(function.call());
           out.add(function.ordinality() ? " WITH ORDINALITY AS " : " AS ")

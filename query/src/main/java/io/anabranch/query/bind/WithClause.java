@@ -72,13 +72,13 @@ public final class WithClause {
       Query.Common common = commons.get(i);
       if (common.body() instanceof Write.OfTable write) {
         write(common, write);
-      } else {
-        query(
-            common,
-            (Query) common.body(),
+      } else if (common.body() instanceof Query text) {
+        query(common, text,
             readAfterWrite
                 || commons.subList(i, commons.size()).stream()
                     .anyMatch(later -> later.body() instanceof Write));
+      } else {
+        throw SqlException.unsupported("a write in WITH that has a WITH of its own");
       }
     }
   }

@@ -120,7 +120,8 @@ public final class Placer {
               return rows.open(execution);
             });
       }
-      case Node.Filter filter -> {
+      case Node.Lateral lateral -> place(lateral.input());
+ case Node.Filter filter -> {
         Step input = Searches.under(filter, slots).orElseGet(() -> place(filter.input()));
         yield input.under(
             "Filter",
@@ -134,7 +135,12 @@ public final class Placer {
                       new Input(rows, input.columns())
                           .project(Formula.all(Definition.values(outputs))));
       case Node.Join join -> join(join);
-      case Node.Group group -> fragments.group(group).orElseGet(() -> group(group));
+      case Node.Group group -> {
+        if (group.sets().size() > 1) {
+          shards.noteSubtotals();
+        }
+        yield fragments.group(group).orElseGet(() -> group(group));
+      }
       case Node.Window window -> window(window);
       case Node.Sort sort -> sort(sort, Paging.NONE);
       case Node.Limit(Node.Sort sort, Paging paging) -> sort(sort, paging);
@@ -336,6 +342,7 @@ public final class Placer {
       case Node.Scan scan -> scan.reading() instanceof Node.Locking locking && locking.inTurn();
       case Node.Lock lock -> lock.locking().inTurn();
       case Node.Limit _ -> false;
+ case Node.Mention mention -> locksInTurn(mention.common().query());
       default -> node.inputs().stream().anyMatch(Placer::locksInTurn);
     };
   }

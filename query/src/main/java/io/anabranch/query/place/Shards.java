@@ -41,6 +41,9 @@ public interface Shards {
   /** Notes a variable that copies a column, or that stands for a join's key. */
   void noteSource(Definition definition);
 
+  /** Notes that some of a row's variables may be NULL while the others keep their values. */
+  void noteSubtotals();
+
   /** Notes that a read may begin after the first row has been sent, or more than once. */
   void readsAgainOrLate();
 

@@ -1,5 +1,7 @@
 package io.anabranch.query.rewrite;
 
+import com.google.common.collect.Sets;
+import java.util.Set;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.query.access.AccessChooser;
 import io.anabranch.query.algebra.Node;
@@ -14,7 +16,8 @@ import java.util.stream.IntStream;
 
 /**
  * Orders inner joins greedily: the item that looks smallest comes first, and then always the one
- * that those before it narrow the most. Ties keep the written order.
+ * that those before it narrow the most. Ties keep the written order. A lateral item that draws keeps its
+ * place among those that could multiply its rows, since that decides how often it runs.
  */
 final class JoinOrder {
   private static final double TABLE_ROWS = 1e6;
@@ -23,21 +26,25 @@ final class JoinOrder {
   private record Candidate(int position, boolean unrelated, double rows) {}
 
   private final Variables variables;
+  private final List<Node> waiting;
+  private final Set<Node> drawing = Sets.newIdentityHashSet();
 
-  JoinOrder(Variables variables) {
+  JoinOrder(Variables variables, List<Node> items) {
     this.variables = variables;
+    this.waiting = new ArrayList<>(items);
+    items.stream()
+        .filter(variables::isVolatile)
+        .filter(item -> items.stream().anyMatch(other -> variables.dependsOn(item, other)))
+        .forEach(drawing::add);
   }
 
-  Node join(List<Node> items, List<Expr> conditions) {
-    List<Node> waiting = new ArrayList<>(items);
+  Node join(List<Expr> conditions) {
     List<Expr> untested = new ArrayList<>(conditions);
-    Node joined = takeBest(waiting, _ -> List.of());
+    Node joined = takeBest(_ -> List.of());
     while (!waiting.isEmpty()) {
       Node left = joined;
       Node right =
-          takeBest(
-              waiting,
-              item ->
+          takeBest(item ->
                   untested.stream()
                       .flatMap(condition -> variables.joinKey(condition, left, item).stream())
                       .map(Expr.class::cast)
@@ -53,7 +60,7 @@ final class JoinOrder {
     return joined;
   }
 
-  private Node takeBest(List<Node> waiting, Function<Node, List<Expr>> keysOf) {
+  private Node takeBest( Function<Node, List<Expr>> keysOf) {
     Binder.checkCancelled();
     return waiting.remove(
         IntStream.range(0, waiting.size())
@@ -63,12 +70,20 @@ final class JoinOrder {
               List<Expr> keys = keysOf.apply(waiting.get(i));
               return new Candidate(i, keys.isEmpty(), rows(waiting.get(i), keys));
             })
-            .min(
+            .filter(this::mayComeNext)
+.min(
                 Comparator.comparing(Candidate::unrelated)
                     .thenComparingDouble(Candidate::rows)
                     .thenComparingInt(Candidate::position))
             .orElseThrow()
             .position());
+  }
+
+  private boolean mayComeNext(Candidate candidate) {
+    List<Node> passed = waiting.subList(0, candidate.position());
+    return drawing.contains(waiting.get(candidate.position()))
+        ? passed.isEmpty()
+        : drawing.isEmpty() || candidate.rows() <= 1 || passed.stream().noneMatch(drawing::contains);
   }
 
   /** Guesses how many rows a node has for one value of the keys. */

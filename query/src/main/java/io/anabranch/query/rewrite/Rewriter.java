@@ -55,7 +55,7 @@ public final class Rewriter {
       case Node.Filter filter -> filter(filter, conditions);
       case Node.Join join -> join(join, conditions);
       case Node.Project project -> through(project, project.outputs(), conditions);
-      case Node.Sort _, Node.Distinct _, Node.With _ ->
+      case Node.Sort _, Node.Distinct _, Node.With _, Node.Lateral _ ->
           through(node, passed(node.columns()), conditions);
       case Node.FirstOfEach first -> through(first, passed(first.keys()), conditions);
       case Node.Window window -> through(window, passed(window.partition()), conditions);
@@ -201,10 +201,7 @@ public final class Rewriter {
               .toList();
       (read.size() > 1 ? shared : own.get(read.isEmpty() ? 0 : read.getFirst())).add(condition);
     }
-    return new JoinOrder(variables)
-        .join(
-            IntStream.range(0, items.size()).mapToObj(i -> push(items.get(i), own.get(i))).toList(),
-            shared);
+    return new JoinOrder(variables, IntStream.range(0, items.size()).mapToObj(i -> push(items.get(i), own.get(i))).toList()).join(shared);
   }
 
   private void flatten(Node.Join join, List<Node> items, List<Expr> conditions) {

@@ -1,5 +1,6 @@
 package io.anabranch.query.rewrite;
 
+import io.anabranch.query.algebra.CommonQuery;
 import com.google.common.collect.Streams;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.query.algebra.Node;
@@ -64,7 +65,12 @@ final class SubqueryJoins {
       return null;
     }
     joined.add(condition);
-    Node rows = new Node.Distinct(query.projected(query.columns(), variables.slots()));
+    // The join may yet be put where it runs again and again, but the subquery must draw only once.
+    Node once =
+        variables.isVolatile(query)
+            ? new CommonQuery("of IN", query, true).mention(variables.slots())
+            : query;
+    Node rows = new Node.Distinct(once.projected(once.columns(), variables.slots()));
     return new Node.Join(
         JoinKind.INNER,
         input,

@@ -1,5 +1,7 @@
 package io.anabranch.query.run;
 
+import java.util.stream.IntStream;
+import java.util.PriorityQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -202,7 +204,7 @@ public interface RowSource extends AutoCloseable {
     };
   }
 
-  /** Merges sources that are each in order. With no keys, that is one after another. */
+  /** Merges sources that are each in order. Equal rows come in the order of their sources. */
   static RowSource merge(List<RowSource> sources, RowOrder order) {
     if (sources.size() == 1) {
       return sources.getFirst();
@@ -210,12 +212,12 @@ public interface RowSource extends AutoCloseable {
     if (order.keys().isEmpty()) {
       return concat(sources.stream().<Supplier<RowSource>>map(source -> () -> source).toList());
     }
-    record Head(List<Object> row, RowSource rest) {}
-    var heads = new java.util.PriorityQueue<Head>(Comparator.comparing(Head::row, order));
-    List<RowSource> toAdvance = new ArrayList<>(sources);
+    record Head(List<Object> row, int source) {}
+    var heads = new PriorityQueue<Head>(Comparator.comparing(Head::row, order).thenComparingInt(Head::source));
+    List<Integer> toAdvance = new ArrayList<>(IntStream.range(0, sources.size()).boxed().toList());
     return () -> {
-      for (RowSource source : toAdvance) {
-        List<Object> row = source.next();
+      for (int source : toAdvance) {
+        List<Object> row = sources.get(source).next();
         if (row != null) {
           heads.add(new Head(row, source));
         }
@@ -225,7 +227,7 @@ public interface RowSource extends AutoCloseable {
       if (first == null) {
         return null;
       }
-      toAdvance.add(first.rest());
+      toAdvance.add(first.source());
       return first.row();
     };
   }
