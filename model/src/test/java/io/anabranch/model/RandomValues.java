@@ -153,7 +153,7 @@ public final class RandomValues {
     return switch (below(depth == 0 ? 4 : 6)) {
       case 0 -> new Json.Null();
       case 1 -> new Json.Bool(random.nextBoolean());
-      case 2 -> new Json.Decimal(decimal());
+      case 2 -> Json.Decimal.of(decimal());
       case 3 -> new Json.Text(text());
       case 4 ->
           new Json.Array(IntStream.range(0, below(3)).mapToObj(_ -> json(depth - 1)).toList());

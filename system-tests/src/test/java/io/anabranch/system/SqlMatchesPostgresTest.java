@@ -1,6 +1,6 @@
 package io.anabranch.system;
 
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -121,18 +121,19 @@ class SqlMatchesPostgresTest {
   }
 
   @Test
-  void anOffsetCountsTheRowsOfItsOwnInstant() {
+  void anOffsetCountsTheRowsOfItsOwnInstant() throws Exception {
     cluster.execute(
         TestCluster.PRODUCTION,
         "CREATE TABLE tallies (account int, id int, PRIMARY KEY (account, id))",
         "INSERT INTO tallies VALUES (1, 1), (1, 2)");
     String[] writes = IntStream.range(0, 300).mapToObj(i -> i % 2 == 0 ? "INSERT INTO tallies VALUES (1, 3)" : "DELETE FROM tallies WHERE account = 1 AND id = 3").toArray(String[]::new);
-    var writing = CompletableFuture.runAsync(() -> cluster.execute(TestCluster.PRODUCTION, writes));
+    var writing = new FutureTask<>(() -> { cluster.execute(TestCluster.PRODUCTION, writes); return true; });
+ Thread.ofPlatform().start(writing);
     String last = "SELECT id %1$s ORDER BY id OFFSET (SELECT count(*) - 1 %1$s)".formatted("FROM tallies WHERE account = 1");
     do {
       assertThat(cluster.query(TestCluster.PRODUCTION, last)).hasSize(1);
     } while (!writing.isDone());
-    writing.join();
+    writing.get();
   }
 
   @Test

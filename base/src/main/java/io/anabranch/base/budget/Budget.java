@@ -59,6 +59,7 @@ public final class Budget {
   private final Ceiling ceiling;
   private final Brake brake = new Brake();
   private final Turns turns;
+ private final Buffers buffers;
   private final AtomicReference<Commits> commits = new AtomicReference<>(Commits.NONE);
   private volatile Consumer<Commits> listener = _ -> {};
   private volatile long writtenAt;
@@ -89,6 +90,11 @@ public final class Budget {
     ceiling = new Ceiling(processors);
     room = new Room(processors);
     turns = new Turns(scheduler, processors, new Readings());
+    buffers = new Buffers(scheduler, Runtime.getRuntime().maxMemory());
+  }
+
+  public Buffers buffers() {
+    return buffers;
   }
 
   /**

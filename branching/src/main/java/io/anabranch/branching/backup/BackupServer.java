@@ -50,7 +50,7 @@ public final class BackupServer implements AutoCloseable {
     this.position = position;
     Path sending = host.folder().resolve("backup");
     Folders.delete(sending);
-    logs = new Job<>(host, new LogSender(host.shard()));
+    logs = new Job<>(host, new LogSender(host.shard(), host.scheduler().budget().buffers()));
     bases = new Job<>(host, new BaseSender(host, sending, export));
     restoring = host.folder().resolve("restore");
     rebuilds = new Job<>(host, new Rebuilder(host, restoring));

@@ -1,5 +1,6 @@
 package io.anabranch.branching.backup;
 
+import io.anabranch.base.budget.Buffers;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BaseFiles;
@@ -53,7 +54,7 @@ record BaseSender(ShardHost host, Path folder, BiFunction<Store, Path, Exported>
         piece -> {
           heed.run();
           requireRoom();
-          rest(Cost.COPY, piece.length());
+          
           return held.computeIfAbsent(
               Blob.hash(piece),
               _ -> archive.put(Names.bases(host.shard()), order.generation(), piece));
@@ -68,7 +69,7 @@ record BaseSender(ShardHost host, Path folder, BiFunction<Store, Path, Exported>
         Path file = copy.resolve(entry.name());
         rest(Cost.CHECK, entry.bytes());
         new FileCheck(file.toString(), entry.bytes()).runHere();
-        files.add(new BaseFiles.File(entry, pieces(file, save)));
+        files.add(new BaseFiles.File(entry, pieces(file, entry.bytes(), save, heed)));
       }
       var manifest = new BaseFiles(Wire.encode(Exported.class, exported), files);
       return new BackupRequests.BaseSent(
@@ -93,18 +94,28 @@ record BaseSender(ShardHost host, Path folder, BiFunction<Store, Path, Exported>
     return held;
   }
 
-  private static List<Blob> pieces(Path file, Function<Bytes, Blob> save) {
+  private List<Blob> pieces(Path file, long bytes, Function<Bytes, Blob> save, Runnable heed) {
     List<Blob> pieces = new ArrayList<>();
+    Buffers buffers = host.scheduler().budget().buffers();
     try (InputStream in = Files.newInputStream(file)) {
-      for (byte[] piece = in.readNBytes(PIECE_BYTES);
-          piece.length > 0;
-          piece = in.readNBytes(PIECE_BYTES)) {
-        pieces.add(save.apply(Bytes.wrap(piece)));
+      for (long left = bytes; left > 0; left -= PIECE_BYTES) {
+        rest(Cost.COPY, Math.min(left, PIECE_BYTES));
+        try (var piece = buffers.read(() -> nextPiece(in), Bytes::length, heed)) {
+          pieces.add(save.apply(piece.value()));
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return pieces;
+  }
+
+  private static Bytes nextPiece(InputStream in) {
+    try {
+      return Bytes.wrap(in.readNBytes(PIECE_BYTES));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void requireRoom() {

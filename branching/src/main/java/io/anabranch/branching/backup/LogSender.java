@@ -1,5 +1,7 @@
 package io.anabranch.branching.backup;
 
+import io.anabranch.base.Bytes;
+import io.anabranch.base.budget.Buffers;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.LogEnd;
@@ -15,7 +17,7 @@ import java.util.Deque;
 import java.util.List;
 
 /** Saves a stretch of the change log, and checks that it is the log that the order knows. */
-record LogSender(int shard) implements Job.Work<BackupRequests.SendLog> {
+record LogSender(int shard, Buffers buffers) implements Job.Work<BackupRequests.SendLog> {
   private static final int FILE_BYTES = 2 << 20;
 
   @Override
@@ -26,29 +28,40 @@ record LogSender(int shard) implements Job.Work<BackupRequests.SendLog> {
     while (end.position() < order.through()) {
       heed.run();
       long first = end.position() + 1;
-      List<LogEntry> entries =
-          MemoryAccount.LARGE_ROWS.run(() -> store.readLog(first, FILE_BYTES)).stream()
-              .limit(order.through() - end.position())
-              .map(LogEntry::new)
-              .toList();
-      if (entries.isEmpty()) {
-        return new BackupRequests.Gap("trimmed its change log before the backup had saved it");
+      try (var page =
+          buffers.read(
+              () -> MemoryAccount.LARGE_ROWS.run(() -> store.readLog(first, FILE_BYTES)), Bytes::totalLength, heed)) {
+        BackupRequests.Report report = send(order, archive, page.value(), end, ahead);
+        if (!(report instanceof BackupRequests.LogSent(LogEnd reached))) {
+          return report;
+        }
+        end = reached;
       }
-      for (LogEntry entry : entries) {
-        if (!entry.intact()) {
-          throw new SqlException(SqlState.IO_ERROR, "its change log is damaged");
-        }
-        if (end.checksum() != null && end.checksum() != entry.previousChecksum()) {
-          return BackupRequests.Gap.LOST_WRITES;
-        }
-        end = new LogEnd(entry.position(), entry.tail().checksum());
-        if (end.position() == ahead.getFirst().position() && !end.equals(ahead.removeFirst())) {
-          return BackupRequests.Gap.LOST_WRITES;
-        }
-      }
-      archive.put(
-          new LogFile(shard, order.run(), first, end.position()), LogRun.of(entries).bytes());
     }
+    return new BackupRequests.LogSent(end);
+  }
+
+  /** Saves one file, and takes the ends that it passes from those ahead. */
+  private BackupRequests.Report send(
+      BackupRequests.SendLog order, Archive archive, List<Bytes> page, LogEnd after, Deque<LogEnd> ahead) {
+    List<LogEntry> entries = page.stream().limit(order.through() - after.position()).map(LogEntry::new).toList();
+    if (entries.isEmpty()) {
+      return new BackupRequests.Gap("trimmed its change log before the backup had saved it");
+    }
+    LogEnd end = after;
+    for (LogEntry entry : entries) {
+      if (!entry.intact()) {
+        throw new SqlException(SqlState.IO_ERROR, "its change log is damaged");
+      }
+      if (end.checksum() != null && end.checksum() != entry.previousChecksum()) {
+        return BackupRequests.Gap.LOST_WRITES;
+      }
+      end = new LogEnd(entry.position(), entry.tail().checksum());
+      if (end.position() == ahead.getFirst().position() && !end.equals(ahead.removeFirst())) {
+        return BackupRequests.Gap.LOST_WRITES;
+      }
+    }
+    archive.put(new LogFile(shard, order.run(), after.position() + 1, end.position()), LogRun.of(entries).bytes());
     return new BackupRequests.LogSent(end);
   }
 }

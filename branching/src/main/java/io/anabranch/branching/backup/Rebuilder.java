@@ -1,5 +1,7 @@
 package io.anabranch.branching.backup;
 
+import java.util.Optional;
+import io.anabranch.base.Bytes;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BaseFiles;
@@ -57,7 +59,9 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
       LogTail tail = exported.tail();
       for (LogFile file : log) {
         heed.run();
-        tail = apply(replay, archive, file, tail, order);
+        try (var run = host.scheduler().budget().buffers().read(() -> archive.entries(file), Bytes::length, heed)) {
+          tail = apply(replay, new LogRun(run.value()), tail, order).orElseThrow(() -> archive.damaged(file.name()));
+        }
       }
       replaying = millis() - opened;
       tables = replay.export(result);
@@ -84,19 +88,17 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
   }
 
   /**
-   * Applies those of a file's entries that the moment holds, and returns the new end of the log.
+   * Applies those of a file's entries that the moment holds, and returns the new end of the log,
+   * or nothing if they are damaged.
    */
-  private static LogTail apply(
-      Replay replay, Archive archive, LogFile file, LogTail from, BackupRequests.Rebuild order) {
+  private static Optional<LogTail> apply(Replay replay, LogRun run, LogTail from, BackupRequests.Rebuild order) {
     LogTail tail = from;
     List<LogEvent> events = new ArrayList<>();
-    for (LogEntry entry : new LogRun(archive.entries(file)).entries()) {
-      if (!entry.intact()) {
-        throw archive.damaged(file.name());
+    for (LogEntry entry : run.entries()) {
+      if (!entry.intact()) { return Optional.empty();
       }
       if (entry.position() > from.position() && entry.position() <= order.through()) {
-        if (!entry.follows(tail)) {
-          throw archive.damaged(file.name());
+        if (!entry.follows(tail)) { return Optional.empty();
         }
         tail = entry.tail();
         if (entry.origin().stamp() <= order.stamp()) {
@@ -105,6 +107,6 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
       }
     }
     replay.apply(events);
-    return tail;
+    return Optional.of(tail);
   }
 }

@@ -133,7 +133,7 @@ public final class LogEntry {
     batch.appendLog(position(), longAt(TIME_AT), bytes());
   }
 
-  int length() {
+  public int length() {
     return length;
   }
 

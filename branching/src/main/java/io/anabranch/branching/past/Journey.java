@@ -1,5 +1,8 @@
 package io.anabranch.branching.past;
 
+import java.util.TreeMap;
+import java.util.Optional;
+import io.anabranch.base.budget.Buffers;
 import com.google.common.base.Verify;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
@@ -35,7 +38,10 @@ final class Journey {
   /** What one command may undo, which is several thousand small rows. */
   private static final int STEP_HEAP_BYTES = 2 << 20;
 
-  private static final long DISK_RESERVE_BYTES = 512L << 20;
+  /** Production decodes them between its writes. */
+ private static final int CHANGES_PER_READ = 8;
+
+ private static final long DISK_RESERVE_BYTES = 512L << 20;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
   private final MirrorHost host;
@@ -66,9 +72,7 @@ final class Journey {
   }
 
   Done run() {
-    var since =
-        new FeedRequests.ReadHistory(order.schema().version(), hold.mirror().schema().version());
-    NavigableMap<Long, SchemaChange> history = patiently(() -> production.ask(since)).byVersion();
+    NavigableMap<Long, SchemaChange> history = readHistory();
     send(new RewindStep.Leave(order.moment().stamp(), history));
     settle();
     LogTail at = undoLog(history.descendingMap().values().iterator());
@@ -82,22 +86,29 @@ final class Journey {
     return Done.DONE;
   }
 
+  private NavigableMap<Long, SchemaChange> readHistory() {
+    NavigableMap<Long, SchemaChange> history = new TreeMap<>();
+    long end = hold.mirror().schema().version();
+    for (long from = order.schema().version(); from < end; from += CHANGES_PER_READ) {
+      var some = new FeedRequests.ReadHistory(from, Math.min(end, from + CHANGES_PER_READ));
+      history.putAll(patiently(() -> production.ask(some)).byVersion());
+    }
+    return history;
+  }
+
   /** Returns the last position through which nothing was undone. */
   private LogTail undoLog(Iterator<SchemaChange> swaps) {
     var log =
         new BackwardLog(
-            from -> patiently(() -> production.readLog(from, Duration.ZERO)).run().entries(),
+            from -> production.readLog(from, Duration.ZERO).run().entries(),
             hold.at(),
             hold.at().position() - total);
-    var undoing = new Undoing();
+    Buffers buffers = host.scheduler().budget().buffers();
+ var undoing = new Undoing();
     LogTail at = hold.at();
     while (log.entriesLeft() > 0) {
-      for (LogEntry entry : log.next()) {
-        if (undo(entry, undoing, swaps)) {
-          at =
-              new LogTail(
-                  entry.position() - 1, entry.previousChecksum(), entry.tail().epochMillis());
-        }
+      try (var page = patiently(() -> buffers.read(log::next, Journey::lengthOf, () -> host.onLoop(this::requireWanted)))) {
+        at = undo(page.value(), undoing, swaps).orElse(at);
       }
       done = total - log.entriesLeft();
     }
@@ -106,6 +117,25 @@ final class Journey {
     settle();
     Failpoints.reach("past.undone");
     return at;
+  }
+
+  private static long lengthOf(List<LogEntry> page) {
+    return page.stream().mapToLong(LogEntry::length).sum();
+  }
+
+  /** Returns the position before the oldest entry that was undone, if any was. */
+  private Optional<LogTail> undo(List<LogEntry> page, Undoing undoing, Iterator<SchemaChange> swaps) {
+    LogTail at = null;
+    for (LogEntry entry : page) {
+      if (undo(entry, undoing, swaps)) {
+        at = new LogTail(entry.position() - 1, entry.previousChecksum(), entry.tail().epochMillis());
+      }
+    }
+    // A large row's command must not outlast the room that was lent for it.
+    if (lengthOf(page) > STEP_HEAP_BYTES) {
+      settle();
+    }
+    return Optional.ofNullable(at);
   }
 
   private boolean undo(LogEntry entry, Undoing undoing, Iterator<SchemaChange> swaps) {

@@ -64,6 +64,7 @@ public record BranchRoom(long heapBytes) {
 
   /** Throws unless there is room for what a branch gains by its next base and edits. */
   void require(CatalogState state, Branch.Definition now, SwitchPlan.Anchor next) {
+ Repetitions.requireRoom(next.edits(), heapBytes);
     if (state.branches().size() <= 1) {
       return;
     }
@@ -154,7 +155,7 @@ public record BranchRoom(long heapBytes) {
         new SchemaChange(
             List.of(), null, edits.types(), edits.comments(), null, null, edits.definitions());
     return edits.tables().stream().mapToLong(BranchRoom::growthBy).sum()
-        + HEAP_PER_ENCODED_BYTE * encodedBytes(others);
+        + HEAP_PER_ENCODED_BYTE * (encodedBytes(others) + Repetitions.bytesOf(edits));
   }
 
   private static long growthBy(TableChange edit) {

@@ -1,5 +1,7 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.base.Wire;
+import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.catalog.state.Branch;
@@ -41,7 +43,9 @@ final class PastDriver {
   /** Production's schema changes since the moment, as clients saw them. */
   private final List<SchemaChange> since = new ArrayList<>();
 
-  /** Finds the moment, and checks what can be known before a mirror is copied for it. */
+  private long sinceBytes;
+
+/** Finds the moment, and checks what can be known before a mirror is copied for it. */
   PastDriver(Leader leader, Task task, Instant time) {
     this.leader = leader;
     this.task = task;
@@ -67,11 +71,14 @@ final class PastDriver {
 
   private void readChangesThrough(long version) {
     for (long next = moment.schemaVersion() + since.size(); next < version; next++) {
-      since.add(
-          StoredChanges.visible(
-              leader
-                  .production()
-                  .ask(MomentRequests.Keep.SHARD, new ShardRequests.ReadChange(next))));
+      SchemaChange change =
+          leader.production().ask(MomentRequests.Keep.SHARD, new ShardRequests.ReadChange(next));
+      sinceBytes += Bytes.totalLength(Wire.encodeInPieces(SchemaChange.class, change));
+      if (!leader.schemaLimit().holdsChanges(sinceBytes)) {
+        throw unfit(
+            "the schema changes since then do not fit in a shard's memory; choose a later time, restore a backup, or give the nodes more memory");
+      }
+      since.add(StoredChanges.visible(change));
     }
     Set<TableId> newer = new HashSet<>();
     for (SchemaChange change : Reversal.cancelPairs(since)) {

@@ -61,7 +61,8 @@ public record SchemaLimit(long heapBytes) {
 
   /** Throws {@link Stopped} if the change makes the schema too large. It may always shrink. */
   void require(Schema before, SchemaChange change) {
-    long needed = heapOf(change.applyTo(before));
+    Repetitions.requireRoom(change, heapBytes);
+ long needed = heapOf(change.applyTo(before));
     if (needed > heapBytes && needed > heapOf(before)) {
       throw new Stopped(
           Failure.of(
@@ -94,6 +95,11 @@ public record SchemaLimit(long heapBytes) {
                           + " rebase or drop that branch, or give the catalog more memory")
                       .formatted(oldest.name()))));
     }
+  }
+
+  /** Returns whether every shard can hold so many bytes of encoded changes, and decode them. */
+  boolean holdsChanges(long bytes) {
+    return (HEAP_PER_CHANGE_BYTE + HEAP_PER_ENCODED_BYTE) * bytes <= heapBytes;
   }
 
   /** Throws unless the values with which all of a branch's edits fill new columns fit a budget. */

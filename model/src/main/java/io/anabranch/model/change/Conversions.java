@@ -74,7 +74,7 @@ public final class Conversions {
   }
 
   /** Returns whether a pinned value is the same in every row, and can be computed. */
-  static boolean isConstant(Expr value) {
+  public static boolean isConstant(Expr value) {
     if (!Exprs.columns(value).isEmpty()) {
       return false;
     }

@@ -1,5 +1,6 @@
 package io.anabranch.model.expr;
 
+import io.anabranch.base.Wire;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -10,6 +11,7 @@ import io.anabranch.base.SqlState;
  */
 public final class ConstantBudget {
   private static final long MOST_BYTES = 8 << 20;
+ private static final int ORDINARY_COPY_BYTES = 200;
   private static final ScopedValue<ConstantBudget> CURRENT = ScopedValue.newInstance();
 
   private long bytes;
@@ -25,6 +27,13 @@ public final class ConstantBudget {
       CURRENT.get().add(constant.length());
     }
     return constant;
+  }
+
+  /** Does the same for a copy that shares its constants now, and will not once it is encoded. */
+  public static <T> void chargeCopy(Class<T> type, T definition) {
+    if (CURRENT.isBound()) {
+      CURRENT.get().add(Math.max(0, Wire.bodyLength(type, definition) - ORDINARY_COPY_BYTES));
+    }
   }
 
   private void add(int more) {

@@ -30,7 +30,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+
 import org.jspecify.annotations.Nullable;
 
 /** The operators and functions of jsonb. */
@@ -69,9 +69,9 @@ final class JsonFunctions {
     library.define("<@", BOOLEAN, JSONB, JSONB).as(a -> containsAtTop(a, a.json(1), a.json(0)));
     library.define("? jsonb_exists", BOOLEAN, JSONB, TEXT).as(a -> has(a.json(0), a.text(1)));
     JsonPaths.takingKeys(library.define("?|", BOOLEAN, JSONB, TEXT))
-        .as(a -> keys(a).anyMatch(key -> has(a.json(0), key)));
+        .as(a -> { Set<String> keys = keys(a); return removeHeld(keys, a.json(0)); });
     JsonPaths.takingKeys(library.define("?&", BOOLEAN, JSONB, TEXT))
-        .as(a -> keys(a).allMatch(key -> has(a.json(0), key)));
+        .as(a -> { Set<String> keys = keys(a); removeHeld(keys, a.json(0)); return keys.isEmpty(); });
     library.define("||", JSONB, JSONB, JSONB).as(a -> concatenate(a.json(0), a.json(1)));
     library.define("-", JSONB, JSONB, TEXT).as(a -> withoutKey(container(a.json(0)), a.text(1)));
     library.define("-", JSONB, JSONB, Type.Kind.ARRAY).as(JsonFunctions::withoutKeys);
@@ -126,8 +126,20 @@ final class JsonFunctions {
   }
 
   /** Returns the keys that are asked for, of which a NULL is left out. */
-  private static Stream<String> keys(Arguments a) {
-    return JsonPaths.of(a).stream().filter(Objects::nonNull);
+  private static Set<String> keys(Arguments a) {
+    return JsonPaths.of(a).stream().filter(Objects::nonNull).collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** Removes the keys that a value has, in one pass, and returns whether there were any. */
+  private static boolean removeHeld(Set<String> keys, Json value) {
+    if (value instanceof Members object) {
+      return keys.removeIf(object.members()::containsKey);
+    }
+    boolean found = false;
+    for (Json element : elements(value)) {
+      found |= element instanceof Json.Text(String text) && keys.remove(text);
+    }
+    return found;
   }
 
   /** Returns an array's elements. Any other value counts as an array of itself. */

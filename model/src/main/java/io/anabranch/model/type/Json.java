@@ -31,11 +31,28 @@ public sealed interface Json {
     }
   }
 
-  /** A number. */
-  record Decimal(BigDecimal value) implements Json {
+  /**
+   * A number, which is 0.digits times a power of ten. It is kept in decimal, since turning a long
+   * one into binary and back takes far more than its length.
+   *
+   * @param digits with no zero at either end, and so none for zero itself
+   * @param scale how many places it shows after the point
+   */
+  record Decimal(int signum, String digits, int exponent, int scale) implements Json {
+    public static Decimal of(BigDecimal value) {
+      return WrittenNumber.read(value.toString()).decimal();
+    }
+
+    public BigDecimal value() {
+      return Numerics.parse(toString());
+    }
+
     @Override
     public String toString() {
-      return value.toPlainString();
+      String all = "0".repeat(Math.max(0, 1 - exponent)) + digits + "0".repeat(exponent + scale - digits.length());
+      int point = all.length() - scale;
+      return (signum < 0 ? "-" : "")
+          + (scale == 0 ? all : all.substring(0, point) + "." + all.substring(point));
     }
   }
 
@@ -95,7 +112,7 @@ public sealed interface Json {
     long bytes = 64;
     switch (this) {
       case Text(String value) -> bytes += 2L * value.length();
-      case Decimal(BigDecimal value) -> bytes += value.precision() + Math.abs(value.scale());
+      case Decimal(int signum, _, int exponent, int scale) -> bytes += (signum == 0 ? 1 : exponent + scale) + scale;
       case Array(LargeJson.Elements view) -> bytes += view.heapBytes();
       case Members(LargeJson.Members view) -> bytes += view.heapBytes();
       case Array(List<Json> elements) -> {

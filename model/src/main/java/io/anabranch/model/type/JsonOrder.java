@@ -3,7 +3,7 @@ package io.anabranch.model.type;
 import com.google.common.primitives.Ints;
 import io.anabranch.base.Bytes;
 import java.io.ByteArrayOutputStream;
-import java.math.BigDecimal;
+
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -46,9 +46,9 @@ public final class JsonOrder {
         out.writeBytes(text.getBytes(StandardCharsets.UTF_8));
         out.write(0);
       }
-      case Json.Decimal(BigDecimal number) -> {
+      case Json.Decimal number -> {
         out.write(Tag.DECIMAL.ordinal());
-        out.writeBytes(Numerics.sortKey(number));
+        out.writeBytes(Numerics.sortKey(number.signum(), number.digits(), number.exponent()));
       }
       case Json.Array(List<Json> elements) -> {
         out.write(Tag.ARRAY.ordinal());
@@ -73,7 +73,7 @@ public final class JsonOrder {
       case NULL -> new Json.Null();
       case FALSE -> new Json.Bool(false);
       case TRUE -> new Json.Bool(true);
-      case DECIMAL -> new Json.Decimal(Numerics.fromSortKey(key));
+      case DECIMAL -> Json.Decimal.of(Numerics.fromSortKey(key));
       case TEXT -> {
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         for (byte next = key.get(); next != 0; next = key.get()) {

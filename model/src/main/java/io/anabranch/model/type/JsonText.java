@@ -12,7 +12,7 @@ import io.anabranch.base.LargeWork;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.io.IOException;
-import java.math.BigDecimal;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -136,7 +136,7 @@ final class JsonText {
     return switch (token) {
       case VALUE_NULL -> new Json.Null();
       case VALUE_TRUE, VALUE_FALSE -> new Json.Bool(parser.getBooleanValue());
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> number(parser.getDecimalValue());
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> number(WrittenNumber.read(parser.getText()));
       case VALUE_STRING -> new Json.Text(checked(parser.getText()));
       case START_ARRAY -> {
         List<Json> elements = new ArrayList<>();
@@ -163,11 +163,11 @@ final class JsonText {
     };
   }
 
-  private Json number(BigDecimal given) {
-    BigDecimal number = Numerics.checked(given);
+  private Json number(WrittenNumber given) {
+ Json number = given.decimal();
     digits += Math.abs(given.scale());
     checkLength(digits);
-    return new Json.Decimal(number);
+    return number;
   }
 
   static void checkLength(long characters) {

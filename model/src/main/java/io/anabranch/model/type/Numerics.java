@@ -1,5 +1,6 @@
 package io.anabranch.model.type;
 
+import com.fasterxml.jackson.core.io.NumberInput;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
 import io.anabranch.base.SqlException;
@@ -20,16 +21,25 @@ public final class Numerics {
   private static final int MIN_SIGNIFICANT_DIGITS = 16;
   private static final int MAX_COMPUTED_SCALE = 1000;
 
-  private Numerics() {}
+  private static final int MANY_DIGITS = 1000;
+
+ private Numerics() {}
 
   /** Returns the number with a scale of zero or more, or refuses one out of range. */
   public static BigDecimal checked(BigDecimal number) {
-    if (number.scale() > MAX_SCALE
-        || (number.signum() != 0
-            && (long) number.precision() - number.scale() > MAX_WHOLE_DIGITS)) {
+    requireRange(number.signum() == 0 ? 0 : (long) number.precision() - number.scale(), number.scale());
+    return number.scale() < 0 ? number.setScale(0) : number;
+  }
+
+  static void requireRange(long wholeDigits, int scale) {
+    if (scale > MAX_SCALE || wholeDigits > MAX_WHOLE_DIGITS) {
       throw overflow();
     }
-    return number.scale() < 0 ? number.setScale(0) : number;
+  }
+
+  /** Does as BigDecimal's constructor, whose time grows with the square of the digits. */
+  static BigDecimal parse(String number) {
+    return number.length() < MANY_DIGITS ? new BigDecimal(number) : NumberInput.parseBigDecimal(number, true);
   }
 
   public static SqlException overflow() {
@@ -81,17 +91,23 @@ public final class Numerics {
 
   /** Returns prefix-free bytes that sort as the numbers do: sign, exponent, then the digits. */
   public static byte[] sortKey(BigDecimal number) {
+    return sortKey(
+        number.signum(),
+        CharMatcher.is('0').trimTrailingFrom(number.unscaledValue().abs().toString()),
+        number.precision() - number.scale());
+  }
+
+  static byte[] sortKey(int signum, String digits, int exponent) {
     ByteArrayOutputStream key = new ByteArrayOutputStream();
-    key.write(number.signum() + 2);
-    if (number.signum() == 0) {
+    key.write(signum + 2);
+    if (signum == 0) {
       return key.toByteArray();
     }
-    key.writeBytes(Ints.toByteArray((number.precision() - number.scale()) ^ Integer.MIN_VALUE));
-    String digits = CharMatcher.is('0').trimTrailingFrom(number.unscaledValue().abs().toString());
+    key.writeBytes(Ints.toByteArray(exponent ^ Integer.MIN_VALUE));
     key.writeBytes(digits.getBytes(StandardCharsets.US_ASCII));
     key.write(0);
     byte[] bytes = key.toByteArray();
-    for (int i = 1; number.signum() < 0 && i < bytes.length; i++) {
+    for (int i = 1; signum < 0 && i < bytes.length; i++) {
       bytes[i] = (byte) ~bytes[i];
     }
     return bytes;
@@ -109,6 +125,6 @@ public final class Numerics {
     for (int digit = key.get() ^ mask; digit != 0; digit = key.get() ^ mask) {
       digits.append((char) digit);
     }
-    return checked(new BigDecimal(digits.toString()).scaleByPowerOfTen(exponent));
+    return checked(parse(digits.toString()).scaleByPowerOfTen(exponent));
   }
 }

@@ -121,7 +121,7 @@ public final class TextFormat {
       throw Numerics.overflow();
     }
     try {
-      return Numerics.checked(new BigDecimal(number));
+      return Numerics.checked(Numerics.parse(number));
     } catch (NumberFormatException e) {
       throw Numerics.overflow();
     }

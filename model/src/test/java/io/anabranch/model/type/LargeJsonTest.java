@@ -1,5 +1,9 @@
 package io.anabranch.model.type;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.math.BigDecimal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -70,6 +74,26 @@ class LargeJsonTest {
     assertThat(Json.parse("[" + space + "]")).hasToString("[]");
     assertThat(Json.parse("{" + space + "}")).hasToString("{}");
     assertThatThrownBy(() -> Json.parse("[1," + space + "x]")).isInstanceOf(SqlException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "-0", "-0.00", "0e5", "0e-3", "100", "-1.50", "0.00120", "12.5E+3", "12.500e1", "-120e-7", "1e131071", "1e-16383"})
+  void aNumberReadsSortsAndCountsAsItsNumeric(String text) {
+    BigDecimal numeric = Numerics.checked(new BigDecimal(text));
+    var number = (Json.Decimal) Json.parse(text);
+    assertThat(number).hasToString(numeric.toPlainString()).isEqualTo(Json.Decimal.of(numeric));
+    assertThat(number.value()).isEqualTo(numeric);
+    assertThat(number.sortKey().array()).endsWith(Numerics.sortKey(numeric));
+    assertThat(number.heapBytes()).isEqualTo(64L + numeric.precision() + numeric.scale());
+  }
+
+  @Test
+  void longNumbersCostNoMoreThanTheirText() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadCpuTime();
+    String stored = Json.parse("[" + "1e131071,".repeat(55) + "1]").toString();
+    assertThat(Json.parse(stored).toString().equals(stored)).isTrue();
+    assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - before)).isLessThan(Duration.ofSeconds(4));
   }
 
   @Test

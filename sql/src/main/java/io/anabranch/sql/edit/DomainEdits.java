@@ -1,5 +1,6 @@
 package io.anabranch.sql.edit;
 
+import io.anabranch.model.expr.ConstantBudget;
 import com.google.common.collect.Maps;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -104,8 +105,8 @@ record DomainEdits(SchemaDraft schema) {
     Map<Check.Origin, Expr> wanted = new LinkedHashMap<>();
     Domain domain = column.domain();
     if (domain != null) {
-      domain
-          .checks()
+ ConstantBudget.chargeCopy(Domain.class, domain);
+ domain.checks()
           .forEach(check ->
               wanted.put(
                   new Check.Origin(domain.name(), check.name()),

@@ -1,0 +1,31 @@
+package io.anabranch.base.budget;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.concurrent.CancellationException;
+import org.junit.jupiter.api.Test;
+import io.anabranch.base.SystemScheduler;
+class BuffersTest {
+  private final Buffers buffers = new Buffers(new SystemScheduler(), 80_000);
+
+  private Buffers.Loan<Long> readUnlessItWaits(long bytes) {
+    return buffers.read(() -> bytes, length -> length, () -> {
+      throw new CancellationException("it waited");
+    });
+  }
+
+  @Test
+  void nothingIsReadWhileEarlierPagesHoldAllTheRoom() {
+    try (var _ = readUnlessItWaits(1_000)) {
+      try (var _ = readUnlessItWaits(1_000_000)) {
+        assertThatThrownBy(() -> readUnlessItWaits(1)).hasMessage("it waited");
+      }
+      readUnlessItWaits(1).close();
+    }
+  }
+
+  @Test
+  void pagesOfUnknownSizeAreReadInTurnAndAFailedReadFreesItsTurn() {
+    assertThatThrownBy(() -> buffers.read(() -> readUnlessItWaits(1), _ -> 0, () -> {})).hasMessage("it waited");
+    readUnlessItWaits(1).close();
+  }
+}
