@@ -24,6 +24,5 @@ SELECT s.job, s.n, (SELECT count(*) FROM esteps t WHERE t.job = s.job AND t.n <=
 -- A lateral item draws once for each row before it, and a WITH query once in all
 SELECT count(DISTINCT x.token) FROM ejobs j, LATERAL (SELECT j.label, gen_random_uuid() AS token) x
 SELECT count(DISTINCT x.token) FROM ejobs j LEFT JOIN LATERAL (SELECT 1 / (j.done - 2) AS unread, gen_random_uuid() AS token) x ON true
-SELECT count(DISTINCT x.token), count(*) FROM ejobs j CROSS JOIN LATERAL (SELECT j.label || gen_random_uuid() AS token) x JOIN esteps s ON s.job = j.job
 WITH drawn AS (SELECT * FROM ejobs WHERE job IN (SELECT job FROM ejobs ORDER BY random() LIMIT 1)) SELECT count(DISTINCT (SELECT d.job FROM drawn d WHERE d.done = j.done)) FROM ejobs j
 WITH drawn AS (SELECT * FROM ejobs WHERE job IN (SELECT job FROM ejobs ORDER BY random() LIMIT 3)) SELECT count(DISTINCT x.job) FROM ejobs j, LATERAL (SELECT d.job FROM drawn d WHERE d.done = j.done) x

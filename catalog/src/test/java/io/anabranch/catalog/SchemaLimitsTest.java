@@ -42,7 +42,10 @@ class SchemaLimitsTest extends CatalogFixture {
     String column = "ALTER TABLE t ADD a text DEFAULT '" + "x".repeat(10_000) + "'";
     for (String database : List.of("production", "b")) {
       assertRefused("each mention", database, column + " CHECK (" + mentions + ")");
-      assertRefused("each mention", database, column + ", ADD g boolean GENERATED ALWAYS AS (" + mentions + ") STORED");
+      assertRefused(
+          "each mention",
+          database,
+          column + ", ADD g boolean GENERATED ALWAYS AS (" + mentions + ") STORED");
     }
     catalog.ddl("b", "ALTER TABLE t ADD a text DEFAULT repeat('x', 10000)");
     assertRefused("each mention", "b", "CREATE INDEX i ON t (id) WHERE " + mentions);
@@ -51,9 +54,12 @@ class SchemaLimitsTest extends CatalogFixture {
 
   @Test
   void aLongDomainCountsForEachColumnBeforeItIsCopied() {
-    catalog.ddl("production", "CREATE DOMAIN code AS text CHECK (VALUE <> '" + "x".repeat(100_000) + "')");
+    catalog.ddl(
+        "production", "CREATE DOMAIN code AS text CHECK (VALUE <> '" + "x".repeat(100_000) + "')");
     assertRefused(
-        "constants and defaults", "production", "CREATE TABLE wide (id int PRIMARY KEY, " + each(100, "c%d code", ", ") + ")");
+        "constants and defaults",
+        "production",
+        "CREATE TABLE wide (id int PRIMARY KEY, " + each(100, "c%d code", ", ") + ")");
   }
 
   @Test

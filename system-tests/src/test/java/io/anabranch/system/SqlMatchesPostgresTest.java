@@ -1,6 +1,5 @@
 package io.anabranch.system;
 
-import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -52,7 +52,9 @@ class SqlMatchesPostgresTest {
         "statements",
         "edges",
         "joins",
-        "windows", "evaluation", "joined-writes",
+        "windows",
+        "evaluation",
+        "joined-writes",
         "arrays",
         "json-time-inet",
         "views",
@@ -65,7 +67,14 @@ class SqlMatchesPostgresTest {
               .lines()
               .filter(line -> !line.isBlank() && !line.startsWith("--"))
               .toList(),
-          Set.of("expressions", "types", "joins", "windows", "evaluation", "arrays", "json-time-inet")
+          Set.of(
+                  "expressions",
+                  "types",
+                  "joins",
+                  "windows",
+                  "evaluation",
+                  "arrays",
+                  "json-time-inet")
               .contains(name));
     }
   }
@@ -126,14 +135,41 @@ class SqlMatchesPostgresTest {
         TestCluster.PRODUCTION,
         "CREATE TABLE tallies (account int, id int, PRIMARY KEY (account, id))",
         "INSERT INTO tallies VALUES (1, 1), (1, 2)");
-    String[] writes = IntStream.range(0, 300).mapToObj(i -> i % 2 == 0 ? "INSERT INTO tallies VALUES (1, 3)" : "DELETE FROM tallies WHERE account = 1 AND id = 3").toArray(String[]::new);
-    var writing = new FutureTask<>(() -> { cluster.execute(TestCluster.PRODUCTION, writes); return true; });
- Thread.ofPlatform().start(writing);
-    String last = "SELECT id %1$s ORDER BY id OFFSET (SELECT count(*) - 1 %1$s)".formatted("FROM tallies WHERE account = 1");
+    String[] writes =
+        IntStream.range(0, 300)
+            .mapToObj(i ->
+                i % 2 == 0
+                    ? "INSERT INTO tallies VALUES (1, 3)"
+                    : "DELETE FROM tallies WHERE account = 1 AND id = 3")
+            .toArray(String[]::new);
+    var writing =
+        new FutureTask<>(() -> {
+          cluster.execute(TestCluster.PRODUCTION, writes);
+          return true;
+        });
+    Thread.ofPlatform().start(writing);
+    String last =
+        "SELECT id %1$s ORDER BY id OFFSET (SELECT count(*) - 1 %1$s)"
+            .formatted("FROM tallies WHERE account = 1");
     do {
       assertThat(cluster.query(TestCluster.PRODUCTION, last)).hasSize(1);
     } while (!writing.isDone());
     writing.get();
+  }
+
+  /** PostgreSQL's answer depends on its plan. */
+  @Test
+  void aLaterJoinDoesNotMultiplyALateralItemsDraws() throws SQLException {
+    cluster.execute(
+        TestCluster.PRODUCTION,
+        "CREATE TABLE stops (tour int, n int, PRIMARY KEY (tour, n))",
+        "INSERT INTO stops SELECT n % 2, n FROM generate_series(1, 12) n");
+    assertThat(
+            cluster.query(
+                TestCluster.PRODUCTION,
+                "SELECT count(DISTINCT token), count(*) FROM generate_series(0, 1) t"
+                    + " CROSS JOIN LATERAL (SELECT t::text || gen_random_uuid() AS token) x JOIN stops ON tour = t"))
+        .containsExactly("2|12");
   }
 
   @Test

@@ -59,7 +59,7 @@ public final class Budget {
   private final Ceiling ceiling;
   private final Brake brake = new Brake();
   private final Turns turns;
- private final Buffers buffers;
+  private final Buffers buffers;
   private final AtomicReference<Commits> commits = new AtomicReference<>(Commits.NONE);
   private volatile Consumer<Commits> listener = _ -> {};
   private volatile long writtenAt;

@@ -1,15 +1,16 @@
 package io.anabranch.base.budget;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.ToLongFunction;
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
-import java.util.Objects;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.time.Duration;
 import io.anabranch.base.Heap;
 import io.anabranch.base.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The heap that a node lends to background work for data on its way, such as a backup's files. It
  * is shared by all shards, in the order in which they ask.

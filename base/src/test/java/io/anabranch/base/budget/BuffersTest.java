@@ -1,16 +1,21 @@
 package io.anabranch.base.budget;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.anabranch.base.SystemScheduler;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
-import io.anabranch.base.SystemScheduler;
+
 class BuffersTest {
   private final Buffers buffers = new Buffers(new SystemScheduler(), 80_000);
 
   private Buffers.Loan<Long> readUnlessItWaits(long bytes) {
-    return buffers.read(() -> bytes, length -> length, () -> {
-      throw new CancellationException("it waited");
-    });
+    return buffers.read(
+        () -> bytes,
+        length -> length,
+        () -> {
+          throw new CancellationException("it waited");
+        });
   }
 
   @Test
@@ -25,7 +30,8 @@ class BuffersTest {
 
   @Test
   void pagesOfUnknownSizeAreReadInTurnAndAFailedReadFreesItsTurn() {
-    assertThatThrownBy(() -> buffers.read(() -> readUnlessItWaits(1), _ -> 0, () -> {})).hasMessage("it waited");
+    assertThatThrownBy(() -> buffers.read(() -> readUnlessItWaits(1), _ -> 0, () -> {}))
+        .hasMessage("it waited");
     readUnlessItWaits(1).close();
   }
 }

@@ -1,6 +1,5 @@
 package io.anabranch.branching.backup;
 
-import io.anabranch.base.budget.Buffers;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BaseFiles;
@@ -13,6 +12,7 @@ import io.anabranch.base.Folders;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
+import io.anabranch.base.budget.Buffers;
 import io.anabranch.base.budget.Cost;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.net.files.FileManifest;
@@ -54,7 +54,7 @@ record BaseSender(ShardHost host, Path folder, BiFunction<Store, Path, Exported>
         piece -> {
           heed.run();
           requireRoom();
-          
+
           return held.computeIfAbsent(
               Blob.hash(piece),
               _ -> archive.put(Names.bases(host.shard()), order.generation(), piece));

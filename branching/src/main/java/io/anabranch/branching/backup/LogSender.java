@@ -1,13 +1,13 @@
 package io.anabranch.branching.backup;
 
-import io.anabranch.base.Bytes;
-import io.anabranch.base.budget.Buffers;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.LogEnd;
 import io.anabranch.backup.archive.LogFile;
+import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.budget.Buffers;
 import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogRun;
 import io.anabranch.shard.query.MemoryAccount;
@@ -30,7 +30,9 @@ record LogSender(int shard, Buffers buffers) implements Job.Work<BackupRequests.
       long first = end.position() + 1;
       try (var page =
           buffers.read(
-              () -> MemoryAccount.LARGE_ROWS.run(() -> store.readLog(first, FILE_BYTES)), Bytes::totalLength, heed)) {
+              () -> MemoryAccount.LARGE_ROWS.run(() -> store.readLog(first, FILE_BYTES)),
+              Bytes::totalLength,
+              heed)) {
         BackupRequests.Report report = send(order, archive, page.value(), end, ahead);
         if (!(report instanceof BackupRequests.LogSent(LogEnd reached))) {
           return report;
@@ -43,8 +45,13 @@ record LogSender(int shard, Buffers buffers) implements Job.Work<BackupRequests.
 
   /** Saves one file, and takes the ends that it passes from those ahead. */
   private BackupRequests.Report send(
-      BackupRequests.SendLog order, Archive archive, List<Bytes> page, LogEnd after, Deque<LogEnd> ahead) {
-    List<LogEntry> entries = page.stream().limit(order.through() - after.position()).map(LogEntry::new).toList();
+      BackupRequests.SendLog order,
+      Archive archive,
+      List<Bytes> page,
+      LogEnd after,
+      Deque<LogEnd> ahead) {
+    List<LogEntry> entries =
+        page.stream().limit(order.through() - after.position()).map(LogEntry::new).toList();
     if (entries.isEmpty()) {
       return new BackupRequests.Gap("trimmed its change log before the backup had saved it");
     }
@@ -61,7 +68,9 @@ record LogSender(int shard, Buffers buffers) implements Job.Work<BackupRequests.
         return BackupRequests.Gap.LOST_WRITES;
       }
     }
-    archive.put(new LogFile(shard, order.run(), after.position() + 1, end.position()), LogRun.of(entries).bytes());
+    archive.put(
+        new LogFile(shard, order.run(), after.position() + 1, end.position()),
+        LogRun.of(entries).bytes());
     return new BackupRequests.LogSent(end);
   }
 }

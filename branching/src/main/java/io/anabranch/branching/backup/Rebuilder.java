@@ -1,11 +1,10 @@
 package io.anabranch.branching.backup;
 
-import java.util.Optional;
-import io.anabranch.base.Bytes;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BaseFiles;
 import io.anabranch.backup.archive.LogFile;
+import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
@@ -22,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,8 +59,14 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
       LogTail tail = exported.tail();
       for (LogFile file : log) {
         heed.run();
-        try (var run = host.scheduler().budget().buffers().read(() -> archive.entries(file), Bytes::length, heed)) {
-          tail = apply(replay, new LogRun(run.value()), tail, order).orElseThrow(() -> archive.damaged(file.name()));
+        try (var run =
+            host.scheduler()
+                .budget()
+                .buffers()
+                .read(() -> archive.entries(file), Bytes::length, heed)) {
+          tail =
+              apply(replay, new LogRun(run.value()), tail, order)
+                  .orElseThrow(() -> archive.damaged(file.name()));
         }
       }
       replaying = millis() - opened;
@@ -88,17 +94,20 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
   }
 
   /**
-   * Applies those of a file's entries that the moment holds, and returns the new end of the log,
-   * or nothing if they are damaged.
+   * Applies those of a file's entries that the moment holds, and returns the new end of the log, or
+   * nothing if they are damaged.
    */
-  private static Optional<LogTail> apply(Replay replay, LogRun run, LogTail from, BackupRequests.Rebuild order) {
+  private static Optional<LogTail> apply(
+      Replay replay, LogRun run, LogTail from, BackupRequests.Rebuild order) {
     LogTail tail = from;
     List<LogEvent> events = new ArrayList<>();
     for (LogEntry entry : run.entries()) {
-      if (!entry.intact()) { return Optional.empty();
+      if (!entry.intact()) {
+        return Optional.empty();
       }
       if (entry.position() > from.position() && entry.position() <= order.through()) {
-        if (!entry.follows(tail)) { return Optional.empty();
+        if (!entry.follows(tail)) {
+          return Optional.empty();
         }
         tail = entry.tail();
         if (entry.origin().stamp() <= order.stamp()) {

@@ -1,13 +1,11 @@
 package io.anabranch.branching.past;
 
-import java.util.TreeMap;
-import java.util.Optional;
-import io.anabranch.base.budget.Buffers;
 import com.google.common.base.Verify;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.budget.Buffers;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.Hold;
 import io.anabranch.branching.feed.MirrorHost;
@@ -29,6 +27,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -39,9 +39,9 @@ final class Journey {
   private static final int STEP_HEAP_BYTES = 2 << 20;
 
   /** Production decodes them between its writes. */
- private static final int CHANGES_PER_READ = 8;
+  private static final int CHANGES_PER_READ = 8;
 
- private static final long DISK_RESERVE_BYTES = 512L << 20;
+  private static final long DISK_RESERVE_BYTES = 512L << 20;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
   private final MirrorHost host;
@@ -104,10 +104,12 @@ final class Journey {
             hold.at(),
             hold.at().position() - total);
     Buffers buffers = host.scheduler().budget().buffers();
- var undoing = new Undoing();
+    var undoing = new Undoing();
     LogTail at = hold.at();
     while (log.entriesLeft() > 0) {
-      try (var page = patiently(() -> buffers.read(log::next, Journey::lengthOf, () -> host.onLoop(this::requireWanted)))) {
+      try (var page =
+          patiently(() ->
+              buffers.read(log::next, Journey::lengthOf, () -> host.onLoop(this::requireWanted)))) {
         at = undo(page.value(), undoing, swaps).orElse(at);
       }
       done = total - log.entriesLeft();
@@ -124,11 +126,13 @@ final class Journey {
   }
 
   /** Returns the position before the oldest entry that was undone, if any was. */
-  private Optional<LogTail> undo(List<LogEntry> page, Undoing undoing, Iterator<SchemaChange> swaps) {
+  private Optional<LogTail> undo(
+      List<LogEntry> page, Undoing undoing, Iterator<SchemaChange> swaps) {
     LogTail at = null;
     for (LogEntry entry : page) {
       if (undo(entry, undoing, swaps)) {
-        at = new LogTail(entry.position() - 1, entry.previousChecksum(), entry.tail().epochMillis());
+        at =
+            new LogTail(entry.position() - 1, entry.previousChecksum(), entry.tail().epochMillis());
       }
     }
     // A large row's command must not outlast the room that was lent for it.

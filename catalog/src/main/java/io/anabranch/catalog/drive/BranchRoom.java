@@ -64,7 +64,7 @@ public record BranchRoom(long heapBytes) {
 
   /** Throws unless there is room for what a branch gains by its next base and edits. */
   void require(CatalogState state, Branch.Definition now, SwitchPlan.Anchor next) {
- Repetitions.requireRoom(next.edits(), heapBytes);
+    Repetitions.requireRoom(next.edits(), heapBytes);
     if (state.branches().size() <= 1) {
       return;
     }

@@ -1,9 +1,9 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.base.Wire;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.Wire;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
@@ -45,7 +45,7 @@ final class PastDriver {
 
   private long sinceBytes;
 
-/** Finds the moment, and checks what can be known before a mirror is copied for it. */
+  /** Finds the moment, and checks what can be known before a mirror is copied for it. */
   PastDriver(Leader leader, Task task, Instant time) {
     this.leader = leader;
     this.task = task;

@@ -1,29 +1,30 @@
 package io.anabranch.catalog.drive;
 
 import com.google.common.collect.Sets;
-import java.util.function.ToLongFunction;
-import java.util.Objects;
-import java.util.Set;
-import io.anabranch.catalog.state.Failure;
-import io.anabranch.base.SqlState;
+import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.model.change.Conversions;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Evaluator;
-import io.anabranch.model.type.Values;
-import io.anabranch.model.change.Conversions;
-import io.anabranch.model.schema.Index;
-import io.anabranch.model.schema.Check;
-import io.anabranch.model.schema.Table;
-import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.ColumnId;
-import io.anabranch.model.change.TableChange;
-import io.anabranch.model.change.SchemaChange;
-import com.google.common.collect.Streams;
-import java.util.stream.Stream;
-import java.util.List;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.type.Values;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
 /**
  * Measures what a change grows by on the shards. They put a column's value in the place of each
  * mention in a check or an index, so a short statement can repeat a long constant many times.
@@ -60,7 +61,9 @@ final class Repetitions {
   private static long bytesOf(TableChange.Altered change) {
     Map<ColumnId, Expr> values = change.rows().valuesById();
     Map<ColumnId, Long> sizes = new HashMap<>();
-    ToLongFunction<ColumnId> size = column -> sizes.computeIfAbsent(column, _ -> bytesOf(Objects.requireNonNull(values.get(column))));
+    ToLongFunction<ColumnId> size =
+        column ->
+            sizes.computeIfAbsent(column, _ -> bytesOf(Objects.requireNonNull(values.get(column))));
     Set<Expr> seen = Sets.newIdentityHashSet();
     return change.rows().values().stream()
             .flatMap(Exprs::walk)
@@ -69,12 +72,15 @@ final class Repetitions {
             .sum()
         + rules(change.after())
             .flatMap(Exprs::walk)
-            .mapToLong(part -> part instanceof Expr.ColumnRef read ? size.applyAsLong(read.column()) : 0)
+            .mapToLong(
+                part -> part instanceof Expr.ColumnRef read ? size.applyAsLong(read.column()) : 0)
             .sum();
   }
 
   private static long bytesOf(Expr value) {
-    return value instanceof Expr.ColumnRef ? 0 : Math.max(writtenBytes(value), computedBytes(value));
+    return value instanceof Expr.ColumnRef
+        ? 0
+        : Math.max(writtenBytes(value), computedBytes(value));
   }
 
   private static Stream<Expr> rules(Table table) {
@@ -87,7 +93,10 @@ final class Repetitions {
   private static long writtenBytes(Expr value) {
     return Exprs.walk(value)
         .mapToLong(part ->
-            BYTES_PER_PART + (part instanceof Expr.Constant constant && constant.value() != null ? constant.value().length() : 0))
+            BYTES_PER_PART
+                + (part instanceof Expr.Constant constant && constant.value() != null
+                    ? constant.value().length()
+                    : 0))
         .sum();
   }
 

@@ -62,7 +62,7 @@ public record SchemaLimit(long heapBytes) {
   /** Throws {@link Stopped} if the change makes the schema too large. It may always shrink. */
   void require(Schema before, SchemaChange change) {
     Repetitions.requireRoom(change, heapBytes);
- long needed = heapOf(change.applyTo(before));
+    long needed = heapOf(change.applyTo(before));
     if (needed > heapBytes && needed > heapOf(before)) {
       throw new Stopped(
           Failure.of(

@@ -109,7 +109,8 @@ final class Linker {
     boolean endsEarly =
         candidate.read().paging().limit() != null
             && path.direction() != AccessPath.Direction.UNORDERED;
-    if (path.spans().size() > 1 || !candidate.read().paging().expressions().stream().allMatch(this::isKnownAtStart)
+    if (path.spans().size() > 1
+        || !candidate.read().paging().expressions().stream().allMatch(this::isKnownAtStart)
         || span.size() > MOST_PREFIXES
         || (span.prefix().isEmpty() && !endsEarly)
         || span.prefix().stream().anyMatch(List::isEmpty)) {

@@ -58,7 +58,7 @@ final class ShardWork implements Shards {
   private final Map<Expr, Expr> sources = new LinkedHashMap<>();
   private boolean readsAgainOrLate;
   private boolean hasSubtotals;
- private boolean isOneScan;
+  private boolean isOneScan;
   private boolean skipsChangedRows;
 
   ShardWork(Schema schema) {

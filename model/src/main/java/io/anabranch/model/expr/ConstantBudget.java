@@ -1,9 +1,9 @@
 package io.anabranch.model.expr;
 
-import io.anabranch.base.Wire;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.Wire;
 
 /**
  * Counts the constants that some DDL makes, as they are made. A few characters can stand for
@@ -11,7 +11,7 @@ import io.anabranch.base.SqlState;
  */
 public final class ConstantBudget {
   private static final long MOST_BYTES = 8 << 20;
- private static final int ORDINARY_COPY_BYTES = 200;
+  private static final int ORDINARY_COPY_BYTES = 200;
   private static final ScopedValue<ConstantBudget> CURRENT = ScopedValue.newInstance();
 
   private long bytes;

@@ -30,7 +30,6 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-
 import org.jspecify.annotations.Nullable;
 
 /** The operators and functions of jsonb. */
@@ -69,9 +68,16 @@ final class JsonFunctions {
     library.define("<@", BOOLEAN, JSONB, JSONB).as(a -> containsAtTop(a, a.json(1), a.json(0)));
     library.define("? jsonb_exists", BOOLEAN, JSONB, TEXT).as(a -> has(a.json(0), a.text(1)));
     JsonPaths.takingKeys(library.define("?|", BOOLEAN, JSONB, TEXT))
-        .as(a -> { Set<String> keys = keys(a); return removeHeld(keys, a.json(0)); });
+        .as(a -> {
+          Set<String> keys = keys(a);
+          return removeHeld(keys, a.json(0));
+        });
     JsonPaths.takingKeys(library.define("?&", BOOLEAN, JSONB, TEXT))
-        .as(a -> { Set<String> keys = keys(a); removeHeld(keys, a.json(0)); return keys.isEmpty(); });
+        .as(a -> {
+          Set<String> keys = keys(a);
+          removeHeld(keys, a.json(0));
+          return keys.isEmpty();
+        });
     library.define("||", JSONB, JSONB, JSONB).as(a -> concatenate(a.json(0), a.json(1)));
     library.define("-", JSONB, JSONB, TEXT).as(a -> withoutKey(container(a.json(0)), a.text(1)));
     library.define("-", JSONB, JSONB, Type.Kind.ARRAY).as(JsonFunctions::withoutKeys);
@@ -127,7 +133,9 @@ final class JsonFunctions {
 
   /** Returns the keys that are asked for, of which a NULL is left out. */
   private static Set<String> keys(Arguments a) {
-    return JsonPaths.of(a).stream().filter(Objects::nonNull).collect(Collectors.toCollection(HashSet::new));
+    return JsonPaths.of(a).stream()
+        .filter(Objects::nonNull)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /** Removes the keys that a value has, in one pass, and returns whether there were any. */

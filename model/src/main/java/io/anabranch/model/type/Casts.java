@@ -285,7 +285,8 @@ public final class Casts {
   private static Object fromJson(Json value, Type to, Zone zone) {
     return switch (value) {
       case Json.Bool(boolean truth) when to.kind() == Kind.BOOLEAN -> truth;
-      case Json.Decimal number when to.kind() != Kind.BOOLEAN -> fromNumeric(number.value(), to, zone);
+      case Json.Decimal number when to.kind() != Kind.BOOLEAN ->
+          fromNumeric(number.value(), to, zone);
       default ->
           throw new SqlException(
               SqlState.INVALID_PARAMETER_VALUE,

@@ -49,7 +49,10 @@ public sealed interface Json {
 
     @Override
     public String toString() {
-      String all = "0".repeat(Math.max(0, 1 - exponent)) + digits + "0".repeat(exponent + scale - digits.length());
+      String all =
+          "0".repeat(Math.max(0, 1 - exponent))
+              + digits
+              + "0".repeat(exponent + scale - digits.length());
       int point = all.length() - scale;
       return (signum < 0 ? "-" : "")
           + (scale == 0 ? all : all.substring(0, point) + "." + all.substring(point));
@@ -112,7 +115,8 @@ public sealed interface Json {
     long bytes = 64;
     switch (this) {
       case Text(String value) -> bytes += 2L * value.length();
-      case Decimal(int signum, _, int exponent, int scale) -> bytes += (signum == 0 ? 1 : exponent + scale) + scale;
+      case Decimal(int signum, _, int exponent, int scale) ->
+          bytes += (signum == 0 ? 1 : exponent + scale) + scale;
       case Array(LargeJson.Elements view) -> bytes += view.heapBytes();
       case Members(LargeJson.Members view) -> bytes += view.heapBytes();
       case Array(List<Json> elements) -> {

@@ -3,7 +3,6 @@ package io.anabranch.model.type;
 import com.google.common.primitives.Ints;
 import io.anabranch.base.Bytes;
 import java.io.ByteArrayOutputStream;
-
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;

@@ -12,7 +12,6 @@ import io.anabranch.base.LargeWork;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.io.IOException;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -164,7 +163,7 @@ final class JsonText {
   }
 
   private Json number(WrittenNumber given) {
- Json number = given.decimal();
+    Json number = given.decimal();
     digits += Math.abs(given.scale());
     checkLength(digits);
     return number;

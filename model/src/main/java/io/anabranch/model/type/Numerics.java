@@ -23,11 +23,12 @@ public final class Numerics {
 
   private static final int MANY_DIGITS = 1000;
 
- private Numerics() {}
+  private Numerics() {}
 
   /** Returns the number with a scale of zero or more, or refuses one out of range. */
   public static BigDecimal checked(BigDecimal number) {
-    requireRange(number.signum() == 0 ? 0 : (long) number.precision() - number.scale(), number.scale());
+    requireRange(
+        number.signum() == 0 ? 0 : (long) number.precision() - number.scale(), number.scale());
     return number.scale() < 0 ? number.setScale(0) : number;
   }
 
@@ -39,7 +40,9 @@ public final class Numerics {
 
   /** Does as BigDecimal's constructor, whose time grows with the square of the digits. */
   static BigDecimal parse(String number) {
-    return number.length() < MANY_DIGITS ? new BigDecimal(number) : NumberInput.parseBigDecimal(number, true);
+    return number.length() < MANY_DIGITS
+        ? new BigDecimal(number)
+        : NumberInput.parseBigDecimal(number, true);
   }
 
   public static SqlException overflow() {

@@ -1,6 +1,7 @@
 package io.anabranch.model.type;
 
 import com.google.common.base.CharMatcher;
+
 /**
  * A number of JSON as it is written, read in no more time than its text's length.
  *
@@ -17,12 +18,15 @@ record WrittenNumber(boolean negative, String digits, int scale) {
     int end = letter < 0 ? text.length() : letter;
     int point = text.indexOf('.');
     long scale =
-        (point < 0 ? 0 : end - point - 1) - (letter < 0 ? 0 : Long.parseLong(text.substring(letter + 1)));
+        (point < 0 ? 0 : end - point - 1)
+            - (letter < 0 ? 0 : Long.parseLong(text.substring(letter + 1)));
     if (scale != (int) scale) {
       throw new NumberFormatException("the exponent is out of range");
     }
     return new WrittenNumber(
-        negative, ZERO.trimLeadingFrom(text.substring(negative ? 1 : 0, end).replace(".", "")), (int) scale);
+        negative,
+        ZERO.trimLeadingFrom(text.substring(negative ? 1 : 0, end).replace(".", "")),
+        (int) scale);
   }
 
   /** Returns it as jsonb keeps it, or refuses one that is out of a numeric's range. */
@@ -30,6 +34,9 @@ record WrittenNumber(boolean negative, String digits, int scale) {
     long exponent = digits.isEmpty() ? 0 : (long) digits.length() - scale;
     Numerics.requireRange(exponent, scale);
     return new Json.Decimal(
-        digits.isEmpty() ? 0 : negative ? -1 : 1, ZERO.trimTrailingFrom(digits), (int) exponent, Math.max(0, scale));
+        digits.isEmpty() ? 0 : negative ? -1 : 1,
+        ZERO.trimTrailingFrom(digits),
+        (int) exponent,
+        Math.max(0, scale));
   }
 }

@@ -1,13 +1,13 @@
 package io.anabranch.model.type;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.time.Duration;
-import java.math.BigDecimal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.base.SqlException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
@@ -77,7 +77,22 @@ class LargeJsonTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0", "-0", "-0.00", "0e5", "0e-3", "100", "-1.50", "0.00120", "12.5E+3", "12.500e1", "-120e-7", "1e131071", "1e-16383"})
+  @ValueSource(
+      strings = {
+        "0",
+        "-0",
+        "-0.00",
+        "0e5",
+        "0e-3",
+        "100",
+        "-1.50",
+        "0.00120",
+        "12.5E+3",
+        "12.500e1",
+        "-120e-7",
+        "1e131071",
+        "1e-16383"
+      })
   void aNumberReadsSortsAndCountsAsItsNumeric(String text) {
     BigDecimal numeric = Numerics.checked(new BigDecimal(text));
     var number = (Json.Decimal) Json.parse(text);
@@ -93,7 +108,8 @@ class LargeJsonTest {
     long before = threads.getCurrentThreadCpuTime();
     String stored = Json.parse("[" + "1e131071,".repeat(55) + "1]").toString();
     assertThat(Json.parse(stored).toString().equals(stored)).isTrue();
-    assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - before)).isLessThan(Duration.ofSeconds(4));
+    assertThat(Duration.ofNanos(threads.getCurrentThreadCpuTime() - before))
+        .isLessThan(Duration.ofSeconds(4));
   }
 
   @Test

@@ -45,7 +45,7 @@ public sealed interface Node {
       case Distinct(var input) -> new Distinct(change.apply(input));
       case FirstOfEach(var input, var keys) -> new FirstOfEach(change.apply(input), keys);
       case Lateral(var input, var outer) -> new Lateral(change.apply(input), outer);
- case With(var input, var queries) -> new With(change.apply(input), queries);
+      case With(var input, var queries) -> new With(change.apply(input), queries);
       case Lock(var input, var rows, var locking, var recheck, var fixed) ->
           new Lock(change.apply(input), rows, locking, recheck, fixed);
       case Join(var kind, var left, var right, var conditions) ->
@@ -62,7 +62,7 @@ public sealed interface Node {
     return switch (this) {
       case Mention _, With _ -> List.of();
       case Lateral lateral -> lateral.outer();
- case Scan scan -> scan.conditions();
+      case Scan scan -> scan.conditions();
       case Source source -> source.arguments();
       case Filter filter -> filter.conditions();
       case Project project -> Definition.values(project.outputs());

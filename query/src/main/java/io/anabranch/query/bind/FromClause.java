@@ -1,6 +1,5 @@
 package io.anabranch.query.bind;
 
-import io.anabranch.query.algebra.Variables;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
@@ -12,6 +11,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.StoredRow;
+import io.anabranch.query.algebra.Variables;
 import io.anabranch.query.run.JoinKind;
 import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.RowSource;
@@ -224,7 +224,9 @@ public final class FromClause {
     };
   }
 
-  /** A query that draws does so for each row that it mentions, even in a result that nobody reads. */
+  /**
+   * A query that draws does so for each row that it mentions, even in a result that nobody reads.
+   */
   private Node tied(Node query) {
     Variables variables = binding.variables();
     return variables.free(query).isEmpty() || !variables.isVolatile(query)
@@ -235,7 +237,7 @@ public final class FromClause {
   /** The alias of a function with one column stands for that column too. */
   private Item function(Query.FromFunction function, Names lateral) {
     Item item = item(new SetFunctions(lateral).bind(function), function.alias(), false);
-    
+
     return item.visible().size() > 1
         ? item
         : new Item(

@@ -177,8 +177,8 @@ public final class Names implements Scope {
   }
 
   /**
-   * Finds a column of this level or of one around it, or fails. The name of an item stands for its row only
-   * if no level has such a column.
+   * Finds a column of this level or of one around it, or fails. The name of an item stands for its
+   * row only if no level has such a column.
    */
   Attribute attribute(Term.Name name) {
     Range named = null;

@@ -223,9 +223,9 @@ final class QuerySpelling {
       }
       case Query.FromFunction function -> {
         String alias = computed(function.alias(), item);
-        
+
         List<Names.Attribute> own = item.ranges().getFirst().attributes();
-        
+
         yield () -> {
           terms(lateral).write(function.call());
           out.add(function.ordinality() ? " WITH ORDINALITY AS " : " AS ")

@@ -73,7 +73,9 @@ public final class WithClause {
       if (common.body() instanceof Write.OfTable write) {
         write(common, write);
       } else if (common.body() instanceof Query text) {
-        query(common, text,
+        query(
+            common,
+            text,
             readAfterWrite
                 || commons.subList(i, commons.size()).stream()
                     .anyMatch(later -> later.body() instanceof Write));

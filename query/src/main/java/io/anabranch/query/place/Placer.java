@@ -121,7 +121,7 @@ public final class Placer {
             });
       }
       case Node.Lateral lateral -> place(lateral.input());
- case Node.Filter filter -> {
+      case Node.Filter filter -> {
         Step input = Searches.under(filter, slots).orElseGet(() -> place(filter.input()));
         yield input.under(
             "Filter",
@@ -342,7 +342,7 @@ public final class Placer {
       case Node.Scan scan -> scan.reading() instanceof Node.Locking locking && locking.inTurn();
       case Node.Lock lock -> lock.locking().inTurn();
       case Node.Limit _ -> false;
- case Node.Mention mention -> locksInTurn(mention.common().query());
+      case Node.Mention mention -> locksInTurn(mention.common().query());
       default -> node.inputs().stream().anyMatch(Placer::locksInTurn);
     };
   }

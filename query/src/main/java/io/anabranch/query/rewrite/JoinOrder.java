@@ -1,7 +1,6 @@
 package io.anabranch.query.rewrite;
 
 import com.google.common.collect.Sets;
-import java.util.Set;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.query.access.AccessChooser;
 import io.anabranch.query.algebra.Node;
@@ -11,13 +10,14 @@ import io.anabranch.sql.bind.Binder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
  * Orders inner joins greedily: the item that looks smallest comes first, and then always the one
- * that those before it narrow the most. Ties keep the written order. A lateral item that draws keeps its
- * place among those that could multiply its rows, since that decides how often it runs.
+ * that those before it narrow the most. Ties keep the written order. A lateral item that draws
+ * keeps its place among those that could multiply its rows, since that decides how often it runs.
  */
 final class JoinOrder {
   private static final double TABLE_ROWS = 1e6;
@@ -45,10 +45,10 @@ final class JoinOrder {
       Node left = joined;
       Node right =
           takeBest(item ->
-                  untested.stream()
-                      .flatMap(condition -> variables.joinKey(condition, left, item).stream())
-                      .map(Expr.class::cast)
-                      .toList());
+              untested.stream()
+                  .flatMap(condition -> variables.joinKey(condition, left, item).stream())
+                  .map(Expr.class::cast)
+                  .toList());
       List<Expr> ready =
           untested.stream()
               .filter(
@@ -60,7 +60,7 @@ final class JoinOrder {
     return joined;
   }
 
-  private Node takeBest( Function<Node, List<Expr>> keysOf) {
+  private Node takeBest(Function<Node, List<Expr>> keysOf) {
     Binder.checkCancelled();
     return waiting.remove(
         IntStream.range(0, waiting.size())
@@ -71,7 +71,7 @@ final class JoinOrder {
               return new Candidate(i, keys.isEmpty(), rows(waiting.get(i), keys));
             })
             .filter(this::mayComeNext)
-.min(
+            .min(
                 Comparator.comparing(Candidate::unrelated)
                     .thenComparingDouble(Candidate::rows)
                     .thenComparingInt(Candidate::position))
@@ -83,7 +83,9 @@ final class JoinOrder {
     List<Node> passed = waiting.subList(0, candidate.position());
     return drawing.contains(waiting.get(candidate.position()))
         ? passed.isEmpty()
-        : drawing.isEmpty() || candidate.rows() <= 1 || passed.stream().noneMatch(drawing::contains);
+        : drawing.isEmpty()
+            || candidate.rows() <= 1
+            || passed.stream().noneMatch(drawing::contains);
   }
 
   /** Guesses how many rows a node has for one value of the keys. */

@@ -201,7 +201,10 @@ public final class Rewriter {
               .toList();
       (read.size() > 1 ? shared : own.get(read.isEmpty() ? 0 : read.getFirst())).add(condition);
     }
-    return new JoinOrder(variables, IntStream.range(0, items.size()).mapToObj(i -> push(items.get(i), own.get(i))).toList()).join(shared);
+    return new JoinOrder(
+            variables,
+            IntStream.range(0, items.size()).mapToObj(i -> push(items.get(i), own.get(i))).toList())
+        .join(shared);
   }
 
   private void flatten(Node.Join join, List<Node> items, List<Expr> conditions) {

@@ -1,8 +1,8 @@
 package io.anabranch.query.rewrite;
 
-import io.anabranch.query.algebra.CommonQuery;
 import com.google.common.collect.Streams;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.query.algebra.CommonQuery;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.Subquery;
 import io.anabranch.query.algebra.Variables;

@@ -1,18 +1,18 @@
 package io.anabranch.query.run;
 
-import java.util.stream.IntStream;
-import java.util.PriorityQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that are computed as they are asked for. A NULL is a null element. */
@@ -213,7 +213,9 @@ public interface RowSource extends AutoCloseable {
       return concat(sources.stream().<Supplier<RowSource>>map(source -> () -> source).toList());
     }
     record Head(List<Object> row, int source) {}
-    var heads = new PriorityQueue<Head>(Comparator.comparing(Head::row, order).thenComparingInt(Head::source));
+    var heads =
+        new PriorityQueue<Head>(
+            Comparator.comparing(Head::row, order).thenComparingInt(Head::source));
     List<Integer> toAdvance = new ArrayList<>(IntStream.range(0, sources.size()).boxed().toList());
     return () -> {
       for (int source : toAdvance) {

@@ -1,10 +1,10 @@
 package io.anabranch.sql.edit;
 
-import io.anabranch.model.expr.ConstantBudget;
 import com.google.common.collect.Maps;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.EnumVersions;
+import io.anabranch.model.expr.ConstantBudget;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
@@ -105,8 +105,9 @@ record DomainEdits(SchemaDraft schema) {
     Map<Check.Origin, Expr> wanted = new LinkedHashMap<>();
     Domain domain = column.domain();
     if (domain != null) {
- ConstantBudget.chargeCopy(Domain.class, domain);
- domain.checks()
+      ConstantBudget.chargeCopy(Domain.class, domain);
+      domain
+          .checks()
           .forEach(check ->
               wanted.put(
                   new Check.Origin(domain.name(), check.name()),
