@@ -7,6 +7,7 @@ import java.util.Set;
 /** The tables that the usual migration tools keep for themselves. */
 public final class MigrationTables {
   public static final String FLYWAY = "flyway_schema_history";
+  public static final String CONTENT_TYPES = "django_content_type";
 
   private static final Set<String> NAMES =
       Set.of(
@@ -37,16 +38,16 @@ public final class MigrationTables {
           "seaql_migrations",
           "sequelizemeta");
 
-  /** Locks and logs, and what Django fills by itself in every database that it migrates. */
+  /** Locks and logs. */
   private static final Set<String> BOOKKEEPING =
       Set.of(
           "_yoyo_log",
           "_yoyo_version",
           "adonis_schema_versions",
           "ar_internal_metadata",
-          "auth_permission",
+          
           "databasechangeloglock",
-          "django_content_type",
+          
           "knex_migrations_lock",
           "kysely_migration_lock",
           "yoyo_lock");
@@ -58,7 +59,25 @@ public final class MigrationTables {
           Set.of("id", "migration", "batch"),
           Set.of("id", "name", "run_on"));
 
+  private static final Set<String> NAMING_COLUMNS =
+      Set.of("app", "name", "migration", "migration_name", "script", "scriptname", "filename", "version", "version_id");
+
   private MigrationTables() {}
+
+  /** Returns whether tools keep a migration's name, or a part of it, in such a column. */
+  public static boolean namesMigration(String column) {
+    return NAMING_COLUMNS.contains(column.toLowerCase(Locale.ROOT));
+  }
+
+  /** Prisma gives each run a random id. */
+  public static boolean hasRandomKey(String table) {
+    return table.equals("_prisma_migrations");
+  }
+
+  /** Django inserts their missing rows in every database that it migrates. */
+  public static boolean isRefilled(String table) {
+    return table.equals(CONTENT_TYPES) || table.equals("auth_permission");
+  }
 
   public static boolean isBookkeeping(String table) {
     return BOOKKEEPING.contains(table.toLowerCase(Locale.ROOT));

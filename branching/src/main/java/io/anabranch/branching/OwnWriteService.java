@@ -1,5 +1,9 @@
 package io.anabranch.branching;
 
+import io.anabranch.branching.branch.HiddenKeys;
+import io.anabranch.model.schema.TablePurpose;
+import io.anabranch.model.schema.Table;
+import io.anabranch.branching.written.OwnHistories;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.feed.MirrorHost;
 import io.anabranch.branching.mirror.MirrorCommand;
@@ -52,10 +56,15 @@ final class OwnWriteService {
     Branch branch = host.data().started(id);
     Predicate<TableId> committing = table -> host.shard().isCommitting(id, table);
     List<TableWrites> writes = host.data().written().report(id, branch, committing);
-    Set<TableId> unsettled = host.data().written().unsettled(id, branch, committing);
+    Set<String> histories = request.histories();
     Snapshot snapshot = host.data().store().snapshot();
     return host.scheduler()
-        .offload(() -> new Summary(branch.ownRowsByTable(snapshot), writes, unsettled))
+        .offload(() -> new Summary(branch.ownRowsByTable(snapshot), writes.stream().filter(table -> !wasOnlyRefilled(branch, table.table(), snapshot)).toList(), Set.of(), histories == null ? null : OwnHistories.read(branch, histories, snapshot)))
         .whenComplete((_, _) -> snapshot.close());
+  }
+
+  private static boolean wasOnlyRefilled(Branch branch, TableId id, Snapshot snapshot) {
+    Table table = branch.schema().table(id);
+    return TablePurpose.of(table) == TablePurpose.REFILLED && HiddenKeys.areInserts(branch.overlay(), table, snapshot);
   }
 }

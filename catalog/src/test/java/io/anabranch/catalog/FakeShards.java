@@ -442,7 +442,7 @@ final class FakeShards {
           summarize -> {
             summarized.add(summarize.branch());
             report(summarize.branch());
-            return new OwnWriteRequests.Summary(Map.of(), List.of(), Set.of());
+            return new OwnWriteRequests.Summary(Map.of(), List.of(), Set.of(), null);
           });
       serve(
           BranchRequests.ListMisfits.class,

@@ -100,7 +100,7 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
     lost.retainAll(plan.tables());
     if (!lost.isEmpty()) {
       String reason =
-          "a reset of %s discarded its history in %s; mark its migrations as run in production, with your tool or by hand"
+          "a reset of %s discarded its history in %s, or a write after its request did; mark its migrations as run in production, with your tool or by hand"
               .formatted(branch, String.join(", ", lost));
       throw plan.statements().isEmpty()
           ? new ApiException(Problem.Kind.REFUSED, reason)

@@ -1,5 +1,6 @@
 package io.anabranch.protocol;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import io.anabranch.base.WireTag;
@@ -37,17 +38,64 @@ public final class OwnWriteRequests {
    */
   public record HistoryWrite(long mark, Set<TableId> tables, boolean withDdl) {}
 
-  /** Sent by the catalog, for the review of a merge. */
-  public record Summarize(DatabaseId branch) implements Request<Summary> {}
+  /**
+   * Sent by the catalog, for the review of a merge.
+   *
+   * @param histories the tables to report as histories; null before version 6
+   */
+  public record Summarize(DatabaseId branch, @Nullable Set<String> histories) implements Request<Summary> {
+    public Summarize(DatabaseId branch) {
+      this(branch, null);
+    }
+  }
+
+  /**
+   * What a branch has done to one history, as hashes of the migrations' names.
+   *
+   * @param listed by its own rows
+   * @param removed by the keys that it deleted, which are names only where a tool chooses its keys
+   */
+  public record OwnHistory(Set<Long> listed, Set<Long> removed) {
+    public static final OwnHistory NONE = new OwnHistory(Set.of(), Set.of());
+
+    public OwnHistory and(OwnHistory other) {
+      return new OwnHistory(
+          Set.copyOf(Sets.union(listed, other.listed)), Set.copyOf(Sets.union(removed, other.removed)));
+    }
+
+    /** A tool that keeps only its present version removes one as it lists the next. */
+    public boolean hasLostRowsSince(OwnHistory earlier) {
+      return !listed.containsAll(earlier.listed)
+          || (listed.equals(earlier.listed) && !earlier.removed.containsAll(removed));
+    }
+
+    /** Returns whether the branch lists these migrations, or has gone on from them. */
+    public boolean hasRun(Set<Long> migrations) {
+      return Sets.union(listed, removed).containsAll(migrations);
+    }
+  }
 
   /**
    * A branch's own writes on one shard.
    *
    * @param rowsByTable the rows written or deleted, for each table that has any
-   * @param unsettled the tables whose rows are still being committed, and may yet prove to be fills
+   * @param unsettled empty, and read only by 0.4.0
+   * @param histories those of the tables asked for that it wrote; null if none was asked for
    */
   public record Summary(
-      Map<String, Long> rowsByTable, List<TableWrites> writes, Set<TableId> unsettled) {
+      Map<String, Long> rowsByTable, List<TableWrites> writes, Set<TableId> unsettled,
+      @Nullable Map<String, OwnHistory> histories) {
+    /** Joins the histories of several shards. */
+    public static Map<String, OwnHistory> histories(List<Summary> shards) {
+      Map<String, OwnHistory> all = new TreeMap<>();
+      for (Summary shard : shards) {
+        if (shard.histories != null) {
+          shard.histories.forEach((table, own) -> all.merge(table, own, OwnHistory::and));
+        }
+      }
+      return all;
+    }
+
     /** Adds up the rows of several shards, in the order of the tables' names. */
     public static Map<String, Long> rowsByTable(List<Summary> shards) {
       Map<String, Long> rows = new TreeMap<>();

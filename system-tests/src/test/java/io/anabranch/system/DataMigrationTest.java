@@ -32,6 +32,7 @@ class DataMigrationTest {
   private static final String ADD = "ALTER TABLE @ ADD currency text NOT NULL DEFAULT 'USD'";
   private static final String RAN = "INSERT INTO django_migrations (name) VALUES ('@')";
   private static final String LOGGED = "INSERT INTO our_log VALUES (gen_random_uuid()::text)";
+  private static final String MIGRATING = "SET anabranch.migration = on";
   private static final String WRITE = "UPDATE @ SET n = n + 1 WHERE id = 1";
 
   @AutoClose private static final TestCluster cluster = TestCluster.start(3, 3);
@@ -47,7 +48,7 @@ class DataMigrationTest {
     cluster.execute(
         PRODUCTION,
         "CREATE TABLE django_migrations (id serial PRIMARY KEY, name text)",
-        "CREATE TABLE django_content_type (id serial PRIMARY KEY)",
+        "CREATE TABLE django_content_type (id serial PRIMARY KEY, model text)", "INSERT INTO django_content_type VALUES (1, 'invoice')",
         "CREATE TABLE auth_permission (id serial PRIMARY KEY)",
         "CREATE TABLE grants (id int PRIMARY KEY REFERENCES auth_permission ON DELETE CASCADE)",
         "INSERT INTO auth_permission VALUES (1)",
@@ -103,7 +104,15 @@ class DataMigrationTest {
         ADD + "|WITH u AS (UPDATE @ SET currency = 'EUR' WHERE n < 0 RETURNING id) SELECT * FROM u",
         "ALTER TABLE @ ALTER n TYPE bigint|" + WRITE,
         "ALTER TABLE @ DROP old|INSERT INTO plans VALUES (1)",
-        "DROP TABLE plans|" + WRITE
+        ADD + "|" + RAN + "|" + WRITE + "|DELETE FROM @ WHERE id = 2|UPDATE @ SET old = 0",
+        "BEGIN|" + ADD + "|" + RAN + "|COMMIT|" + WRITE,
+        ADD + "|INSERT INTO @ VALUES (77, 1, 1, 'EUR')|UPDATE @ SET currency = 'CHF' WHERE id = 77",
+        ADD + "|UPDATE @ SET n = 5, currency = 'USD' WHERE id = 1",
+        "ALTER TABLE @ ADD doc jsonb DEFAULT '{}', ADD raw bytea DEFAULT 'x'|" + WRITE,
+        "ALTER TABLE @ ADD twice int GENERATED ALWAYS AS (n * 2) STORED|" + WRITE,ADD + "|" + WRITE + "|BEGIN|" + RAN + "|ROLLBACK","ALTER TABLE @ RENAME n TO cents|UPDATE @ SET cents = cents * 100",
+ ADD + "|UPDATE @ SET id = 50 WHERE id = 1|UPDATE @ SET currency = 'EUR' WHERE id = 50",
+ "UPDATE django_content_type SET model = 'bill' WHERE id = 1|" + RAN,
+ "DROP TABLE plans|" + WRITE
       })
   void aMigrationsRowsAreRefusedAndShownInTheDiff(String statements) throws SQLException {
     run(statements.split("\\|"));
@@ -117,12 +126,7 @@ class DataMigrationTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        ADD + "|" + RAN + "|" + WRITE + "|DELETE FROM @ WHERE id = 2|UPDATE @ SET old = 0",
-        "BEGIN|" + ADD + "|" + RAN + "|COMMIT|" + WRITE,
-        ADD + "|INSERT INTO @ VALUES (77, 1, 1, 'EUR')|UPDATE @ SET currency = 'CHF' WHERE id = 77",
-        ADD + "|UPDATE @ SET n = 5, currency = 'USD' WHERE id = 1",
-        "ALTER TABLE @ ADD doc jsonb DEFAULT '{}', ADD raw bytea DEFAULT 'x'|" + WRITE,
-        "ALTER TABLE @ ADD twice int GENERATED ALWAYS AS (n * 2) STORED|" + WRITE,
+        
         "BEGIN|" + WRITE + "|ROLLBACK|" + ADD,
         ADD
             + "|BEGIN|INSERT INTO auth_permission VALUES (2)|DELETE FROM auth_permission WHERE id = 2|"
@@ -134,7 +138,7 @@ class DataMigrationTest {
             + RAN
             + "|COMMIT",
         "BEGIN|SELECT * FROM @ FOR UPDATE|CREATE INDEX ON plans (spare)|" + RAN + "|COMMIT",
-        ADD + "|" + WRITE + "|BEGIN|" + RAN + "|ROLLBACK",
+        
         "CREATE TABLE work (id int PRIMARY KEY)|INSERT INTO work VALUES (1)|DROP TABLE work|" + ADD,
         "INSERT INTO django_content_type DEFAULT VALUES|INSERT INTO auth_permission DEFAULT VALUES|"
             + "INSERT INTO knex_migrations_lock DEFAULT VALUES|"
@@ -166,7 +170,7 @@ class DataMigrationTest {
     run(ADD);
     copy("plans", "1\t1\n");
     assertThat(api.diff(name).ownRows()).containsExactly(new MergeStatus.OwnRows("plans", 1));
-    assertThat(api.diff(name).warnings()).isEmpty();
+    assertThat(refusal()).contains("rows of plans before its merge was requested");
 
     copy("django_migrations (name)", "copied\n");
 
@@ -174,16 +178,13 @@ class DataMigrationTest {
   }
 
   @Test
-  void testsAfterTheRequestBlockNeitherItNorItsRepeatNorTheNextMigration() throws SQLException {
+  void testsAfterTheRequestBlockNeitherItsMergeNorTheNextMigration() throws SQLException {
     run(ADD + ", DROP old", RAN);
     assertPasses();
     api.approveMerge(name, null);
     run("UPDATE @ SET currency = 'EUR'", "INSERT INTO plans VALUES (1)");
 
-    assertThat(api.requestMerge(name).state()).isEqualTo(MergeStatus.State.APPROVED);
-    api.cancelMerge(name);
-    rebase();
-    assertPasses();
+    assertThat(api.diff(name).warnings()).noneMatch(text -> text.contains("wrote rows"));
     apply();
     cluster.ok("record-migrations", name);
     assertThat(recorded()).hasSize(1);
@@ -199,11 +200,10 @@ class DataMigrationTest {
         RAN,
         "INSERT INTO migrations VALUES (1)",
         ADD,
-        "UPDATE @ SET currency = 'EUR' WHERE id = 1");
-    String first = refusal();
+        "UPDATE @ SET currency = 'EUR' WHERE n = 1"); String first = refusal();
     assertThat(first)
         .contains(
-            "plans before a migration", "migrations before its latest DDL", name + ".currency");
+            "plans before a migration", "migrations before its merge", name + ".currency");
 
     rebase();
     assertThat(refusal()).isEqualTo(first);
@@ -296,9 +296,7 @@ class DataMigrationTest {
     assertLeavesRows("record-migrations", name, "--table", "our_log");
 
     cluster.ok("branch", "reset", name);
-    run(ADD, WRITE, LOGGED);
-    assertPasses();
-    apply();
+    run(ADD); assertPasses(); run(WRITE, LOGGED); apply();
     assertLeavesRows("record-migrations", name, "--table", "our_log");
     cluster.ok("record-migrations", name, "--table", "our_log", "--without-rows");
   }
@@ -319,11 +317,76 @@ class DataMigrationTest {
     run(ADD, LOGGED);
     cluster.ok("merge", "request", name, "--history-table", "our_log");
     run(WRITE);
-    cluster.ok("merge", "request", name, "--history-table", "our_log");
+    assertThat(api.diff(name).warnings()).noneMatch(text -> text.contains("wrote rows"));
 
     run(LOGGED);
 
+    assertThat(api.diff(name).warnings()).anyMatch(text -> text.contains("wrote rows"));
     assertLeavesRows("merge", "request", name, "--history-table", "our_log");
+  }
+
+  @Test
+  void rowsAfterTheRequestCountOnceAHistoryIsUpdatedInPlace() throws SQLException {
+    on(PRODUCTION, "CREATE TABLE @_at (id int PRIMARY KEY, step int)", "INSERT INTO @_at VALUES (1, 1)");
+    rebase();
+    cluster.ok("branch", "wait", name);
+    run(ADD, "UPDATE @_at SET step = 2");
+    cluster.ok("merge", "request", name, "--history-table", name + "_at");
+    apply();
+    run(WRITE, "UPDATE @_at SET step = 3");
+
+    assertThat(cluster.run("record-migrations", name, "--table", name + "_at").exitCode()).isEqualTo(3);
+    assertLeavesRows("merge", "request", name, "--history-table", name + "_at");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHistoryThatTestsEmptiedIsNeitherMergedNorRecorded(boolean merged) throws SQLException {
+    on(PRODUCTION, RAN);
+    cluster.ok("branch", "wait", name);
+    run(ADD, RAN.replace("@", "@_next"));
+    assertPasses();
+    if (merged) {
+      apply();
+    } else {
+      api.approveMerge(name, null);
+    }
+    run("TRUNCATE django_migrations");
+
+    var outcome = merged ? cluster.run("record-migrations", name, "--without-rows") : cluster.run("merge", "apply", name);
+
+    assertThat(outcome.exitCode()).isEqualTo(3);
+    assertThat(outcome.json().get("message").asText()).contains("django_migrations", "after its request");
+    assertThat(recorded()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void equalUpdatesAreOneOnlyIfTheirMigrationsAre(boolean shared) throws SQLException {
+    String other = name + "-other";
+    api.await(api.createBranch(other, false, null), _ -> {});
+    on(other, MIGRATING, "UPDATE @ SET n = n + 5", RAN);
+    run(MIGRATING, "UPDATE @ SET n = n + 5", shared ? RAN : RAN.replace("@", "@_toll"));
+    assertPasses();
+    api.approveMerge(name, null);
+    cluster.merge(other);
+    api.await(api.dropBranch(other), _ -> {});
+
+    assertThat(cluster.run("merge", "apply", name).exitCode()).isEqualTo(shared ? 0 : 3);
+    if (!shared) {
+      assertThat(cluster.run("branch", "rebase", name).json().toString()).contains("different migrations");
+      assertThat(catchThrowableOfType(ApiException.class, () -> api.requestMerge(name))).hasMessageContaining("different migrations");
+    }
+  }
+
+  @Test
+  void aMigrationRenamesAContentTypeInProductionAndCannotDeleteOne() throws SQLException {
+    assertThat(catchThrowableOfType(SQLException.class, () -> run(MIGRATING, "DELETE FROM django_content_type")).getMessage()).contains("not supported in a migration");
+    run(MIGRATING, "UPDATE django_content_type SET model = '@' WHERE id = 1", RAN, "INSERT INTO django_content_type (model) VALUES ('new')");
+    assertPasses();
+    apply();
+
+    assertThat(cluster.query(PRODUCTION, "SELECT model FROM django_content_type")).containsExactly(name);
   }
 
   private void assertLeavesRows(String... command) {

@@ -76,8 +76,8 @@ class MergeRequestTest {
         "UPDATE items SET price = 0 WHERE price = 1",
         "BEGIN; UPDATE items SET tax = 2; ROLLBACK",
         "BEGIN; SAVEPOINT s; UPDATE items SET tax = 3; ROLLBACK TO s; COMMIT");
-    assertThat(api.requestMerge("tests").ownRows())
-        .containsExactly(new MergeStatus.OwnRows("fresh", 1), new MergeStatus.OwnRows("items", 2));
+    assertThat(refusal("tests").message()).contains("rows of items").doesNotContain("It filled");
+ assertThat(api.diff("tests").ownRows()).containsExactly(new MergeStatus.OwnRows("fresh", 1), new MergeStatus.OwnRows("items", 2));
 
     cluster.execute(
         "tests",
@@ -99,9 +99,9 @@ class MergeRequestTest {
       for (String drop : List.of("ALTER TABLE orm DROP dollars", "DROP TABLE orm_other")) {
         branch("orm");
         cluster.execute("orm", "ALTER TABLE orm ADD cents int", fill);
-        assertThat(refusal("orm").message()).contains("orm.cents");
+        assertThat(refusal("orm").message()).contains("rows of orm");
         cluster.execute("orm", drop);
-        assertThat(refusal("orm").message()).contains("orm.cents", "--without-rows");
+        assertThat(refusal("orm").message()).contains("rows of orm", "--without-rows");
         api.await(api.dropBranch("orm"), _ -> {});
       }
     }
@@ -115,8 +115,7 @@ class MergeRequestTest {
       cluster.execute(
           "moved",
           "CREATE TABLE zips (id int PRIMARY KEY, zip int)",
-          "INSERT INTO zips SELECT id, zip FROM homes");
-      assertThat(api.requestMerge("moved").state()).isEqualTo(MergeStatus.State.REQUESTED);
+          "INSERT INTO zips SELECT id, zip FROM homes"); assertThat(refusal("moved").message()).contains("rows of zips");
       cluster.execute("moved", drop, "ALTER TABLE zips RENAME TO codes");
       assertThat(refusal("moved").message()).contains("rows of codes", "--without-rows");
       api.await(api.resetBranch("moved"), _ -> {});
@@ -138,7 +137,7 @@ class MergeRequestTest {
     assertThat(refusal("edits").message()).contains("sizes.copy");
     cluster.execute("edits", "ALTER TABLE sizes ALTER copy TYPE int USING size * 2");
     assertThat(refusal("edits").message())
-        .contains("before its latest DDL")
+        .contains("before its merge was requested")
         .doesNotContain("sizes.copy");
     api.await(api.resetBranch("edits"), _ -> {});
     assertThat(api.requestMerge("edits").warnings()).isEmpty();

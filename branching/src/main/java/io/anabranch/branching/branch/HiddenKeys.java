@@ -92,7 +92,7 @@ public final class HiddenKeys {
   }
 
   /** Returns the keys with their notes. An own row that is not listed was inserted. */
-  static RowCursor scan(Overlay overlay, Table table, StoreReader store) {
+  public static RowCursor scan(Overlay overlay, Table table, StoreReader store) {
     Bytes inserted = noteOfInsert(table);
     TreeReader ownRows = store.tree(overlay.rows().placement(table.id()).rows(), null);
     return new JoinedCursor(
@@ -120,7 +120,19 @@ public final class HiddenKeys {
     return false;
   }
 
-  static boolean hasSerialKey(Table table) {
+  /** Returns whether no write of the branch's found a row of production's. */
+  public static boolean areInserts(Overlay overlay, Table table, StoreReader store) {
+    try (RowCursor keys = scan(overlay, table, store)) {
+      while (keys.next()) {
+        if (!isInsert(keys.value())) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  public static boolean hasSerialKey(Table table) {
     return table.primaryKey().columns().stream().anyMatch(id -> table.column(id).isCounted());
   }
 

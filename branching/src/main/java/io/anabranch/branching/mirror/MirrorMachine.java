@@ -166,7 +166,7 @@ public final class MirrorMachine {
       return;
     }
     if (data.rules() == Rules.BRANCH_KEYS) {
-      data.written().commit(batch, id, branch, changes);
+      data.written().commit(batch, id, changes);
       branch.write(batch, changes);
       return;
     }

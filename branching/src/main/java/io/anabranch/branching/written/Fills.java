@@ -18,8 +18,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * The columns that a branch has set in production's rows, or by no key. Those that it also adds or
- * rewrites were filled. Columns that rows were seen to change are kept as an update with no USING.
+ * The columns that a branch has updated by no key, even in no row. Those that it also adds or
+ * rewrites were filled.
  */
 record Fills(List<KeylessUpdate> updates) {
 
@@ -51,15 +51,6 @@ record Fills(List<KeylessUpdate> updates) {
 
   Set<TableId> tables(SchemaChange edits) {
     return of(edits).map(KeylessUpdate::table).collect(toSet());
-  }
-
-  /** Returns the columns of a table that the edits add or rewrite, and nothing has filled yet. */
-  Set<ColumnId> unfilled(SchemaChange edits, TableId table) {
-    Set<ColumnId> columns = editedColumns(edits, table);
-    updates.stream()
-        .filter(update -> update.table().equals(table))
-        .forEach(update -> columns.removeAll(update.columns()));
-    return columns;
   }
 
   Fills without(Predicate<TableId> tables) {

@@ -22,7 +22,7 @@ import java.util.function.Predicate;
  * @param unlisted the tables written since the last row of history
  * @param listed the tables whose rows a row of history followed, with the mark of that. Neither a
  *     reset nor a merge ends this, since the history would still say that the migration ran.
- * @param discarded the tables of which a reset took a migration's rows before any history listed it
+ * @param discarded the tables of which a reset took rows that the next row of history may list
  * @param resetAlone the tables whose rows a reset took while it kept those of others, of which any
  *     may be a history that only a request will name
  */
@@ -60,18 +60,11 @@ record WriteOrder(
   }
 
   WriteOrder afterReset(Predicate<TableId> resets, boolean whole, Set<TableId> filled) {
-    Set<TableId> lost = new HashSet<>(discarded);
-    Sets.union(filled, Maps.filterValues(unlisted, timing -> timing != Timing.AFTER_DDL).keySet())
-        .stream()
-        .filter(resets)
-        .forEach(lost::add);
-    Set<TableId> alone = new HashSet<>(resetAlone);
-    Sets.union(filled, unlisted.keySet()).stream().filter(resets).forEach(alone::add);
+    Set<TableId> taken = Sets.filter(Sets.union(filled, unlisted.keySet()), resets::test);
     return new WriteOrder(
         Map.copyOf(Maps.filterKeys(unlisted, table -> !resets.test(table))),
         listed,
-        lost,
-        whole ? Set.of() : alone);
+        Set.copyOf(Sets.union(discarded, taken)), whole ? Set.of() : Set.copyOf(Sets.union(resetAlone, taken)));
   }
 
   /** Production has the edits that these rows went with. */

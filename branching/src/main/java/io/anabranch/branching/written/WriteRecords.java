@@ -45,30 +45,21 @@ public final class WriteRecords {
 
   private static final MetaKey<Written> WRITTEN = MetaKey.named("written", Written.class);
 
+  
   private final StoreReader store;
   private final Map<Long, Written> byBranch;
 
   public WriteRecords(StoreReader store) {
+    
     this.store = store;
     byBranch = WRITTEN.readAll(store);
   }
 
   /** Notes a commit, or a slice of a large one. */
-  public void commit(Batch batch, DatabaseId id, Branch branch, List<RowChange> changes) {
+  public void commit(Batch batch, DatabaseId id, List<RowChange> changes) {
     Written known = of(id);
-    SchemaChange edits = branch.anchor().edits();
-    Map<TableId, List<RowChange>> byTable = changes.stream().collect(groupingBy(RowChange::table));
-    Fills fills = known.fills();
-    for (var rows : byTable.entrySet()) {
-      Table table = branch.schema().table(rows.getKey());
-      Set<ColumnId> changed =
-          ChangedColumns.among(
-              fills.unfilled(edits, table.id()), branch, table, rows.getValue(), store);
-      if (!changed.isEmpty()) {
-        fills = fills.with(List.of(new KeylessUpdate(table.id(), changed, null)), edits);
-      }
-    }
-    put(batch, id, known.order().afterRows(byTable.keySet(), Timing.AFTER_DDL), fills);
+    Set<TableId> tables = changes.stream().map(RowChange::table).collect(toSet());
+    put(batch, id, known.order().afterRows(tables, Timing.AFTER_DDL), known.fills());
   }
 
   /** Returns whether noting the updates would change nothing. */
@@ -166,7 +157,7 @@ public final class WriteRecords {
       List<KeylessUpdate> updates = fills.getOrDefault(table.id(), List.of());
       boolean reset = order.wasReset(table.id());
       if ((timing != Timing.NEVER || reset || mark != null || !updates.isEmpty())
-          && TablePurpose.of(table) == TablePurpose.DATA) {
+          && Set.of(TablePurpose.DATA, TablePurpose.REFILLED).contains(TablePurpose.of(table))) {
         report.add(
             new TableWrites(
                 table.id(),
@@ -182,13 +173,6 @@ public final class WriteRecords {
       }
     }
     return report;
-  }
-
-  /** Returns the tables in which a commit under way may yet prove to fill a column. */
-  public Set<TableId> unsettled(DatabaseId id, Branch branch, Predicate<TableId> committing) {
-    Fills fills = of(id).fills();
-    return tables(
-        branch, committing.and(table -> !fills.unfilled(branch.anchor().edits(), table).isEmpty()));
   }
 
   private WriteOrder order(DatabaseId id, Branch branch, Predicate<TableId> committing) {

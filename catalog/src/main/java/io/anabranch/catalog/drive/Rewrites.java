@@ -1,5 +1,10 @@
 package io.anabranch.catalog.drive;
 
+import com.google.common.collect.Sets;
+import java.util.stream.Collectors;
+import java.util.Collections;
+import java.util.TreeMap;
+import io.anabranch.catalog.state.Branch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
@@ -67,6 +72,28 @@ public final class Rewrites {
                           merge.branchName())));
     }
     return repeats;
+  }
+
+  /** Returns, by column, the merges for whose sake a diff leaves out a rewrite of the branch's. */
+  static Map<String, Merge> leftOut(CatalogState state, Branch branch, MergeResult diff) {
+    Set<Rewrite> kept = new HashSet<>();
+    find(diff.forProduction()).forEach(found -> kept.addAll(steps(found)));
+    Map<String, Merge> merges = new TreeMap<>();
+    for (Found found : find(branch.definition().edits())) {
+      Set<Rewrite> gone = Sets.difference(steps(found), kept).immutableCopy();
+      state.merges().sequencedValues().reversed().stream()
+          .filter(merge -> merge.state() == MergeStatus.State.MERGED)
+          .filter(merge -> merge.proposal().rewrites() != null && !Collections.disjoint(gone, merge.proposal().rewrites()))
+          .findFirst()
+          .ifPresent(merge -> merges.put(found.table().name() + "." + found.old().name(), merge));
+    }
+    return merges;
+  }
+
+  private static Set<Rewrite> steps(Found found) {
+    Set<Long> parts = new HashSet<>();
+    formula(found.value(), found.old(), parts);
+    return parts.stream().map(part -> new Rewrite(found.old().id(), part)).collect(Collectors.toSet());
   }
 
   private static boolean made(Merge earlier, Found found, Set<Long> parts, MergeResult diff) {

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
@@ -102,17 +103,26 @@ final class SchemaDriver implements SwitchDriver.Owner {
   }
 
   void rebase() {
-    run(() -> term.update(draft -> planRebase(draft, Set.of())));
+    run(() -> {
+      boolean rewrites = !Rewrites.of(term.state().branch(database).definition().edits()).isEmpty();
+      Map<String, OwnHistory> histories = rewrites ? Summary.histories(ownWrites()) : Map.of();
+      term.update(draft -> planRebase(draft, Set.of(), histories));
+    });
+  }
+
+  private List<Summary> ownWrites() {
+    CatalogState state = term.state();
+    return leader.branches().askAll(MigrationHistory.summarize(state, state.branch(database)));
   }
 
   void follow() {
     run(() -> {
-      Map<String, Long> ownRows =
-          Summary.rowsByTable(leader.branches().askAll(new Summarize(database)));
+      List<Summary> shards = ownWrites();
+      Map<String, Long> ownRows = Summary.rowsByTable(shards);
       term.update(draft -> {
         var bystander = new Bystander(draft.state(), draft.state().branch(database));
         if (!bystander.rewritten().isEmpty() && bystander.mayBeRebased(ownRows)) {
-          planRebase(draft, bystander.losingValues());
+          planRebase(draft, bystander.losingValues(), Summary.histories(shards));
         } else {
           draft.end(task.done());
         }
@@ -120,7 +130,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     });
   }
 
-  private void planRebase(Draft draft, Set<TableId> unwritten) {
+  private void planRebase(Draft draft, Set<TableId> unwritten, Map<String, OwnHistory> histories) {
     CatalogState state = draft.state();
     Branch branch = state.branch(database);
     long version = state.production().current().version();
@@ -133,6 +143,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     if (!diff.isClean()) {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
     }
+    EqualRewrites.requireNone(state, branch, diff, histories);
     var anchor = new SwitchPlan.Anchor(version, diff.forProduction());
     leader.branchRoom().require(state, branch.definition(), anchor);
     var plan =
@@ -431,7 +442,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
       return;
     }
     try {
-      planRebase(draft, Set.of());
+      planRebase(draft, Set.of(), Map.of());
     } catch (SqlException invalid) {
       draft.fail(owner, Failure.of(invalid));
     }

@@ -73,10 +73,7 @@ final class MergeReports {
         new Reviewer(leader)
             .withWrites(
                 state,
-                branch,
-                diff.forProduction(),
-                state
-                    .latestMerge(branch.id())
+                branch, state.latestMerge(branch.id())
                     .filter(Merge::isOpen)
                     .map(Merge::review)
                     .orElse(Review.UNANSWERED));

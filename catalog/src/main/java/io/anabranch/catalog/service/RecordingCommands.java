@@ -1,5 +1,6 @@
 package io.anabranch.catalog.service;
 
+import io.anabranch.protocol.OwnWriteRequests.Summary;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
@@ -28,10 +29,9 @@ final class RecordingCommands {
   Recordings show(String name) {
     CatalogState state = term.state();
     Branch branch = Guards.startedBranch(state, name);
-    var guard =
-        new RowGuard(
-            state, branch, leader.branches().askAll(new OwnWriteRequests.Summarize(branch.id())));
-    return MigrationHistory.of(state, branch, guard.leftByRecording(), guard.unordered());
+    List<Summary> shards = leader.branches().askAll(MigrationHistory.summarize(state, branch));
+    var guard = new RowGuard(state, branch, shards);
+    return MigrationHistory.of(state, branch, guard.leftByRecording(), guard.unordered(), Summary.histories(shards));
   }
 
   Messages.Empty recorded(Caller caller, String name, Recordings.Done done) {

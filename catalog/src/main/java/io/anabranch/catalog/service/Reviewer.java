@@ -1,5 +1,9 @@
 package io.anabranch.catalog.service;
 
+import java.util.Optional;
+import io.anabranch.catalog.state.MigrationHistory;
+import io.anabranch.catalog.drive.EqualRewrites;
+import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Problem;
@@ -47,9 +51,6 @@ final class Reviewer {
   /** For what can be done without, when a shard is down. */
   private static final Duration BRIEF = Duration.ofSeconds(1);
 
-  private static final Duration SETTLE_PAUSE = Duration.ofMillis(50);
-  private static final int SETTLE_TRIES = 100;
-
   private final Leader leader;
 
   Reviewer(Leader leader) {
@@ -67,24 +68,17 @@ final class Reviewer {
     if (readsRows(change)) {
       catchUp(branch);
     }
-    var review =
-        new Review(
+    var unanswered = new Review(
             waived,
             Rewrites.repeated(state, diff),
             null,
             null,
-            historyTables.isEmpty() ? null : historyTables);
-    review =
+            historyTables.isEmpty() ? null : historyTables, null);
+    Function<Shards, Review> asking = shards -> requested(state, branch, diff, unanswered, shards);
+    Review review =
         waived.contains(Waiver.WITHOUT_ROWS)
-            ? refresh(state, branch, review)
-            : judged(
-                state,
-                branch,
-                change,
-                review,
-                settledSummaries(branch),
-                misfits(leader.branches(), branch, change));
-
+            ? ifAnswered(asking).orElse(unanswered)
+            : asking.apply(leader.branches());
     Set<Waiver> needed = EnumSet.noneOf(Waiver.class);
     List<String> lines = new ArrayList<>();
     if (!review.left().isEmpty() && !waived.contains(Waiver.WITHOUT_ROWS)) {
@@ -92,7 +86,7 @@ final class Reviewer {
       lines.add(
           "branch "
               + branch.name()
-              + " ran a backfill or wrote rows as a migration does, and a merge carries no rows");
+              + " ran a backfill or wrote rows, and a merge carries no rows");
       lines.addAll(reasons(review.left()));
       lines.add(waysOut(branch, review));
     }
@@ -131,58 +125,63 @@ final class Reviewer {
         + " --without-rows";
   }
 
-  /** Asks until each commit that was under way at the first answer has reached its tables. */
-  private List<Summary> settledSummaries(Branch branch) {
-    var request = new Summarize(branch.id());
-    List<Summary> summaries = leader.branches().askAll(request);
-    var unsettled = summaries.stream().map(shard -> new HashSet<>(shard.unsettled())).toList();
-    for (int tries = 0; !unsettled.stream().allMatch(Set::isEmpty); tries++) {
-      if (tries == SETTLE_TRIES) {
-        throw new ApiException(
-            Problem.Kind.UNAVAILABLE,
-            "branch " + branch.name() + " is still committing a transaction");
-      }
-      leader.scheduler().sleep(SETTLE_PAUSE);
-      summaries = leader.branches().askAll(request);
-      for (int shard = 0; shard < summaries.size(); shard++) {
-        unsettled.get(shard).retainAll(summaries.get(shard).unsettled());
-      }
-    }
-    return summaries;
+  private static Review requested(
+      CatalogState state, Branch branch, MergeResult diff, Review review, Shards shards) {
+    Summarize request = MigrationHistory.summarize(state, branch, review);
+    List<Summary> summaries = shards.askAll(request);
+    Map<String, OwnHistory> histories = Summary.histories(summaries);
+    EqualRewrites.requireNone(state, branch, diff, histories);
+    return judged(
+        state,
+        branch,
+        request.histories() == null ? review : review.withHistories(histories),
+        summaries,
+        misfits(shards, branch, diff.forProduction()));
   }
 
-  /** Returns the review with the branch's rows as they are now, if its shards answer promptly. */
+  /**
+   * Returns the review with the branch's rows as they are now, if its shards answer promptly. It
+   * throws if the branch no longer has the history that goes with the merge.
+   */
   Review refresh(CatalogState state, Branch branch, Review review) {
     SchemaChange change = state.diff(branch).forProduction();
-    return ifAnswered(state, branch, change, review, shards -> misfits(shards, branch, change));
+    return ifAnswered(shards -> {
+          List<Summary> summaries = shards.askAll(MigrationHistory.summarize(state, branch, review));
+          requireHistory(branch, review, Summary.histories(summaries));
+          return judged(state, branch, review, summaries, misfits(shards, branch, change));
+        })
+        .orElse(review);
   }
 
-  /** Like {@link #refresh}, but looks for no misfits. */
-  Review withWrites(CatalogState state, Branch branch, SchemaChange change, Review review) {
-    return ifAnswered(state, branch, change, review, _ -> List.of());
+  private static void requireHistory(Branch branch, Review review, Map<String, OwnHistory> now) {
+    Set<String> erased = review.erasedHistories(now);
+    // A reset is meant, and the merge warns of it.
+    erased.removeIf(table -> !now.containsKey(table) && branch.definition().historyThatWasReset().contains(table));
+    if (!erased.isEmpty() && !branch.definition().edits().isEmpty()) {
+      throw Guards.refused(
+          ("rows of %2$s were deleted or replaced on branch %1$s after its request, so production would get a wrong history of migrations."
+                  + " If tests did that, keep them from that table, and run the migrations on a new branch."
+                  + " If the migration tool did, run: anabranch merge request %1$s")
+              .formatted(branch.name(), String.join(", ", erased)));
+    }
   }
 
-  private Review ifAnswered(
-      CatalogState state,
-      Branch branch,
-      SchemaChange change,
-      Review review,
-      Function<Shards, List<Misfit.Listing>> misfits) {
-    Shards shards = leader.branches().withPatience(BRIEF);
+  /** Returns the review with the rows that are written by now, if the shards answer promptly. */
+  Review withWrites(CatalogState state, Branch branch, Review review) {
+    Summarize request = MigrationHistory.summarize(state, branch, review);
+    return ifAnswered(shards -> judged(state, branch, review, shards.askAll(request), List.of()))
+        .orElse(review);
+  }
+
+  private Optional<Review> ifAnswered(Function<Shards, Review> asking) {
     try {
-      return judged(
-          state,
-          branch,
-          change,
-          review,
-          shards.askAll(new Summarize(branch.id())),
-          misfits.apply(shards));
+      return Optional.of(asking.apply(leader.branches().withPatience(BRIEF)));
     } catch (CallException _) {
-      return review;
+      return Optional.empty();
     } catch (SqlException e) {
       // The shards have lost the branch, and its merge needs only what the catalog holds.
       if (e.state() == SqlState.INVALID_CATALOG_NAME) {
-        return review;
+        return Optional.empty();
       }
       throw e;
     }
@@ -224,15 +223,13 @@ final class Reviewer {
   private static Review judged(
       CatalogState state,
       Branch branch,
-      SchemaChange change,
-      Review review,
-      List<Summary> summaries,
+      Review review, List<Summary> summaries,
       List<Misfit.Listing> misfits) {
     Map<String, Long> own = Summary.rowsByTable(summaries);
     List<String> lostHistory = new ArrayList<>(branch.definition().historyThatWasReset());
     lostHistory.removeAll(own.keySet());
     List<LeftRows> left =
-        new RowGuard(state, branch, summaries).leftByMerging(change, review.historyTables());
+        new RowGuard(state, branch, summaries).leftByMerging(review);
     return review.with(
         new Review.Rows(
             own.entrySet().stream()

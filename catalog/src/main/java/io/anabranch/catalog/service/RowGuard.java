@@ -1,5 +1,6 @@
 package io.anabranch.catalog.service;
 
+import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import com.google.common.collect.Sets;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Recordings;
@@ -30,8 +31,8 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
- * Tells a migration's rows from a test's, by when they were written and what they changed. A merge
- * carries neither, but production is wrong only without the first.
+ * Finds the written rows that a merge leaves behind. All from before a request count, since nothing
+ * tells a migration's from a test's. Later ones count once a history lists another migration.
  */
 final class RowGuard {
 
@@ -42,13 +43,14 @@ final class RowGuard {
 
   private final CatalogState state;
   private final List<Merge> merges;
-  private final Branch branch;
+  
   private final Collection<TableWrites> tables;
   private final Map<String, Long> ownRows;
+ private final Map<String, OwnHistory> histories;
 
   RowGuard(CatalogState state, Branch branch, List<Summary> shards) {
     this.state = state;
-    this.branch = branch;
+    histories = Summary.histories(shards);
     ownRows = Summary.rowsByTable(shards);
     merges = MigrationHistory.mergesOf(state, branch.id());
     tables =
@@ -59,27 +61,25 @@ final class RowGuard {
             .values();
   }
 
-  /**
-   * Returns the rows that a merge of the branch would be wrong to leave behind.
-   *
-   * @param namedHistory the tables of a tool that the shards do not know
-   */
-  List<LeftRows> leftByMerging(SchemaChange change, Set<String> namedHistory) {
+  /** Returns the rows that count against a merge. A review with no verdict is of a new request. */
+  List<LeftRows> leftByMerging(Review review) {
     Set<Long> merged = mergedMarks();
-    Optional<Set<TableId>> atRequest = earlierVerdict(namedHistory);
-    boolean destroys = KeptMerge.destroysValues(change);
+    Set<String> named = review.historyTables();
+    // The shards do not know which rows came before a write to a history of another name.
+    boolean allCount = !review.hasVerdict() || named.stream().anyMatch(table -> grewSince(review, table));
+    Set<TableId> atRequest = review.leftTables();
     boolean unordered =
         tables.stream()
             .anyMatch(table ->
-                namedHistory.contains(table.name())
+                named.contains(table.name())
                     && (table.timing() != Timing.NEVER || !table.marks().isEmpty()));
     List<LeftRows> left = new ArrayList<>();
     for (TableWrites table : tables) {
-      Optional<String> cause = beforeHistory(table, merged).or(() -> beforeDdl(table));
-      if (atRequest.map(found -> found.contains(table.table())).orElse(true)) {
-        cause = cause.or(() -> byEffect(table, destroys, unordered));
+      Optional<String> cause = beforeHistory(table, merged);
+      if (allCount || atRequest.contains(table.table())) {
+        cause = cause.or(() -> beforeRequest(table, unordered));
       }
-      if (!namedHistory.contains(table.name()) && left.size() < MOST_TABLES) {
+      if (!named.contains(table.name()) && left.size() < MOST_TABLES) {
         cause.ifPresent(found -> left.add(describe(table, found)));
       }
     }
@@ -147,22 +147,8 @@ final class RowGuard {
   }
 
   private boolean grewSince(Review review, String table) {
-    return ownRows.getOrDefault(table, 0L) > review.ownRows(table);
-  }
-
-  /**
-   * Returns the tables found when the same edits were last requested. Later writes are tests',
-   * unless a history lists another migration.
-   */
-  private Optional<Set<TableId>> earlierVerdict(Set<String> namedHistory) {
-    return merges.reversed().stream()
-        .filter(merge -> merge.revision() == branch.definition().revision())
-        .takeWhile(merge -> merge.state() != State.MERGED)
-        .map(Merge::review)
-        .filter(Review::hasVerdict)
-        .findFirst()
-        .filter(review -> namedHistory.stream().noneMatch(table -> grewSince(review, table)))
-        .map(Review::leftTables);
+    return ownRows.getOrDefault(table, 0L) > review.ownRows(table)
+        || review.history(table).filter(then -> !then.listed().containsAll(histories.getOrDefault(table, OwnHistory.NONE).listed())).isPresent();
   }
 
   /** Returns the marks of the history whose rows an earlier merge has left behind already. */
@@ -185,28 +171,13 @@ final class RowGuard {
             : "before a migration was listed as run, or in that transaction");
   }
 
-  private static Optional<String> beforeDdl(TableWrites table) {
-    return switch (table.timing()) {
-      case NEVER, AFTER_DDL -> Optional.empty();
-      case UNKNOWN -> Optional.of("under a release that did not note whether its DDL came later");
-      case BEFORE_DDL -> Optional.of("before its latest DDL, or in that transaction");
-    };
-  }
-
-  private static Optional<String> byEffect(TableWrites table, boolean destroys, boolean unordered) {
-    if (!table.filled().isEmpty()) {
-      return Optional.of("in a column that the merge adds or rewrites");
+  private static Optional<String> beforeRequest(TableWrites table, boolean unordered) {
+    if (table.timing() != Timing.NEVER || !table.filled().isEmpty()) {
+      return Optional.of("before its merge was requested");
     }
-    if (unordered && table.reset()) {
-      return Optional.of("that a reset discarded, though its history may list them as migrated");
-    }
-    if (table.timing() == Timing.NEVER || !(destroys || unordered)) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        destroys
-            ? "while the merge destroys values, which they may have come from"
-            : "beside a history in a table of another name, so perhaps as part of a migration");
+    return unordered && table.reset()
+        ? Optional.of("that a reset discarded, though its history may list them as migrated")
+        : Optional.empty();
   }
 
   private static LeftRows describe(TableWrites table, String cause) {

@@ -1,5 +1,10 @@
 package io.anabranch.catalog.state;
 
+import io.anabranch.protocol.OwnWriteRequests.Summarize;
+import io.anabranch.model.schema.TablePurpose;
+import io.anabranch.base.version.VersionGate;
+import java.util.Map;
+import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Recordings;
@@ -27,11 +32,28 @@ import java.util.stream.Stream;
 public final class MigrationHistory {
   private MigrationHistory() {}
 
+  /** Returns the request for a branch's own writes, with its tools' histories and those that a review names. */
+  public static Summarize summarize(CatalogState state, Branch branch, Review review) {
+    if (!VersionGate.allows(6)) {
+      return new Summarize(branch.id());
+    }
+    Set<String> tables = new TreeSet<>(review.historyTables());
+    state.schema(branch.id()).tables().stream()
+        .filter(table -> TablePurpose.of(table) == TablePurpose.HISTORY)
+        .forEach(table -> tables.add(table.name()));
+    return new Summarize(branch.id(), tables);
+  }
+
+  /** Does the same for the review of the branch's latest merge. */
+  public static Summarize summarize(CatalogState state, Branch branch) {
+    return summarize(state, branch, state.latestMerge(branch.id()).map(Merge::review).orElse(Review.NONE));
+  }
+
   public static Recordings of(
       CatalogState state,
       Branch branch,
       List<Recordings.LeftBehind> left,
-      List<Set<String>> unordered) {
+      List<Set<String>> unordered, Map<String, OwnHistory> histories) {
     List<Merge> own = mergesOf(state, branch.id());
     List<Merge> others =
         state.merges().values().stream()
@@ -48,7 +70,7 @@ public final class MigrationHistory {
             .findFirst()
             .orElse(null),
         rowsIn(others.stream().filter(merge -> merge.migrations().isApart(branch.id()))),
-        lostTables(own),
+        lostTables(own, histories),
         rolledBackSince(state, branch),
         left,
         unordered);
@@ -169,8 +191,12 @@ public final class MigrationHistory {
             .isPresent();
   }
 
-  private static Set<String> lostTables(List<Merge> own) {
+  private static Set<String> lostTables(List<Merge> own, Map<String, OwnHistory> histories) {
     Set<String> lost = new TreeSet<>();
+    own.reversed().stream()
+        .findFirst()
+        .filter(merge -> merge.state() == State.MERGED && merge.migrations().recordedAt() == null)
+        .ifPresent(merge -> lost.addAll(merge.review().erasedHistories(histories)));
     own.forEach(merge -> lost.addAll(merge.migrations().lostTables()));
     own.reversed().stream()
         .filter(merge -> merge.state() == State.MERGED)

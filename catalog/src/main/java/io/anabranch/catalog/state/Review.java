@@ -1,5 +1,9 @@
 package io.anabranch.catalog.state;
 
+import com.google.common.collect.Sets;
+import java.util.Optional;
+import java.util.Map;
+import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Waiver;
 import io.anabranch.model.schema.TableId;
@@ -19,18 +23,19 @@ import org.jspecify.annotations.Nullable;
  * @param waivingUsers whose requests added a waiver; null if there is none
  * @param namedHistory the tables that its request named as a migration tool's; null if there is
  *     none
+ * @param histories what the branch had done to each history at the request; null before version 6, or if the branch cluster did not answer
  */
 public record Review(
     Set<Waiver> waived,
     List<String> repeats,
     @Nullable Rows rows,
     @Nullable Set<String> waivingUsers,
-    @Nullable Set<String> namedHistory) {
+    @Nullable Set<String> namedHistory, @Nullable Map<String, OwnHistory> histories) {
   /** Stands for the review of a merge that was refused, or requested by an older version. */
-  public static final Review NONE = new Review(Set.of(), List.of(), Rows.NONE, null, null);
+  public static final Review NONE = new Review(Set.of(), List.of(), Rows.NONE, null, null, null);
 
   /** Stands for the review of a branch with no request, until its shards have answered. */
-  public static final Review UNANSWERED = new Review(Set.of(), List.of(), null, null, null);
+  public static final Review UNANSWERED = new Review(Set.of(), List.of(), null, null, null, null);
 
   /**
    * What the branch's shards last said of its rows.
@@ -66,7 +71,29 @@ public record Review(
   }
 
   public Review with(Rows newer) {
-    return new Review(waived, repeats, newer, waivingUsers, namedHistory);
+    return new Review(waived, repeats, newer, waivingUsers, namedHistory, histories);
+  }
+
+  public Review withHistories(Map<String, OwnHistory> own) {
+    return new Review(waived, repeats, rows, waivingUsers, namedHistory, own);
+  }
+
+  /** Returns what the branch had done to a history at the request, if that is known. */
+  public Optional<OwnHistory> history(String table) {
+    return Optional.ofNullable(histories).map(all -> all.getOrDefault(table, OwnHistory.NONE));
+  }
+
+  /** Returns the histories that have lost rows since the request. */
+  public Set<String> erasedHistories(Map<String, OwnHistory> now) {
+    Set<String> erased = new TreeSet<>();
+    if (histories != null) {
+      for (String table : Sets.union(histories.keySet(), now.keySet())) {
+        if (now.getOrDefault(table, OwnHistory.NONE).hasLostRowsSince(history(table).orElseThrow())) {
+          erased.add(table);
+        }
+      }
+    }
+    return erased;
   }
 
   /** Returns this review as it replaces that of an open merge, at a user's request. */
@@ -75,7 +102,7 @@ public record Review(
     if (!earlier.waivesAllOf(this)) {
       users.add(user);
     }
-    return new Review(waived, repeats, rows, users.isEmpty() ? null : users, namedHistory);
+    return new Review(waived, repeats, rows, users.isEmpty() ? null : users, namedHistory, histories);
   }
 
   private boolean waivesAllOf(Review other) {

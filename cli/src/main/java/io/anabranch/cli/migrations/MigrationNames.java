@@ -1,5 +1,6 @@
 package io.anabranch.cli.migrations;
 
+import io.anabranch.base.MigrationTables;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -10,17 +11,6 @@ import java.util.function.Predicate;
  * share, and their rows then differ only in when and how that was done.
  */
 final class MigrationNames {
-  private static final Set<String> NAMES =
-      Set.of(
-          "name",
-          "migration",
-          "migration_name",
-          "script",
-          "scriptname",
-          "filename",
-          "version",
-          "version_id");
-
   private static final Set<String> OF_THE_RUN =
       Set.of("batch", "checksum", "execution_time", "installed_by", "logs", "applied_steps_count");
 
@@ -45,7 +35,7 @@ final class MigrationNames {
     List<String> content = table.content();
     // Flyway lists a repeatable migration, which has no version, each time that it runs.
     boolean repeatable = table.isRanked() && "NULL".equals(row.values().get("\"version\""));
-    if (repeatable || content.stream().map(MigrationNames::bare).noneMatch(NAMES::contains)) {
+    if (repeatable || content.stream().map(MigrationNames::bare).noneMatch(MigrationTables::namesMigration)) {
       return row.of(content);
     }
     return outcome(table, row, column -> !(hasRandomKey(table) && table.key().contains(column)));
@@ -69,7 +59,7 @@ final class MigrationNames {
             // Whether a time is set tells a run that failed from one that finished.
             table.times().contains(column)
                     && !table.key().contains(column)
-                    && !NAMES.contains(bare(column))
+                    && !MigrationTables.namesMigration(bare(column))
                 ? String.valueOf(row.get(column).equals("NULL"))
                 : row.get(column))
         .toList();
@@ -79,9 +69,9 @@ final class MigrationNames {
     return table.content().containsAll(table.key()) && !hasRandomKey(table);
   }
 
-  /** Prisma gives each run a random id. */
+  
   private static boolean hasRandomKey(HistoryTable table) {
-    return bare(table.name()).equals("_prisma_migrations");
+    return MigrationTables.hasRandomKey(bare(table.name()));
   }
 
   private static String bare(String quoted) {

@@ -62,6 +62,7 @@ public final class Migration {
       refuseActions(write, session);
     }
     switch (statement) {
+      case Write.Insert insert when refills(insert, session) -> {}
       case Write.Insert insert ->
           refuse("INSERT into", insert.table().name(), UpdateRules.ON_PRODUCTION, session);
       case Write.Update update ->
@@ -84,6 +85,11 @@ public final class Migration {
       case SessionStatement.Declare declare -> refuseWrites(declare.query(), session);
       default -> {}
     }
+  }
+
+  private static boolean refills(Write.Insert insert, Session session) {
+    return (insert.onConflict() == null || insert.onConflict().assignments().isEmpty())
+        && find(insert.table().name(), session).filter(table -> TablePurpose.of(table) == TablePurpose.REFILLED).isPresent();
   }
 
   private static void refuse(String write, RelationName name, String hint, Session session) {
@@ -119,7 +125,8 @@ public final class Migration {
   }
 
   private static boolean holdsData(Table table, Session session) {
-    return TablePurpose.of(table) == TablePurpose.DATA
+    TablePurpose purpose = TablePurpose.of(table);
+ return (purpose == TablePurpose.DATA || purpose == TablePurpose.REFILLED)
         && !NAMES
             .splitToList(session.settings().get(Setting.HISTORY_TABLES))
             .contains(table.name());

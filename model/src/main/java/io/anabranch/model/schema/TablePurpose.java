@@ -8,7 +8,9 @@ public enum TablePurpose {
   DATA,
   /** A tool lists its migrations in it. */
   HISTORY,
-  /** A tool's lock, or something else that the tool fills by itself. */
+  /** The application's, but a tool inserts what production lacks. Other changes are a migration's. */
+  REFILLED,
+  /** A tool's lock or log. */
   BOOKKEEPING;
 
   public static TablePurpose of(Table table) {
@@ -16,6 +18,9 @@ public enum TablePurpose {
       List<String> columns = table.visibleColumns().stream().map(Column::name).toList();
       return MigrationTables.mayHoldOtherData(table.name(), columns) ? DATA : HISTORY;
     }
-    return MigrationTables.isBookkeeping(table.name()) ? BOOKKEEPING : DATA;
+    if (MigrationTables.isRefilled(table.name())) {
+ return REFILLED;
+ }
+ return MigrationTables.isBookkeeping(table.name()) ? BOOKKEEPING : DATA;
   }
 }

@@ -1,5 +1,6 @@
 package io.anabranch.sql.edit;
 
+import io.anabranch.base.MigrationTables;
 import io.anabranch.sql.syntax.Ddl;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +17,7 @@ final class ToolTables {
 
   /** Django's list of models has two keys with no column in common, and a row for each model. */
   static boolean isUnsharded(String table) {
-    return table.equals("django_content_type");
+    return table.equals(MigrationTables.CONTENT_TYPES);
   }
 
   /** Returns the primary key of a table whose tool declares none. */

@@ -43,7 +43,7 @@ class ReleasedFolderTest {
       assertUserLogsIn(cluster);
       assertRulesHold(cluster);
       assertThat(cluster.run("merge", "request", "own").json().path("message").asText())
-          .contains("rows of accounts under a release that did not note", "--without-rows");
+          .contains("rows of accounts before its merge was requested", "--without-rows");
 
       cluster.ok("branch", "resume", "paused");
       cluster.ok("branch", "wait", "paused");
