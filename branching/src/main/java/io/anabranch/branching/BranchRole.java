@@ -1,5 +1,6 @@
 package io.anabranch.branching;
 
+import io.anabranch.branching.mirror.LostRows;
 import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
@@ -142,6 +143,12 @@ public final class BranchRole implements ShardRole {
   @Override
   public boolean mayLackTables() {
     return data().seedInParts() != null;
+  }
+
+  @Override
+  public boolean hasLostRows() {
+    LostRows lost = data().lost();
+    return lost.mirror() || data().branches().anyMatch(branch -> lost.rowsOf(branch) || lost.hiddenKeysOf(branch));
   }
 
   @Override

@@ -59,6 +59,9 @@ import org.slf4j.LoggerFactory;
 final class Replica implements ShardHost, LocalShard {
   static final String RAFT_FOLDER = "raft";
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+  /** The notes that 0.4.0 keeps under the other name may be of trees that lacked their rows. */
+  private static final String BRANCH_DIGESTS = "branch-digests";
+
   private static final int SHORT_COMMAND_BYTES = 256;
   private static final Duration DISK_WATCH_INTERVAL = Duration.ofMillis(500);
 
@@ -110,11 +113,14 @@ final class Replica implements ShardHost, LocalShard {
                   task.run();
                   return true;
                 }),
-            config.folder().resolve("digests"));
+            config.folder().resolve(config.kind() == NodeKind.BRANCH_SHARD ? BRANCH_DIGESTS : "digests"));
     this.leaderQueries = new LeaderQueries(scheduler);
     this.disks = new DiskWatch(config.membership().voters().size());
     this.folders = folders;
-    this.store = folders.open();
+    if (config.kind() == NodeKind.BRANCH_SHARD) {
+ folders.takeBackOutvoted();
+ }
+ this.store = folders.open();
     this.buildMarks = new BuildMarks(store);
     this.catchUp = new CatchUp(scheduler::nanos);
     this.backlogWatch = new BacklogWatch(this, catchUp);
@@ -530,7 +536,9 @@ final class Replica implements ShardHost, LocalShard {
 
   @Override
   public void discard(String reason) {
-    scheduler.offload(folders::markDiscarded).thenRun(() -> raft().refetch(reason));
+    // Only a replica that could lend its store may outvote another.
+    digests.abstain();
+    scheduler.offload(() -> folders.markDiscarded(reason)).thenRun(() -> raft().refetch(reason));
   }
 
   @Override

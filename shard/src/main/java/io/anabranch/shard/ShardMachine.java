@@ -166,7 +166,7 @@ final class ShardMachine implements StateMachine<Long> {
         return;
       }
       replica.buildMarks().note(logged.index(), required);
-      boolean noted = replica.digests().note(logged.index(), required, store);
+      boolean noted = replica.digests().note(logged.index(), required, store, replica.role());
       Batch own = store.batch();
       results.add(replica.applier().apply(store, own, logged.index(), command));
       own.commit(logged.index());

@@ -1,5 +1,6 @@
 package io.anabranch.shard;
 
+import java.nio.charset.StandardCharsets;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
@@ -65,13 +66,16 @@ final class StoreFolders {
     if (Files.exists(parent.resolve(DAMAGED)) || Files.exists(folder.resolve(DISCARDED))) {
       return OptionalLong.empty();
     }
-    try {
-      return OptionalLong.of(Files.exists(folder) ? storage.appliedIndexIn(folder) : 0);
+    return appliedIndexOf(folder, storage);
+  }
+
+  private static OptionalLong appliedIndexOf(Path folder, Storage storage) {
+    try { return OptionalLong.of(Files.exists(folder) ? storage.appliedIndexIn(folder) : 0);
     } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.DAMAGED) {
         throw e;
       }
-      LOG.error("The store in {} is damaged", parent, e);
+      LOG.error("The store in {} is damaged", folder, e);
       return OptionalLong.empty();
     }
   }
@@ -117,13 +121,44 @@ final class StoreFolders {
   }
 
   /** Keeps a restart from using the present store. */
-  Done markDiscarded() {
+  Done markDiscarded(String reason) {
     try {
-      DurableFiles.write(folder(newestIn(parent)).resolve(DISCARDED), new byte[0]);
+      DurableFiles.write(folder(newestIn(parent)).resolve(DISCARDED), reason.getBytes(StandardCharsets.UTF_8));
     } catch (IOException e) {
       LOG.warn("Could not mark the store in {} as given up", parent, e);
     }
     return Done.DONE;
+  }
+
+  /**
+   * Returns to a store that 0.4.0 gave up, unless another has come as far. That release let branch
+   * replicas without rows outvote sound ones, and its marks give no reason.
+   */
+  void takeBackOutvoted() {
+    try {
+      if (!Files.exists(parent)) {
+        return;
+      }
+      if (hasEmptyMark(aside) && indexOrZero(aside) > indexOrZero(folder(newestIn(parent)))) {
+        DurableFiles.move(aside, folder(newestIn(parent) + 1));
+      }
+      Path newest = folder(newestIn(parent));
+      if (hasEmptyMark(newest)) {
+        LOG.warn("{} is used again, though an earlier release gave it up", newest);
+        DurableFiles.delete(newest.resolve(DISCARDED));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean hasEmptyMark(Path store) throws IOException {
+    Path mark = store.resolve(DISCARDED);
+    return Files.exists(mark) && Files.size(mark) == 0;
+  }
+
+  private long indexOrZero(Path store) {
+    return appliedIndexOf(store, storage).orElse(0);
   }
 
   /** Returns how much disk the stores take, the one that was set aside included. */

@@ -57,7 +57,7 @@ class StoreFoldersTest {
     folders.open().close();
     assertThat(StoreFolders.appliedIndexIn(parent, storage)).isEmpty();
     folders.deleteDamaged();
-    folders.markDiscarded();
+    folders.markDiscarded("outvoted");
     assertThat(StoreFolders.appliedIndexIn(parent, storage)).isEmpty();
   }
 
@@ -87,7 +87,7 @@ class StoreFoldersTest {
   @Test
   void aStoreThatWasGivenUpIsNotUsedAfterARestart() throws IOException {
     DurableFiles.delete(snapshot);
-    folders.markDiscarded();
+    folders.markDiscarded("outvoted");
     try (Store store = folders.open()) {
       assertThat(store.appliedIndex()).isZero();
     }
@@ -104,5 +104,22 @@ class StoreFoldersTest {
       assertThat(store.appliedIndex()).isEqualTo(APPLIED);
     }
     assertThat(folders.holdsDamaged()).isFalse();
+  }
+
+  @Test
+  void aStoreThatTheLastReleaseGaveUpComesBackEvenOnceItWasSetAside() {
+    folders.markDiscarded("");
+    folders.open().close();
+
+    folders.takeBackOutvoted();
+
+    try (Store store = folders.open()) {
+      assertThat(store.appliedIndex()).isEqualTo(APPLIED);
+    }
+    folders.markDiscarded("outvoted");
+    folders.takeBackOutvoted();
+    try (Store store = folders.open()) {
+      assertThat(store.appliedIndex()).isZero();
+    }
   }
 }

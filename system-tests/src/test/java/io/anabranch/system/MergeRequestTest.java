@@ -197,7 +197,7 @@ class MergeRequestTest {
     cluster.execute(
         "shared", "ALTER TABLE tags ADD note text", "INSERT INTO tags VALUES (1, 1, 'a')");
     cluster.execute(PRODUCTION, "INSERT INTO tags VALUES (1, 2, 'a')");
-    JsonNode request = cluster.ok("merge", "request", "shared");
+    JsonNode request = cluster.ok("merge", "request", "shared", "--without-rows");
     assertThat(cluster.ok("branch", "misfits", "shared").get("total").asInt()).isOne();
     assertThat(request.get("misfit_rows").asInt()).isZero();
   }

@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.base.Shared;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
  * What a branch has from one version of production's schema. A table that production lacks is
  * absent.
  */
+@Shared
 public record Base(long productionVersion, Map<TableId, BaseTable> tables) {
   public Set<TreeId> trees() {
     Set<TreeId> trees = new HashSet<>();

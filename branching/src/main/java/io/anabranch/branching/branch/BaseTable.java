@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.base.Shared;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.Wire;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param projection what runs on each read, if the rows tree is not in the branch's layout
  * @param interim null once every replica must have the built table
  */
+@Shared
 public record BaseTable(
     Table source,
     TreeId sourceRows,

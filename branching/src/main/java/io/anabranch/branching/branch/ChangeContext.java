@@ -39,16 +39,14 @@ public record ChangeContext(
           for (Table table : schema.tables()) {
             RowMapping mapping = mappings.get(table.id());
             if (mapping != null) {
-              BaseTable same = kept.get(table.id());
-              tables.put(
-                  table.id(),
-                  same != null
-                      ? same
-                      : planner.built(
-                          production.schema().table(table.id()),
-                          production.placement(table.id()).rows(),
-                          table,
-                          mapping.reading(production.schema().table(table.id()).layout())));
+              BaseTable planned = kept.get(table.id());
+              if (planned == null) {
+                Table source = production.schema().table(table.id());
+                TreeId rows = production.placement(table.id()).rows();
+                RowMapping reading = mapping.reading(source.layout());
+                planned = anchor.needsCopy(reading) ? planner.copied(source, rows, table, reading) : planner.built(source, rows, table, reading);
+              }
+              tables.put(table.id(), planned);
             }
           }
           return new Base(version, tables);

@@ -1,5 +1,6 @@
 package io.anabranch.branching.branch;
 
+import io.anabranch.base.Shared;
 import io.anabranch.branching.legacy.OldRules;
 import io.anabranch.branching.legacy.Rekeying;
 import io.anabranch.branching.legacy.Swap;
@@ -37,9 +38,7 @@ import org.jspecify.annotations.Nullable;
 public record Hold(
     FreezeId freeze,
     LogTail at,
-    Tables mirror,
-    Map<TreeId, TreeDef> frozen,
-    Base base,
+    @Shared Tables mirror, @Shared Map<TreeId, TreeDef> frozen, Base base,
     @Nullable Map<TableId, Rekeying> moves,
     @Nullable Swap swap,
     @Nullable Past past) {

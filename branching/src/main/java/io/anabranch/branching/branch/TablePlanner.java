@@ -51,8 +51,11 @@ record TablePlanner(Placer placer, Set<TreeId> complete, boolean keepsRows) {
             mapping,
             mapping,
             placer.projected(source, sourceRows, table, mapping))
-        : new BaseTable(
-            source, sourceRows, mapping, null, placer.stored(source, sourceRows, table, mapping));
+        : copied(source, sourceRows, table, mapping);
+  }
+
+  BaseTable copied(Table source, TreeId sourceRows, Table table, RowMapping mapping) {
+    return new BaseTable(source, sourceRows, mapping, null, placer.stored(source, sourceRows, table, mapping));
   }
 
   /** Returns what an interim table will be. */

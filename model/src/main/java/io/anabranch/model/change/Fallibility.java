@@ -1,5 +1,9 @@
 package io.anabranch.model.change;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.anabranch.model.row.RowLimits;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.type.Type;
@@ -35,6 +39,22 @@ public final class Fallibility {
 
   public static boolean canFail(Expr expr) {
     return !Exprs.walk(expr).allMatch(Fallibility::isTotal);
+  }
+
+  /** Returns whether a mapping repeats a value so often that a row could pass its limit. */
+  public static boolean canOutgrow(RowMapping mapping) {
+    Multiset<ColumnId> copies = HashMultiset.create();
+    for (Expr value : mapping.values()) {
+      if (canBeLong(value.type())) {
+        copies.addAll(Exprs.columns(value));
+      }
+    }
+    return mapping.from().fields().stream()
+        .anyMatch(field -> canBeLong(field.type()) && copies.count(field.id()) >= RowLimits.COMPUTED_BYTES / RowLimits.STORED_BYTES);
+  }
+
+  private static boolean canBeLong(Type type) {
+    return type.size() < 0;
   }
 
   /** Returns a condition that fails where the expression does, and is true elsewhere. */

@@ -126,6 +126,11 @@ public interface ShardRole extends AutoCloseable {
     return true;
   }
 
+  /** Returns whether this store goes on without rows that its peers may have. */
+  default boolean hasLostRows() {
+    return false;
+  }
+
   /** Returns whether a replica that has applied this far may have tables still to come. */
   default boolean mayLackTables() {
     return false;

@@ -1,5 +1,7 @@
 package io.anabranch.shard.state;
 
+import java.util.Collections;
+import io.anabranch.shard.role.ShardRole;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
@@ -42,6 +44,8 @@ public final class TreeDigests {
   private final NavigableMap<Long, CompletableFuture<Optional<Digest>>> byIndex =
       new ConcurrentSkipListMap<>();
 
+  private volatile boolean abstains;
+
   /** Keeps the notes in memory alone. */
   public TreeDigests(Executor offLoop) {
     this(offLoop, null);
@@ -65,12 +69,17 @@ public final class TreeDigests {
 
   /** Gives nothing if the entry was not applied to this store, or a tree was missing. */
   public CompletableFuture<Optional<Digest>> at(long logIndex) {
-    return byIndex.getOrDefault(logIndex, CompletableFuture.completedFuture(Optional.empty()));
+    return byIndex.getOrDefault(logIndex, CompletableFuture.completedFuture(Optional.empty())).thenApply(digest -> digest.filter(_ -> !abstains));
   }
 
-  /** Notes the trees as they are now, if they are complete, and returns whether it did. */
-  public boolean note(long logIndex, Collection<TreeId> trees, Store store) {
-    if (trees.isEmpty() || !Trees.complete(store, trees)) {
+  /** Gives no note until the store is replaced. */
+  public void abstain() {
+    abstains = true;
+  }
+
+  /** Notes the trees as they are now, if they have all their rows, and returns whether it did. */
+  public boolean note(long logIndex, Collection<TreeId> trees, Store store, ShardRole role) {
+    if (trees.isEmpty() || !Trees.complete(store, trees) || !Collections.disjoint(trees, store.absentTrees()) || role.hasLostRows()) {
       return false;
     }
     Snapshot snapshot = store.snapshot();
@@ -95,8 +104,8 @@ public final class TreeDigests {
   public void clear() {
     if (!byIndex.isEmpty()) {
       byIndex.clear();
-      offLoop.execute(this::save);
-    }
+      offLoop.execute(this::save); }
+ abstains = false;
   }
 
   private synchronized void save() {
