@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param othersRows the rows that were recorded from merges of other branches since it was created
  * @param reverted a merge whose revert may have taken away a migration that the branch lists
  * @param unsharedRows those of the others' rows whose merges the branch had no edit in common with
- * @param lostTables the tables whose own rows a reset or a later write discarded, though their edits were merged
+ * @param lostTables the tables whose own rows a reset or a later write discarded, though their
+ *     edits were merged
  * @param rolledBack the versions of golang-migrate that other branches have rolled back since it
  *     was created
  * @param leftBehind where the rows of migrations that it has yet to record did not reach production

@@ -45,9 +45,7 @@ public final class MigrationTables {
           "_yoyo_version",
           "adonis_schema_versions",
           "ar_internal_metadata",
-          
           "databasechangeloglock",
-          
           "knex_migrations_lock",
           "kysely_migration_lock",
           "yoyo_lock");
@@ -60,7 +58,16 @@ public final class MigrationTables {
           Set.of("id", "name", "run_on"));
 
   private static final Set<String> NAMING_COLUMNS =
-      Set.of("app", "name", "migration", "migration_name", "script", "scriptname", "filename", "version", "version_id");
+      Set.of(
+          "app",
+          "name",
+          "migration",
+          "migration_name",
+          "script",
+          "scriptname",
+          "filename",
+          "version",
+          "version_id");
 
   private MigrationTables() {}
 

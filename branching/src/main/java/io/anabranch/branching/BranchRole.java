@@ -1,6 +1,5 @@
 package io.anabranch.branching;
 
-import io.anabranch.branching.mirror.LostRows;
 import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
@@ -18,6 +17,7 @@ import io.anabranch.branching.feed.Feeder;
 import io.anabranch.branching.feed.MirrorHost;
 import io.anabranch.branching.feed.ProductionLink;
 import io.anabranch.branching.mirror.BranchEntry;
+import io.anabranch.branching.mirror.LostRows;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.mirror.MirrorMachine;
@@ -148,7 +148,8 @@ public final class BranchRole implements ShardRole {
   @Override
   public boolean hasLostRows() {
     LostRows lost = data().lost();
-    return lost.mirror() || data().branches().anyMatch(branch -> lost.rowsOf(branch) || lost.hiddenKeysOf(branch));
+    return lost.mirror()
+        || data().branches().anyMatch(branch -> lost.rowsOf(branch) || lost.hiddenKeysOf(branch));
   }
 
   @Override

@@ -1,14 +1,14 @@
 package io.anabranch.branching;
 
-import io.anabranch.branching.branch.HiddenKeys;
-import io.anabranch.model.schema.TablePurpose;
-import io.anabranch.model.schema.Table;
-import io.anabranch.branching.written.OwnHistories;
 import io.anabranch.branching.branch.Branch;
+import io.anabranch.branching.branch.HiddenKeys;
 import io.anabranch.branching.feed.MirrorHost;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.support.Handlers;
+import io.anabranch.branching.written.OwnHistories;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.schema.TablePurpose;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeKind;
 import io.anabranch.protocol.DatabaseId;
@@ -59,12 +59,20 @@ final class OwnWriteService {
     Set<String> histories = request.histories();
     Snapshot snapshot = host.data().store().snapshot();
     return host.scheduler()
-        .offload(() -> new Summary(branch.ownRowsByTable(snapshot), writes.stream().filter(table -> !wasOnlyRefilled(branch, table.table(), snapshot)).toList(), Set.of(), histories == null ? null : OwnHistories.read(branch, histories, snapshot)))
+        .offload(() ->
+            new Summary(
+                branch.ownRowsByTable(snapshot),
+                writes.stream()
+                    .filter(table -> !wasOnlyRefilled(branch, table.table(), snapshot))
+                    .toList(),
+                Set.of(),
+                histories == null ? null : OwnHistories.read(branch, histories, snapshot)))
         .whenComplete((_, _) -> snapshot.close());
   }
 
   private static boolean wasOnlyRefilled(Branch branch, TableId id, Snapshot snapshot) {
     Table table = branch.schema().table(id);
-    return TablePurpose.of(table) == TablePurpose.REFILLED && HiddenKeys.areInserts(branch.overlay(), table, snapshot);
+    return TablePurpose.of(table) == TablePurpose.REFILLED
+        && HiddenKeys.areInserts(branch.overlay(), table, snapshot);
   }
 }

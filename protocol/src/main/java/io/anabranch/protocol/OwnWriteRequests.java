@@ -1,6 +1,5 @@
 package io.anabranch.protocol;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import io.anabranch.base.WireTag;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the leaders of branch shards are told and asked about a branch's own writes, which a merge
@@ -43,7 +43,8 @@ public final class OwnWriteRequests {
    *
    * @param histories the tables to report as histories; null before version 6
    */
-  public record Summarize(DatabaseId branch, @Nullable Set<String> histories) implements Request<Summary> {
+  public record Summarize(DatabaseId branch, @Nullable Set<String> histories)
+      implements Request<Summary> {
     public Summarize(DatabaseId branch) {
       this(branch, null);
     }
@@ -60,7 +61,8 @@ public final class OwnWriteRequests {
 
     public OwnHistory and(OwnHistory other) {
       return new OwnHistory(
-          Set.copyOf(Sets.union(listed, other.listed)), Set.copyOf(Sets.union(removed, other.removed)));
+          Set.copyOf(Sets.union(listed, other.listed)),
+          Set.copyOf(Sets.union(removed, other.removed)));
     }
 
     /** A tool that keeps only its present version removes one as it lists the next. */
@@ -83,7 +85,9 @@ public final class OwnWriteRequests {
    * @param histories those of the tables asked for that it wrote; null if none was asked for
    */
   public record Summary(
-      Map<String, Long> rowsByTable, List<TableWrites> writes, Set<TableId> unsettled,
+      Map<String, Long> rowsByTable,
+      List<TableWrites> writes,
+      Set<TableId> unsettled,
       @Nullable Map<String, OwnHistory> histories) {
     /** Joins the histories of several shards. */
     public static Map<String, OwnHistory> histories(List<Summary> shards) {

@@ -1,8 +1,8 @@
 package io.anabranch.protocol;
 
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.change.RowMapping;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.TableId;
 import java.util.Collection;
@@ -143,9 +143,14 @@ public record SwitchPlan(
    *
    * @param shortcuts true if a value goes straight from production's later type to the branch's.
    *     Replicas must agree on that, also where one replays a plan of a release that knew none.
-   * @param checksGrowth true if a table whose rows may grow by too much is copied, so that those are listed as misfits; null before version 6
+   * @param checksGrowth true if a table whose rows may grow by too much is copied, so that those
+   *     are listed as misfits; null before version 6
    */
-  public record Anchor(long productionVersion, SchemaChange edits, @Nullable Boolean shortcuts, @Nullable Boolean checksGrowth) {
+  public record Anchor(
+      long productionVersion,
+      SchemaChange edits,
+      @Nullable Boolean shortcuts,
+      @Nullable Boolean checksGrowth) {
     /** For the catalog, which plans each switch once for all replicas. */
     public Anchor(long productionVersion, SchemaChange edits) {
       this(productionVersion, edits, true, VersionGate.allows(6) ? true : null);

@@ -59,6 +59,7 @@ import org.slf4j.LoggerFactory;
 final class Replica implements ShardHost, LocalShard {
   static final String RAFT_FOLDER = "raft";
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
   /** The notes that 0.4.0 keeps under the other name may be of trees that lacked their rows. */
   private static final String BRANCH_DIGESTS = "branch-digests";
 
@@ -113,14 +114,16 @@ final class Replica implements ShardHost, LocalShard {
                   task.run();
                   return true;
                 }),
-            config.folder().resolve(config.kind() == NodeKind.BRANCH_SHARD ? BRANCH_DIGESTS : "digests"));
+            config
+                .folder()
+                .resolve(config.kind() == NodeKind.BRANCH_SHARD ? BRANCH_DIGESTS : "digests"));
     this.leaderQueries = new LeaderQueries(scheduler);
     this.disks = new DiskWatch(config.membership().voters().size());
     this.folders = folders;
     if (config.kind() == NodeKind.BRANCH_SHARD) {
- folders.takeBackOutvoted();
- }
- this.store = folders.open();
+      folders.takeBackOutvoted();
+    }
+    this.store = folders.open();
     this.buildMarks = new BuildMarks(store);
     this.catchUp = new CatchUp(scheduler::nanos);
     this.backlogWatch = new BacklogWatch(this, catchUp);

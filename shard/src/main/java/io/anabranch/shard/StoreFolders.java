@@ -1,6 +1,5 @@
 package io.anabranch.shard;
 
-import java.nio.charset.StandardCharsets;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
@@ -10,6 +9,7 @@ import io.anabranch.store.Store;
 import io.anabranch.store.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -70,7 +70,8 @@ final class StoreFolders {
   }
 
   private static OptionalLong appliedIndexOf(Path folder, Storage storage) {
-    try { return OptionalLong.of(Files.exists(folder) ? storage.appliedIndexIn(folder) : 0);
+    try {
+      return OptionalLong.of(Files.exists(folder) ? storage.appliedIndexIn(folder) : 0);
     } catch (StoreException e) {
       if (e.kind() != StoreException.Kind.DAMAGED) {
         throw e;
@@ -123,7 +124,8 @@ final class StoreFolders {
   /** Keeps a restart from using the present store. */
   Done markDiscarded(String reason) {
     try {
-      DurableFiles.write(folder(newestIn(parent)).resolve(DISCARDED), reason.getBytes(StandardCharsets.UTF_8));
+      DurableFiles.write(
+          folder(newestIn(parent)).resolve(DISCARDED), reason.getBytes(StandardCharsets.UTF_8));
     } catch (IOException e) {
       LOG.warn("Could not mark the store in {} as given up", parent, e);
     }

@@ -48,7 +48,8 @@ class DataMigrationTest {
     cluster.execute(
         PRODUCTION,
         "CREATE TABLE django_migrations (id serial PRIMARY KEY, name text)",
-        "CREATE TABLE django_content_type (id serial PRIMARY KEY, model text)", "INSERT INTO django_content_type VALUES (1, 'invoice')",
+        "CREATE TABLE django_content_type (id serial PRIMARY KEY, model text)",
+        "INSERT INTO django_content_type VALUES (1, 'invoice')",
         "CREATE TABLE auth_permission (id serial PRIMARY KEY)",
         "CREATE TABLE grants (id int PRIMARY KEY REFERENCES auth_permission ON DELETE CASCADE)",
         "INSERT INTO auth_permission VALUES (1)",
@@ -109,10 +110,12 @@ class DataMigrationTest {
         ADD + "|INSERT INTO @ VALUES (77, 1, 1, 'EUR')|UPDATE @ SET currency = 'CHF' WHERE id = 77",
         ADD + "|UPDATE @ SET n = 5, currency = 'USD' WHERE id = 1",
         "ALTER TABLE @ ADD doc jsonb DEFAULT '{}', ADD raw bytea DEFAULT 'x'|" + WRITE,
-        "ALTER TABLE @ ADD twice int GENERATED ALWAYS AS (n * 2) STORED|" + WRITE,ADD + "|" + WRITE + "|BEGIN|" + RAN + "|ROLLBACK","ALTER TABLE @ RENAME n TO cents|UPDATE @ SET cents = cents * 100",
- ADD + "|UPDATE @ SET id = 50 WHERE id = 1|UPDATE @ SET currency = 'EUR' WHERE id = 50",
- "UPDATE django_content_type SET model = 'bill' WHERE id = 1|" + RAN,
- "DROP TABLE plans|" + WRITE
+        "ALTER TABLE @ ADD twice int GENERATED ALWAYS AS (n * 2) STORED|" + WRITE,
+        ADD + "|" + WRITE + "|BEGIN|" + RAN + "|ROLLBACK",
+        "ALTER TABLE @ RENAME n TO cents|UPDATE @ SET cents = cents * 100",
+        ADD + "|UPDATE @ SET id = 50 WHERE id = 1|UPDATE @ SET currency = 'EUR' WHERE id = 50",
+        "UPDATE django_content_type SET model = 'bill' WHERE id = 1|" + RAN,
+        "DROP TABLE plans|" + WRITE
       })
   void aMigrationsRowsAreRefusedAndShownInTheDiff(String statements) throws SQLException {
     run(statements.split("\\|"));
@@ -126,7 +129,6 @@ class DataMigrationTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        
         "BEGIN|" + WRITE + "|ROLLBACK|" + ADD,
         ADD
             + "|BEGIN|INSERT INTO auth_permission VALUES (2)|DELETE FROM auth_permission WHERE id = 2|"
@@ -138,7 +140,6 @@ class DataMigrationTest {
             + RAN
             + "|COMMIT",
         "BEGIN|SELECT * FROM @ FOR UPDATE|CREATE INDEX ON plans (spare)|" + RAN + "|COMMIT",
-        
         "CREATE TABLE work (id int PRIMARY KEY)|INSERT INTO work VALUES (1)|DROP TABLE work|" + ADD,
         "INSERT INTO django_content_type DEFAULT VALUES|INSERT INTO auth_permission DEFAULT VALUES|"
             + "INSERT INTO knex_migrations_lock DEFAULT VALUES|"
@@ -162,7 +163,7 @@ class DataMigrationTest {
         "DELETE FROM @_log",
         "INSERT INTO @_log VALUES (1, 'EUR')");
 
-    assertThat(refusal()).contains(name + "_log.currency");
+    assertThat(refusal()).contains("rows of " + name + "_log");
   }
 
   @Test
@@ -200,10 +201,10 @@ class DataMigrationTest {
         RAN,
         "INSERT INTO migrations VALUES (1)",
         ADD,
-        "UPDATE @ SET currency = 'EUR' WHERE n = 1"); String first = refusal();
+        "UPDATE @ SET currency = 'EUR' WHERE n = 1");
+    String first = refusal();
     assertThat(first)
-        .contains(
-            "plans before a migration", "migrations before its merge", name + ".currency");
+        .contains("plans before a migration", "migrations before its merge", name + ".currency");
 
     rebase();
     assertThat(refusal()).isEqualTo(first);
@@ -296,7 +297,10 @@ class DataMigrationTest {
     assertLeavesRows("record-migrations", name, "--table", "our_log");
 
     cluster.ok("branch", "reset", name);
-    run(ADD); assertPasses(); run(WRITE, LOGGED); apply();
+    run(ADD);
+    assertPasses();
+    run(WRITE, LOGGED);
+    apply();
     assertLeavesRows("record-migrations", name, "--table", "our_log");
     cluster.ok("record-migrations", name, "--table", "our_log", "--without-rows");
   }
@@ -327,7 +331,10 @@ class DataMigrationTest {
 
   @Test
   void rowsAfterTheRequestCountOnceAHistoryIsUpdatedInPlace() throws SQLException {
-    on(PRODUCTION, "CREATE TABLE @_at (id int PRIMARY KEY, step int)", "INSERT INTO @_at VALUES (1, 1)");
+    on(
+        PRODUCTION,
+        "CREATE TABLE @_at (id int PRIMARY KEY, step int)",
+        "INSERT INTO @_at VALUES (1, 1)");
     rebase();
     cluster.ok("branch", "wait", name);
     run(ADD, "UPDATE @_at SET step = 2");
@@ -335,7 +342,8 @@ class DataMigrationTest {
     apply();
     run(WRITE, "UPDATE @_at SET step = 3");
 
-    assertThat(cluster.run("record-migrations", name, "--table", name + "_at").exitCode()).isEqualTo(3);
+    assertThat(cluster.run("record-migrations", name, "--table", name + "_at").exitCode())
+        .isEqualTo(3);
     assertLeavesRows("merge", "request", name, "--history-table", name + "_at");
   }
 
@@ -353,10 +361,14 @@ class DataMigrationTest {
     }
     run("TRUNCATE django_migrations");
 
-    var outcome = merged ? cluster.run("record-migrations", name, "--without-rows") : cluster.run("merge", "apply", name);
+    var outcome =
+        merged
+            ? cluster.run("record-migrations", name, "--without-rows")
+            : cluster.run("merge", "apply", name);
 
     assertThat(outcome.exitCode()).isEqualTo(3);
-    assertThat(outcome.json().get("message").asText()).contains("django_migrations", "after its request");
+    assertThat(outcome.json().get("message").asText())
+        .contains("django_migrations", "after its request");
     assertThat(recorded()).hasSize(1);
   }
 
@@ -374,19 +386,34 @@ class DataMigrationTest {
 
     assertThat(cluster.run("merge", "apply", name).exitCode()).isEqualTo(shared ? 0 : 3);
     if (!shared) {
-      assertThat(cluster.run("branch", "rebase", name).json().toString()).contains("different migrations");
-      assertThat(catchThrowableOfType(ApiException.class, () -> api.requestMerge(name))).hasMessageContaining("different migrations");
+      assertThat(cluster.run("branch", "rebase", name).json().toString())
+          .contains("different migrations");
+      assertThat(catchThrowableOfType(ApiException.class, () -> api.requestMerge(name)))
+          .hasMessageContaining("different migrations");
     }
   }
 
   @Test
   void aMigrationRenamesAContentTypeInProductionAndCannotDeleteOne() throws SQLException {
-    assertThat(catchThrowableOfType(SQLException.class, () -> run(MIGRATING, "DELETE FROM django_content_type")).getMessage()).contains("not supported in a migration");
-    run(MIGRATING, "UPDATE django_content_type SET model = '@' WHERE id = 1", RAN, "INSERT INTO django_content_type (model) VALUES ('new')");
+    assertThat(
+            catchThrowableOfType(
+                    SQLException.class, () -> run(MIGRATING, "DELETE FROM django_content_type"))
+                .getMessage())
+        .contains("not supported in a migration");
+    try (Connection connection = cluster.connect(name);
+        var sql = connection.createStatement()) {
+      sql.execute(MIGRATING);
+      assertThat(
+              sql.executeUpdate(
+                  "UPDATE django_content_type SET model = '" + name + "' WHERE id = 1"))
+          .isOne();
+    }
+    run(MIGRATING, RAN, "INSERT INTO django_content_type (model) VALUES ('new')");
     assertPasses();
     apply();
 
-    assertThat(cluster.query(PRODUCTION, "SELECT model FROM django_content_type")).containsExactly(name);
+    assertThat(cluster.query(PRODUCTION, "SELECT model FROM django_content_type"))
+        .containsExactly(name);
   }
 
   private void assertLeavesRows(String... command) {

@@ -77,7 +77,8 @@ class MergeRequestTest {
         "BEGIN; UPDATE items SET tax = 2; ROLLBACK",
         "BEGIN; SAVEPOINT s; UPDATE items SET tax = 3; ROLLBACK TO s; COMMIT");
     assertThat(refusal("tests").message()).contains("rows of items").doesNotContain("It filled");
- assertThat(api.diff("tests").ownRows()).containsExactly(new MergeStatus.OwnRows("fresh", 1), new MergeStatus.OwnRows("items", 2));
+    assertThat(api.diff("tests").ownRows())
+        .containsExactly(new MergeStatus.OwnRows("fresh", 1), new MergeStatus.OwnRows("items", 2));
 
     cluster.execute(
         "tests",
@@ -115,7 +116,8 @@ class MergeRequestTest {
       cluster.execute(
           "moved",
           "CREATE TABLE zips (id int PRIMARY KEY, zip int)",
-          "INSERT INTO zips SELECT id, zip FROM homes"); assertThat(refusal("moved").message()).contains("rows of zips");
+          "INSERT INTO zips SELECT id, zip FROM homes");
+      assertThat(refusal("moved").message()).contains("rows of zips");
       cluster.execute("moved", drop, "ALTER TABLE zips RENAME TO codes");
       assertThat(refusal("moved").message()).contains("rows of codes", "--without-rows");
       api.await(api.resetBranch("moved"), _ -> {});

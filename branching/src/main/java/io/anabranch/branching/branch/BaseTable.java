@@ -1,7 +1,7 @@
 package io.anabranch.branching.branch;
 
-import io.anabranch.base.Shared;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.Shared;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.Wire;
 import io.anabranch.branching.placement.Placement;

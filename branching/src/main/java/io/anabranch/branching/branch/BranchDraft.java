@@ -474,7 +474,8 @@ public final class BranchDraft {
                 // Other trees may be complete by now, but an armed switch must keep its own.
                 return chosen;
               }
-              return kept.containsKey(table.id()) || change.anchor().needsCopy(planned.mapping()) ? planned
+              return kept.containsKey(table.id()) || change.anchor().needsCopy(planned.mapping())
+                  ? planned
                   : planner
                       .interim(table, planned, presentTable(present, table.id()))
                       .orElse(planned);

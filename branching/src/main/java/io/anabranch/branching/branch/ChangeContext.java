@@ -44,7 +44,10 @@ public record ChangeContext(
                 Table source = production.schema().table(table.id());
                 TreeId rows = production.placement(table.id()).rows();
                 RowMapping reading = mapping.reading(source.layout());
-                planned = anchor.needsCopy(reading) ? planner.copied(source, rows, table, reading) : planner.built(source, rows, table, reading);
+                planned =
+                    anchor.needsCopy(reading)
+                        ? planner.copied(source, rows, table, reading)
+                        : planner.built(source, rows, table, reading);
               }
               tables.put(table.id(), planned);
             }

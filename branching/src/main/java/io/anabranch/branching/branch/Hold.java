@@ -38,7 +38,9 @@ import org.jspecify.annotations.Nullable;
 public record Hold(
     FreezeId freeze,
     LogTail at,
-    @Shared Tables mirror, @Shared Map<TreeId, TreeDef> frozen, Base base,
+    @Shared Tables mirror,
+    @Shared Map<TreeId, TreeDef> frozen,
+    Base base,
     @Nullable Map<TableId, Rekeying> moves,
     @Nullable Swap swap,
     @Nullable Past past) {

@@ -55,7 +55,8 @@ record TablePlanner(Placer placer, Set<TreeId> complete, boolean keepsRows) {
   }
 
   BaseTable copied(Table source, TreeId sourceRows, Table table, RowMapping mapping) {
-    return new BaseTable(source, sourceRows, mapping, null, placer.stored(source, sourceRows, table, mapping));
+    return new BaseTable(
+        source, sourceRows, mapping, null, placer.stored(source, sourceRows, table, mapping));
   }
 
   /** Returns what an interim table will be. */

@@ -1,25 +1,26 @@
 package io.anabranch.branching.written;
 
-import com.google.common.hash.Hashing;
 import com.google.common.hash.Hasher;
-import io.anabranch.base.MigrationTables;
+import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
-import io.anabranch.model.row.RowCursor;
-import io.anabranch.model.row.RowCodec;
-import io.anabranch.model.schema.Column;
-import io.anabranch.model.schema.Table;
-import io.anabranch.store.TreeReader;
-import io.anabranch.store.StoreReader;
+import io.anabranch.base.MigrationTables;
+import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.HiddenKeys;
 import io.anabranch.branching.branch.Overlay;
-import io.anabranch.branching.branch.Branch;
+import io.anabranch.model.row.RowCodec;
+import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Table;
 import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
-import java.util.stream.Collectors;
+import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeReader;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
 /** Reads which migrations a branch has listed and removed, from its own writes alone. */
 public final class OwnHistories {
   /** Of one table on one shard. Each merge keeps what is found. */
@@ -30,7 +31,8 @@ public final class OwnHistories {
   /** Reports on those of the tables that the branch has written. */
   public static Map<String, OwnHistory> read(Branch branch, Set<String> tables, StoreReader store) {
     return branch.schema().tables().stream()
-        .filter(table -> tables.contains(table.name()) && branch.overlay().entries(table.id(), store) > 0)
+        .filter(table ->
+            tables.contains(table.name()) && branch.overlay().entries(table.id(), store) > 0)
         .collect(Collectors.toMap(Table::name, table -> read(branch.overlay(), table, store)));
   }
 

@@ -10,7 +10,6 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.OwnWriteRequests.HistoryWrite;
 import io.anabranch.protocol.OwnWriteRequests.Timing;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -64,7 +63,8 @@ record WriteOrder(
     return new WriteOrder(
         Map.copyOf(Maps.filterKeys(unlisted, table -> !resets.test(table))),
         listed,
-        Set.copyOf(Sets.union(discarded, taken)), whole ? Set.of() : Set.copyOf(Sets.union(resetAlone, taken)));
+        Set.copyOf(Sets.union(discarded, taken)),
+        whole ? Set.of() : Set.copyOf(Sets.union(resetAlone, taken)));
   }
 
   /** Production has the edits that these rows went with. */

@@ -8,7 +8,6 @@ import io.anabranch.branching.legacy.NotedUpdates;
 import io.anabranch.branching.support.MetaKey;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
-import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -45,12 +44,11 @@ public final class WriteRecords {
 
   private static final MetaKey<Written> WRITTEN = MetaKey.named("written", Written.class);
 
-  
   private final StoreReader store;
   private final Map<Long, Written> byBranch;
 
   public WriteRecords(StoreReader store) {
-    
+
     this.store = store;
     byBranch = WRITTEN.readAll(store);
   }

@@ -1,20 +1,21 @@
 package io.anabranch.catalog.drive;
 
 import com.google.common.collect.Sets;
-import java.util.stream.Collectors;
+import io.anabranch.api.MergeStatus;
+import io.anabranch.catalog.state.Branch;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.state.Failure;
+import io.anabranch.catalog.state.Merge;
+import io.anabranch.merge.MergeResult;
+import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import io.anabranch.api.MergeStatus;
-import io.anabranch.merge.MergeResult;
-import io.anabranch.catalog.state.Failure;
-import io.anabranch.catalog.state.Merge;
-import io.anabranch.catalog.state.Branch;
-import io.anabranch.catalog.state.CatalogState;
-import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
+
 /**
  * Tells two migrations that rewrite a column alike from one that two branches share. A diff leaves
  * out what production has done too, which is right only for the second.
@@ -24,14 +25,21 @@ public final class EqualRewrites {
 
   /** Throws {@link Stopped} if a diff would drop a rewrite of a migration that production lacks. */
   public static void requireNone(
-      CatalogState state, Branch branch, MergeResult diff, @Nullable Map<String, OwnHistory> histories) {
-    refusal(state, branch, diff, histories).ifPresent(reason -> {
-      throw new Stopped(Failure.refused(reason));
-    });
+      CatalogState state,
+      Branch branch,
+      MergeResult diff,
+      @Nullable Map<String, OwnHistory> histories) {
+    refusal(state, branch, diff, histories)
+        .ifPresent(reason -> {
+          throw new Stopped(Failure.refused(reason));
+        });
   }
 
   static Optional<String> refusal(
-      CatalogState state, Branch branch, MergeResult diff, @Nullable Map<String, OwnHistory> histories) {
+      CatalogState state,
+      Branch branch,
+      MergeResult diff,
+      @Nullable Map<String, OwnHistory> histories) {
     OwnHistory own = joined(histories);
     if (own.listed().isEmpty()) {
       return Optional.empty();
@@ -42,10 +50,16 @@ public final class EqualRewrites {
         .map(column ->
             ("merge %d of branch %s rewrote %s just as branch %s does, but their histories list different migrations, so it would run once for both."
                     + " Run the migrations on a new branch, and if both rewrites are meant, request that with --repeat")
-                .formatted(column.getValue().id(), column.getValue().branchName(), column.getKey(), branch.name()));
+                .formatted(
+                    column.getValue().id(),
+                    column.getValue().branchName(),
+                    column.getKey(),
+                    branch.name()));
   }
 
-  /** Of two stacked branches, one has run all of the other's migrations that were not yet merged. */
+  /**
+   * Of two stacked branches, one has run all of the other's migrations that were not yet merged.
+   */
   private static boolean ranOthers(CatalogState state, Merge merge, Branch branch, OwnHistory own) {
     if (merge.branch().equals(branch.id())) {
       return false;

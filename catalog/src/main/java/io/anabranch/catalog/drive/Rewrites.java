@@ -1,17 +1,14 @@
 package io.anabranch.catalog.drive;
 
-import com.google.common.collect.Sets;
-import java.util.stream.Collectors;
-import java.util.Collections;
-import java.util.TreeMap;
-import io.anabranch.catalog.state.Branch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
+import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.Rewrite;
@@ -26,11 +23,14 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.sql.print.SqlPrinter;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -83,7 +83,9 @@ public final class Rewrites {
       Set<Rewrite> gone = Sets.difference(steps(found), kept).immutableCopy();
       state.merges().sequencedValues().reversed().stream()
           .filter(merge -> merge.state() == MergeStatus.State.MERGED)
-          .filter(merge -> merge.proposal().rewrites() != null && !Collections.disjoint(gone, merge.proposal().rewrites()))
+          .filter(merge ->
+              merge.proposal().rewrites() != null
+                  && !Collections.disjoint(gone, merge.proposal().rewrites()))
           .findFirst()
           .ifPresent(merge -> merges.put(found.table().name() + "." + found.old().name(), merge));
     }
@@ -93,7 +95,9 @@ public final class Rewrites {
   private static Set<Rewrite> steps(Found found) {
     Set<Long> parts = new HashSet<>();
     formula(found.value(), found.old(), parts);
-    return parts.stream().map(part -> new Rewrite(found.old().id(), part)).collect(Collectors.toSet());
+    return parts.stream()
+        .map(part -> new Rewrite(found.old().id(), part))
+        .collect(Collectors.toSet());
   }
 
   private static boolean made(Merge earlier, Found found, Set<Long> parts, MergeResult diff) {

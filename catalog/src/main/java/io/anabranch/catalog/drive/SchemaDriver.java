@@ -1,6 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
@@ -26,6 +25,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import io.anabranch.protocol.OwnWriteRequests.Summarize;
 import io.anabranch.protocol.OwnWriteRequests.Summary;
 import io.anabranch.protocol.SwitchPlan;

@@ -73,7 +73,9 @@ final class MergeReports {
         new Reviewer(leader)
             .withWrites(
                 state,
-                branch, state.latestMerge(branch.id())
+                branch,
+                state
+                    .latestMerge(branch.id())
                     .filter(Merge::isOpen)
                     .map(Merge::review)
                     .orElse(Review.UNANSWERED));

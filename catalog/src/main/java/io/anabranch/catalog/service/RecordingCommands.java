@@ -1,6 +1,5 @@
 package io.anabranch.catalog.service;
 
-import io.anabranch.protocol.OwnWriteRequests.Summary;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
@@ -12,7 +11,7 @@ import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.MigrationHistory;
-import io.anabranch.protocol.OwnWriteRequests;
+import io.anabranch.protocol.OwnWriteRequests.Summary;
 import java.util.List;
 import java.util.Objects;
 
@@ -31,7 +30,8 @@ final class RecordingCommands {
     Branch branch = Guards.startedBranch(state, name);
     List<Summary> shards = leader.branches().askAll(MigrationHistory.summarize(state, branch));
     var guard = new RowGuard(state, branch, shards);
-    return MigrationHistory.of(state, branch, guard.leftByRecording(), guard.unordered(), Summary.histories(shards));
+    return MigrationHistory.of(
+        state, branch, guard.leftByRecording(), guard.unordered(), Summary.histories(shards));
   }
 
   Messages.Empty recorded(Caller caller, String name, Recordings.Done done) {

@@ -1,16 +1,11 @@
 package io.anabranch.catalog.service;
 
-import java.util.Optional;
-import io.anabranch.catalog.state.MigrationHistory;
-import io.anabranch.catalog.drive.EqualRewrites;
-import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
-import io.anabranch.api.ApiException;
 import io.anabranch.api.MergeStatus;
-import io.anabranch.api.Problem;
 import io.anabranch.api.Waiver;
 import io.anabranch.base.MigrationTables;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.catalog.drive.EqualRewrites;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.Rewrites;
 import io.anabranch.catalog.drive.Shards;
@@ -19,6 +14,7 @@ import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.LeftRows;
+import io.anabranch.catalog.state.MigrationHistory;
 import io.anabranch.catalog.state.Review;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.SchemaChange;
@@ -27,16 +23,17 @@ import io.anabranch.net.CallException;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
+import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import io.anabranch.protocol.OwnWriteRequests.Summarize;
 import io.anabranch.protocol.OwnWriteRequests.Summary;
 import io.anabranch.protocol.ShardRequests;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -68,12 +65,14 @@ final class Reviewer {
     if (readsRows(change)) {
       catchUp(branch);
     }
-    var unanswered = new Review(
+    var unanswered =
+        new Review(
             waived,
             Rewrites.repeated(state, diff),
             null,
             null,
-            historyTables.isEmpty() ? null : historyTables, null);
+            historyTables.isEmpty() ? null : historyTables,
+            null);
     Function<Shards, Review> asking = shards -> requested(state, branch, diff, unanswered, shards);
     Review review =
         waived.contains(Waiver.WITHOUT_ROWS)
@@ -84,9 +83,7 @@ final class Reviewer {
     if (!review.left().isEmpty() && !waived.contains(Waiver.WITHOUT_ROWS)) {
       needed.add(Waiver.WITHOUT_ROWS);
       lines.add(
-          "branch "
-              + branch.name()
-              + " ran a backfill or wrote rows, and a merge carries no rows");
+          "branch " + branch.name() + " ran a backfill or wrote rows, and a merge carries no rows");
       lines.addAll(reasons(review.left()));
       lines.add(waysOut(branch, review));
     }
@@ -145,18 +142,21 @@ final class Reviewer {
    */
   Review refresh(CatalogState state, Branch branch, Review review) {
     SchemaChange change = state.diff(branch).forProduction();
-    return ifAnswered(shards -> {
-          List<Summary> summaries = shards.askAll(MigrationHistory.summarize(state, branch, review));
-          requireHistory(branch, review, Summary.histories(summaries));
-          return judged(state, branch, review, summaries, misfits(shards, branch, change));
-        })
+    return ifAnswered(
+            shards -> {
+              List<Summary> summaries =
+                  shards.askAll(MigrationHistory.summarize(state, branch, review));
+              requireHistory(branch, review, Summary.histories(summaries));
+              return judged(state, branch, review, summaries, misfits(shards, branch, change));
+            })
         .orElse(review);
   }
 
   private static void requireHistory(Branch branch, Review review, Map<String, OwnHistory> now) {
     Set<String> erased = review.erasedHistories(now);
     // A reset is meant, and the merge warns of it.
-    erased.removeIf(table -> !now.containsKey(table) && branch.definition().historyThatWasReset().contains(table));
+    erased.removeIf(table ->
+        !now.containsKey(table) && branch.definition().historyThatWasReset().contains(table));
     if (!erased.isEmpty() && !branch.definition().edits().isEmpty()) {
       throw Guards.refused(
           ("rows of %2$s were deleted or replaced on branch %1$s after its request, so production would get a wrong history of migrations."
@@ -223,13 +223,13 @@ final class Reviewer {
   private static Review judged(
       CatalogState state,
       Branch branch,
-      Review review, List<Summary> summaries,
+      Review review,
+      List<Summary> summaries,
       List<Misfit.Listing> misfits) {
     Map<String, Long> own = Summary.rowsByTable(summaries);
     List<String> lostHistory = new ArrayList<>(branch.definition().historyThatWasReset());
     lostHistory.removeAll(own.keySet());
-    List<LeftRows> left =
-        new RowGuard(state, branch, summaries).leftByMerging(review);
+    List<LeftRows> left = new RowGuard(state, branch, summaries).leftByMerging(review);
     return review.with(
         new Review.Rows(
             own.entrySet().stream()

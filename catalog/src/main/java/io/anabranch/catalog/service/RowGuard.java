@@ -1,6 +1,5 @@
 package io.anabranch.catalog.service;
 
-import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import com.google.common.collect.Sets;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Recordings;
@@ -11,11 +10,10 @@ import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.MigrationHistory;
 import io.anabranch.catalog.state.Redaction;
 import io.anabranch.catalog.state.Review;
-import io.anabranch.model.change.KeptMerge;
-import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.schema.TablePurpose;
+import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import io.anabranch.protocol.OwnWriteRequests.Summary;
 import io.anabranch.protocol.OwnWriteRequests.TableWrites;
 import io.anabranch.protocol.OwnWriteRequests.Timing;
@@ -43,10 +41,10 @@ final class RowGuard {
 
   private final CatalogState state;
   private final List<Merge> merges;
-  
+
   private final Collection<TableWrites> tables;
   private final Map<String, Long> ownRows;
- private final Map<String, OwnHistory> histories;
+  private final Map<String, OwnHistory> histories;
 
   RowGuard(CatalogState state, Branch branch, List<Summary> shards) {
     this.state = state;
@@ -66,7 +64,8 @@ final class RowGuard {
     Set<Long> merged = mergedMarks();
     Set<String> named = review.historyTables();
     // The shards do not know which rows came before a write to a history of another name.
-    boolean allCount = !review.hasVerdict() || named.stream().anyMatch(table -> grewSince(review, table));
+    boolean allCount =
+        !review.hasVerdict() || named.stream().anyMatch(table -> grewSince(review, table));
     Set<TableId> atRequest = review.leftTables();
     boolean unordered =
         tables.stream()
@@ -148,7 +147,11 @@ final class RowGuard {
 
   private boolean grewSince(Review review, String table) {
     return ownRows.getOrDefault(table, 0L) > review.ownRows(table)
-        || review.history(table).filter(then -> !then.listed().containsAll(histories.getOrDefault(table, OwnHistory.NONE).listed())).isPresent();
+        || review
+            .history(table)
+            .filter(then ->
+                !then.listed().containsAll(histories.getOrDefault(table, OwnHistory.NONE).listed()))
+            .isPresent();
   }
 
   /** Returns the marks of the history whose rows an earlier merge has left behind already. */

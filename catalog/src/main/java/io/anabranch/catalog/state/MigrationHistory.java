@@ -1,24 +1,24 @@
 package io.anabranch.catalog.state;
 
-import io.anabranch.protocol.OwnWriteRequests.Summarize;
-import io.anabranch.model.schema.TablePurpose;
-import io.anabranch.base.version.VersionGate;
-import java.util.Map;
-import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Recordings;
 import io.anabranch.api.Recordings.Mark;
 import io.anabranch.base.MigrationTables;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.schema.TablePurpose;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
+import io.anabranch.protocol.OwnWriteRequests.Summarize;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -32,7 +32,10 @@ import java.util.stream.Stream;
 public final class MigrationHistory {
   private MigrationHistory() {}
 
-  /** Returns the request for a branch's own writes, with its tools' histories and those that a review names. */
+  /**
+   * Returns the request for a branch's own writes, with its tools' histories and those that a
+   * review names.
+   */
   public static Summarize summarize(CatalogState state, Branch branch, Review review) {
     if (!VersionGate.allows(6)) {
       return new Summarize(branch.id());
@@ -46,14 +49,16 @@ public final class MigrationHistory {
 
   /** Does the same for the review of the branch's latest merge. */
   public static Summarize summarize(CatalogState state, Branch branch) {
-    return summarize(state, branch, state.latestMerge(branch.id()).map(Merge::review).orElse(Review.NONE));
+    return summarize(
+        state, branch, state.latestMerge(branch.id()).map(Merge::review).orElse(Review.NONE));
   }
 
   public static Recordings of(
       CatalogState state,
       Branch branch,
       List<Recordings.LeftBehind> left,
-      List<Set<String>> unordered, Map<String, OwnHistory> histories) {
+      List<Set<String>> unordered,
+      Map<String, OwnHistory> histories) {
     List<Merge> own = mergesOf(state, branch.id());
     List<Merge> others =
         state.merges().values().stream()

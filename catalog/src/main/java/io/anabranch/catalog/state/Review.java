@@ -1,14 +1,14 @@
 package io.anabranch.catalog.state;
 
 import com.google.common.collect.Sets;
-import java.util.Optional;
-import java.util.Map;
-import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Waiver;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -23,14 +23,16 @@ import org.jspecify.annotations.Nullable;
  * @param waivingUsers whose requests added a waiver; null if there is none
  * @param namedHistory the tables that its request named as a migration tool's; null if there is
  *     none
- * @param histories what the branch had done to each history at the request; null before version 6, or if the branch cluster did not answer
+ * @param histories what the branch had done to each history at the request; null before version 6,
+ *     or if the branch cluster did not answer
  */
 public record Review(
     Set<Waiver> waived,
     List<String> repeats,
     @Nullable Rows rows,
     @Nullable Set<String> waivingUsers,
-    @Nullable Set<String> namedHistory, @Nullable Map<String, OwnHistory> histories) {
+    @Nullable Set<String> namedHistory,
+    @Nullable Map<String, OwnHistory> histories) {
   /** Stands for the review of a merge that was refused, or requested by an older version. */
   public static final Review NONE = new Review(Set.of(), List.of(), Rows.NONE, null, null, null);
 
@@ -88,7 +90,8 @@ public record Review(
     Set<String> erased = new TreeSet<>();
     if (histories != null) {
       for (String table : Sets.union(histories.keySet(), now.keySet())) {
-        if (now.getOrDefault(table, OwnHistory.NONE).hasLostRowsSince(history(table).orElseThrow())) {
+        if (now.getOrDefault(table, OwnHistory.NONE)
+            .hasLostRowsSince(history(table).orElseThrow())) {
           erased.add(table);
         }
       }
@@ -102,7 +105,8 @@ public record Review(
     if (!earlier.waivesAllOf(this)) {
       users.add(user);
     }
-    return new Review(waived, repeats, rows, users.isEmpty() ? null : users, namedHistory, histories);
+    return new Review(
+        waived, repeats, rows, users.isEmpty() ? null : users, namedHistory, histories);
   }
 
   private boolean waivesAllOf(Review other) {

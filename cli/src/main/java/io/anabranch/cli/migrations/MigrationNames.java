@@ -35,7 +35,8 @@ final class MigrationNames {
     List<String> content = table.content();
     // Flyway lists a repeatable migration, which has no version, each time that it runs.
     boolean repeatable = table.isRanked() && "NULL".equals(row.values().get("\"version\""));
-    if (repeatable || content.stream().map(MigrationNames::bare).noneMatch(MigrationTables::namesMigration)) {
+    if (repeatable
+        || content.stream().map(MigrationNames::bare).noneMatch(MigrationTables::namesMigration)) {
       return row.of(content);
     }
     return outcome(table, row, column -> !(hasRandomKey(table) && table.key().contains(column)));
@@ -69,7 +70,6 @@ final class MigrationNames {
     return table.content().containsAll(table.key()) && !hasRandomKey(table);
   }
 
-  
   private static boolean hasRandomKey(HistoryTable table) {
     return MigrationTables.hasRandomKey(bare(table.name()));
   }

@@ -246,7 +246,7 @@ final class PortalRunner {
       objects.shieldPortalsFromWrite();
     }
     if (Migration.makesEditOf(statement.statement(), session)) {
-      return UpdateEdits.run(portal, session, alone);
+      return UpdateEdits.run(portal, session, plans, alone);
     }
     // No shard sees an EXPLAIN, so none could say that its plan is stale.
     if (statement.statement() instanceof SessionStatement.Explain) {

@@ -68,7 +68,7 @@ public final class StatementCache {
     return Optional.of(textPortal(statement, shape.values(), session).writtenAs(written.text()));
   }
 
-  private static Portal textPortal(
+  static Portal textPortal(
       SharedStatement statement, List<byte @Nullable []> parameters, Session session) {
     var prepared = new PreparedStatement(statement, List.of(), List.of());
     return new Portal(

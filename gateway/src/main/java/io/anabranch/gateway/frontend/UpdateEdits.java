@@ -1,5 +1,6 @@
 package io.anabranch.gateway.frontend;
 
+import io.anabranch.base.MigrationTables;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.plan.Planned;
@@ -7,12 +8,16 @@ import io.anabranch.gateway.session.Session;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.run.RowSource;
+import io.anabranch.sql.parse.Names;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.parse.StatementText;
 import io.anabranch.sql.print.SqlPrinter;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
+import io.anabranch.sql.syntax.Query;
+import io.anabranch.sql.syntax.Write;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class UpdateEdits {
   private UpdateEdits() {}
 
-  static Portal.Started run(Portal portal, Session session, boolean alone) {
+  static Portal.Started run(Portal portal, Session session, PlanRunner plans, boolean alone) {
     SharedStatement statement = portal.typedStatement(session);
     Planned plan = statement.plan(session);
     List<Object> values = portal.parameters.values(plan);
@@ -31,13 +36,34 @@ final class UpdateEdits {
             statement.parsed().text(),
             index -> literal(plan.parameterTypes().get(index).unlimited(), values.get(index)));
     Parsed parsed = Parser.parse(text).getFirst();
+    // Django's RenameModel fails unless it hears that its content type was found.
+    Query.FromTable table = ((Write.Update) parsed.statement()).table();
+    boolean counted = table.name().name().equals(MigrationTables.CONTENT_TYPES);
+    long rows = counted ? matches(table, text, session, plans, alone) : 0;
     session
         .work()
         .addDdl(new Parsed(Ddl.of(parsed).orElseThrow(), text, 0, parsed.tokens()), alone);
     session.isolation().statementStarts(alone);
-    session.notice(
-        SqlNotice.plain("this UPDATE is an edit of the branch, so its rows are not counted"));
-    return new Portal.Started(new Outcome("UPDATE", 0, RowSource.EMPTY));
+    if (!counted) {
+      session.notice(
+          SqlNotice.plain("this UPDATE is an edit of the branch, so its rows are not counted"));
+    }
+    return new Portal.Started(new Outcome("UPDATE", rows, RowSource.EMPTY));
+  }
+
+  private static long matches(
+      Query.FromTable table, String update, Session session, PlanRunner plans, boolean alone) {
+    String sql =
+        "SELECT count(*) FROM %s AS %s WHERE %s"
+            .formatted(
+                table.name(),
+                Names.quote(table.alias()),
+                StatementText.atWhere(update).condition());
+    var count = new SharedStatement(Parser.parse(sql).getFirst(), List.of());
+    try (Portal portal = StatementCache.textPortal(count, List.of(), session);
+        RowSource rows = plans.start(portal, count, alone).outcome().rows()) {
+      return (Long) Objects.requireNonNull(rows.next()).getFirst();
+    }
   }
 
   private static String literal(Type type, @Nullable Object value) {

@@ -89,7 +89,9 @@ public final class Migration {
 
   private static boolean refills(Write.Insert insert, Session session) {
     return (insert.onConflict() == null || insert.onConflict().assignments().isEmpty())
-        && find(insert.table().name(), session).filter(table -> TablePurpose.of(table) == TablePurpose.REFILLED).isPresent();
+        && find(insert.table().name(), session)
+            .filter(table -> TablePurpose.of(table) == TablePurpose.REFILLED)
+            .isPresent();
   }
 
   private static void refuse(String write, RelationName name, String hint, Session session) {
@@ -126,7 +128,7 @@ public final class Migration {
 
   private static boolean holdsData(Table table, Session session) {
     TablePurpose purpose = TablePurpose.of(table);
- return (purpose == TablePurpose.DATA || purpose == TablePurpose.REFILLED)
+    return (purpose == TablePurpose.DATA || purpose == TablePurpose.REFILLED)
         && !NAMES
             .splitToList(session.settings().get(Setting.HISTORY_TABLES))
             .contains(table.name());

@@ -2,10 +2,10 @@ package io.anabranch.model.change;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.anabranch.model.row.RowLimits;
-import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.row.RowLimits;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.type.Type;
 import java.util.List;
 import java.util.Set;
@@ -50,7 +50,9 @@ public final class Fallibility {
       }
     }
     return mapping.from().fields().stream()
-        .anyMatch(field -> canBeLong(field.type()) && copies.count(field.id()) >= RowLimits.COMPUTED_BYTES / RowLimits.STORED_BYTES);
+        .anyMatch(field ->
+            canBeLong(field.type())
+                && copies.count(field.id()) >= RowLimits.COMPUTED_BYTES / RowLimits.STORED_BYTES);
   }
 
   private static boolean canBeLong(Type type) {

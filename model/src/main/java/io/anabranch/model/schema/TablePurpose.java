@@ -8,7 +8,9 @@ public enum TablePurpose {
   DATA,
   /** A tool lists its migrations in it. */
   HISTORY,
-  /** The application's, but a tool inserts what production lacks. Other changes are a migration's. */
+  /**
+   * The application's, but a tool inserts what production lacks. Other changes are a migration's.
+   */
   REFILLED,
   /** A tool's lock or log. */
   BOOKKEEPING;
@@ -19,8 +21,8 @@ public enum TablePurpose {
       return MigrationTables.mayHoldOtherData(table.name(), columns) ? DATA : HISTORY;
     }
     if (MigrationTables.isRefilled(table.name())) {
- return REFILLED;
- }
- return MigrationTables.isBookkeeping(table.name()) ? BOOKKEEPING : DATA;
+      return REFILLED;
+    }
+    return MigrationTables.isBookkeeping(table.name()) ? BOOKKEEPING : DATA;
   }
 }

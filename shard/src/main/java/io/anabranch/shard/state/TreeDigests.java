@@ -1,11 +1,10 @@
 package io.anabranch.shard.state;
 
-import java.util.Collections;
-import io.anabranch.shard.role.ShardRole;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.base.WireException;
+import io.anabranch.shard.role.ShardRole;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
@@ -16,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -69,7 +69,9 @@ public final class TreeDigests {
 
   /** Gives nothing if the entry was not applied to this store, or a tree was missing. */
   public CompletableFuture<Optional<Digest>> at(long logIndex) {
-    return byIndex.getOrDefault(logIndex, CompletableFuture.completedFuture(Optional.empty())).thenApply(digest -> digest.filter(_ -> !abstains));
+    return byIndex
+        .getOrDefault(logIndex, CompletableFuture.completedFuture(Optional.empty()))
+        .thenApply(digest -> digest.filter(_ -> !abstains));
   }
 
   /** Gives no note until the store is replaced. */
@@ -79,7 +81,10 @@ public final class TreeDigests {
 
   /** Notes the trees as they are now, if they have all their rows, and returns whether it did. */
   public boolean note(long logIndex, Collection<TreeId> trees, Store store, ShardRole role) {
-    if (trees.isEmpty() || !Trees.complete(store, trees) || !Collections.disjoint(trees, store.absentTrees()) || role.hasLostRows()) {
+    if (trees.isEmpty()
+        || !Trees.complete(store, trees)
+        || !Collections.disjoint(trees, store.absentTrees())
+        || role.hasLostRows()) {
       return false;
     }
     Snapshot snapshot = store.snapshot();
@@ -104,8 +109,9 @@ public final class TreeDigests {
   public void clear() {
     if (!byIndex.isEmpty()) {
       byIndex.clear();
-      offLoop.execute(this::save); }
- abstains = false;
+      offLoop.execute(this::save);
+    }
+    abstains = false;
   }
 
   private synchronized void save() {

@@ -1,7 +1,7 @@
 package io.anabranch.sql.edit;
 
-import io.anabranch.base.MigrationTables;
 import com.google.common.collect.Streams;
+import io.anabranch.base.MigrationTables;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.expr.CostlyExpressions;
@@ -64,7 +64,8 @@ final class RowUpdate {
     Expr condition = conditionOf(update, binder);
     update.assignments().forEach(this::bind);
     // RenameModel means just the one content type that it names by its key.
-    if (!present.name().equals(MigrationTables.CONTENT_TYPES) && ListedKeys.areIn(condition, values.values(), present)) {
+    if (!present.name().equals(MigrationTables.CONTENT_TYPES)
+        && ListedKeys.areIn(condition, values.values(), present)) {
       throw UpdateRules.refusal(
           "an UPDATE that picks its rows by keys or a range of keys",
           "It would miss what production writes before the merge. Use one UPDATE whose WHERE describes the rows, or run it on production after the merge: anabranch backfill \"SQL\".");
