@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
     name = "backfill",
     description = {
       "Run one UPDATE or DELETE on production in small transactions, on all shards at once.",
-      "It logs in as you, so it needs the role application. If it is stopped, the same command carries on, and no key is passed twice. A row whose key changes meanwhile counts as a new row."
+      "It logs in as you, so it needs the role application. If it is stopped, the same command carries on, and no row is changed twice."
     })
 final class BackfillCommand extends Subcommand implements Callable<Integer> {
   /** The catalog records a swap a little after the shards make it. */

@@ -1,5 +1,6 @@
 package io.anabranch.protocol;
 
+import io.anabranch.model.schema.TableId;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
@@ -44,6 +45,18 @@ public final class ShardRequests {
 
   /** Asks where a counter's next lease would start, and logs nothing. */
   public record ReadCounter(DatabaseId database, long counterId) implements Request<Leased> {}
+
+  /**
+   * Reads a number that changes whenever a row of a table of production takes another key on the
+   * shard.
+   *
+   * @param begins whether later marks will be compared with this one. It then waits for the open
+   *     transactions that it already counts
+   */
+  public record ReadKeyMark(TableId table, boolean begins) implements Request<KeyMark> {}
+
+  /** The answer to {@link ReadKeyMark}. */
+  public record KeyMark(long value) {}
 
   /** A small document that the catalog leaves on shards, so that gateways can do without it. */
   public record Notice(long version, Bytes content) {

@@ -253,23 +253,109 @@ class BackfillTest {
     assertThat(changedBy(fill)).isEqualTo(2999);
   }
 
-  @Test
-  void aRowWithANewKeyCountsAsInsertedThere() throws SQLException {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          ahead;   single;  id = 2000 WHERE id = 1
+          behind;  single;  id = 0 WHERE id = 1000
+          abroad;  sharded; id = (SELECT min(g) FROM generate_series(2000, 2100) g WHERE anabranch_shard_of(g) <> anabranch_shard_of(1)) WHERE id = 1
+          """)
+  void aRowWithANewKeyIsChangedNeitherTwiceNorNever(String table, String placement, String move)
+      throws Exception {
     cluster.execute(
         PRODUCTION,
-        "CREATE TABLE moved (id int PRIMARY KEY, n int CHECK (n < 9)) WITH (placement = 'single')",
-        "INSERT INTO moved SELECT g, g / 1000 * 8 FROM generate_series(1, 1000) g");
-    String add = "UPDATE moved SET n = n + 1";
-    assertThat(cluster.run("backfill", add).exitCode()).isOne();
-    cluster.execute(
-        PRODUCTION,
-        "UPDATE moved SET id = 2000 WHERE id = 1",
-        "UPDATE moved SET id = 0 WHERE id = 1000",
-        "INSERT INTO moved VALUES (-1, 8), (2001, 1)");
-    cluster.ok("backfill", add);
+        "CREATE TABLE %s (id int PRIMARY KEY, n int, m int) WITH (placement = '%s')"
+            .formatted(table, placement),
+        "INSERT INTO " + table + " SELECT g, 0 FROM generate_series(1, 1000) g");
+    String add = "UPDATE " + table + " SET n = n + 1";
+    try (Connection holder = cluster.connect(PRODUCTION);
+        Statement statement = holder.createStatement()) {
+      statement.execute("BEGIN; SELECT n FROM " + table + " WHERE id = 500 FOR UPDATE");
+      start(add);
+      start("UPDATE " + table + " SET m = 7 WHERE m IS NULL");
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () -> cluster.query(PRODUCTION, "SELECT n, m FROM " + table + " WHERE id = 1"),
+              List.of("1|7")::equals);
+      statement.execute("UPDATE " + table + " SET " + move + "; COMMIT");
+    }
+    for (Process process : started) {
+      assertThat(process.waitFor(PATIENCE)).isTrue();
+    }
+    assertThat(started).extracting(Process::exitValue).containsExactly(3, 0);
+    assertThat(cluster.run("backfill", add).exitCode()).isEqualTo(3);
+    assertThat(cluster.query(PRODUCTION, "SELECT max(n), count(m) FROM " + table))
+        .containsExactly("1|1000");
+  }
 
-    assertThat(cluster.query(PRODUCTION, "SELECT id, n FROM moved WHERE n <> 1 ORDER BY id"))
-        .containsExactly("-1|8", "0|8", "2000|2", "2001|2");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          unit_set  | ALTER TABLE unit_set ALTER n TYPE bigint USING n * 100
+          unit_read | ALTER TABLE unit_read ALTER a TYPE int USING a * 100
+          crossed   | ALTER TABLE crossed RENAME a TO c; ALTER TABLE crossed RENAME b TO a
+          """)
+  void itDoesNotGoOnAfterAMergeChangesWhatItsNamesMean(String table, String ddl)
+      throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE " + table + " (id int PRIMARY KEY, n int, a int, b int)",
+        "INSERT INTO " + table + " SELECT g, 0, sign(400 - g), 1 FROM generate_series(1, 400) g");
+    String add = "UPDATE " + table + " SET n = 5 / a";
+    assertThat(cluster.run("backfill", add).exitCode()).isOne();
+    cluster.ok("branch", "create", table);
+    cluster.execute(table, ddl);
+    cluster.merge(table);
+    cluster.execute(PRODUCTION, "DELETE FROM " + table + " WHERE id = 400");
+    List<String> before = counts(table);
+
+    assertThat(cluster.run("backfill", add).exitCode()).isEqualTo(3);
+    assertThat(counts(table)).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"dumped_finished, true, 0", "dumped_halfway, false, 3"})
+  void itHeedsProgressThatAClusterWithOtherShardsWrote(String table, boolean finished, int exit)
+      throws SQLException {
+    create(table);
+    String add = "UPDATE " + table + " SET n = n + 1";
+    changedBy(add);
+    String rows = " WHERE statement LIKE '" + add + "%'";
+    cluster.execute(
+        PRODUCTION,
+        "DELETE FROM anabranch.anabranch_backfills" + rows + " AND part <> 0",
+        "UPDATE anabranch.anabranch_backfills SET slot = 99, finished = " + finished + rows);
+
+    assertThat(cluster.run("backfill", add).exitCode()).isEqualTo(exit);
+    assertThat(counts(table)).containsExactly("1|3000");
+  }
+
+  @Test
+  void itRefusesToReadInOtherRowsWhatItWrites() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "SET anabranch.placement = 'single'",
+        "CREATE TABLE tree (id int PRIMARY KEY, up int REFERENCES tree ON DELETE SET NULL, n int, m int)",
+        "CREATE TABLE leaves (id int PRIMARY KEY, tree int REFERENCES tree ON DELETE CASCADE)",
+        "CREATE VIEW lowest AS SELECT min(n) AS low FROM tree");
+    ApiClient api = Control.client(cluster);
+    for (String sql :
+        List.of(
+            "DELETE FROM tree WHERE n = (SELECT min(n) FROM tree)",
+            "DELETE FROM tree WHERE up IS NULL",
+            "DELETE FROM tree WHERE n < (SELECT count(*) FROM leaves)",
+            "UPDATE tree SET n = n - low FROM lowest",
+            "UPDATE tree t SET n = u.n + 1 FROM tree u WHERE u.id = t.up")) {
+      assertThatThrownBy(() -> api.planBackfill(sql), sql)
+          .hasMessageContaining("would see the earlier ones");
+    }
+    assertThat(api.planBackfill("UPDATE tree t SET n = t.n + u.m FROM tree u WHERE u.id = t.up").parts())
+        .hasSize(1);
   }
 
   @Test

@@ -1,5 +1,13 @@
 package io.anabranch.catalog.service;
 
+import static io.anabranch.sql.syntax.Term.Form.Kind.NOT;
+import static io.anabranch.sql.syntax.Term.Form.Kind.IS_NULL;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.function.BiPredicate;
+import io.anabranch.sql.syntax.Syntax;
+import io.anabranch.sql.syntax.Term;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.BackfillPlan;
 import io.anabranch.api.Problem;
@@ -54,6 +62,14 @@ final class BackfillPlanner {
     if (write instanceof Write.Update update) {
       requireKeyKept(update, table, schema);
     }
+    var reads = new BackfillReads(schema, table, write);
+    reads
+        .findWritten()
+        .ifPresent(written -> {
+          throw Guards.refused(
+              "a backfill cannot read %s in other rows while it changes that, since each batch would see the earlier ones. Put what it reads into a constant or another table first. A column's name without a table's counts for every table that has it"
+                  .formatted(written));
+        });
     String text = statements.getFirst().text();
     StatementText.Split split = StatementText.atWhere(text);
     String alias = SqlPrinter.identifier(write.table().alias());
@@ -65,6 +81,9 @@ final class BackfillPlanner {
             SqlPrinter.name(table) + " AS " + alias,
             target(write, table),
             state.production().keysKeptSince(table.id()),
+            reads.meaning(),
+            reads.columns().mapToLong(state.production()::valuesKeptSince).max().orElse(0),
+            skipsDoneRows(write),
             schema.version(),
             rows(table),
             parts(table, alias));
@@ -113,6 +132,36 @@ final class BackfillPlanner {
     return ids.toString();
   }
 
+  /** Returns whether the statement plainly does nothing more to a row that it has changed. */
+  private static boolean skipsDoneRows(Write.OfTable write) {
+    // A second pass would give the rows that a random condition left out another chance.
+    if (Syntax.all(write, Term.Call.class).stream().anyMatch(call -> call.name().equals("random"))) {
+      return false;
+    }
+    if (!(write instanceof Write.Update update)) {
+      return true;
+    }
+    List<Term> conditions =
+        Stream.ofNullable(update.where()).flatMap(BackfillPlanner::conjuncts).toList();
+    BiPredicate<Write.Assignment, Term.Form.Kind> requires =
+        (assignment, test) ->
+            Stream.of(
+                    new Term.Name(null, assignment.column()),
+                    new Term.Name(update.table().alias(), assignment.column()))
+                .anyMatch(name -> conditions.contains(new Term.Form(test, List.of(name))));
+    return update.assignments().stream().allMatch(each -> requires.test(each, IS_NULL))
+        || update.assignments().stream()
+            .anyMatch(each ->
+                each.value().equals(new Term.Truth(true))
+                    && (requires.test(each, NOT) || requires.test(each, IS_NULL)));
+  }
+
+  private static Stream<Term> conjuncts(Term term) {
+    return term instanceof Term.Form form && form.kind() == Term.Form.Kind.AND
+        ? form.operands().stream().flatMap(BackfillPlanner::conjuncts)
+        : Stream.of(term);
+  }
+
   private static Type widest(Type type) {
     return type.isInteger() ? Type.BIGINT : type.unlimited();
   }
@@ -140,14 +189,19 @@ final class BackfillPlanner {
           shards == 1
               ? shardKey + " IS NOT NULL"
               : "anabranch_shard_of(" + shardKey + ") = " + shard;
-      parts.add(new BackfillPlan.Part(shard, slotOn(shard), condition, key));
+      parts.add(new BackfillPlan.Part(shard, slotOn(shard), condition, key, watch(table, shard)));
     }
     // Without a primary key the shard key may be NULL, which no range holds.
     if (!table.hasPrimaryKey() && key.size() > 1) {
+      int home = Sharding.shardOf(table.column(table.shardKey()).type(), null, shards);
       parts.add(
-          new BackfillPlan.Part(shards, slotOn(0), shardKey + " IS NULL", List.of(key.getLast())));
+          new BackfillPlan.Part(shards, slotOn(0), shardKey + " IS NULL", List.of(key.getLast()), watch(table, home)));
     }
     return parts;
+  }
+
+  private static BackfillPlan.@Nullable Watch watch(Table table, int shard) {
+    return VersionGate.allows(6) ? new BackfillPlan.Watch(table.id().value(), shard) : null;
   }
 
   private int slotOn(int shard) {

@@ -58,7 +58,7 @@ public record KeyAges(long knownSince, Map<TableId, Long> changedAt) {
     return table.keyColumns().stream().map(Column::id).toList();
   }
 
-  private static boolean isKept(Expr value, Column old) {
+  static boolean isKept(Expr value, Column old) {
     return value.equals(old.reference())
         || value.equals(old.generated())
         || (value instanceof Expr.Cast cast

@@ -1,5 +1,7 @@
 package io.anabranch.catalog.state;
 
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -19,18 +21,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changes each raises the version by one, from the oldest to the current
  * @param keys null if an older version wrote it
+ * @param values null until the first change in a cluster that uses version 6
  */
 public record ProductionHistory(
-    Schema oldest, List<SchemaChange> changes, Schema current, @Nullable KeyAges keys) {
+    Schema oldest, List<SchemaChange> changes, Schema current, @Nullable KeyAges keys, @Nullable ValueAges values) {
   static final ProductionHistory EMPTY = startingAt(Schema.EMPTY);
 
   static ProductionHistory startingAt(Schema schema) {
-    return new ProductionHistory(schema, List.of(), schema, KeyAges.from(schema.version()));
+    return new ProductionHistory(schema, List.of(), schema, KeyAges.from(schema.version()), null);
   }
 
   /** Returns the version since which no change can have given a table's rows other keys. */
   public long keysKeptSince(TableId table) {
     return keyAges().keptSince(table);
+  }
+
+  /** Returns the version since which no change is known to have rewritten a column's values. */
+  public long valuesKeptSince(ColumnId column) {
+    return valueAges().rewrittenAt().getOrDefault(column, 0L);
+  }
+
+  private ValueAges valueAges() {
+    return values == null ? ValueAges.NONE : values;
   }
 
   private KeyAges keyAges() {
@@ -78,12 +90,13 @@ public record ProductionHistory(
         .sum();
   }
 
-  ProductionHistory then(SchemaChange change) {
+  ProductionHistory then(SchemaChange change, VersionGate.Level logged) {
     return new ProductionHistory(
         oldest,
         Stream.concat(changes.stream(), Stream.of(change)).toList(),
         change.applyTo(current),
-        keyAges().then(change, current.version() + 1));
+        keyAges().then(change, current.version() + 1),
+ logged.used() >= 6 ? valueAges().then(change, current.version() + 1) : null);
   }
 
   /** Returns a history that reaches back to a version, given at least the changes that it lacks. */
@@ -94,11 +107,11 @@ public record ProductionHistory(
       schema = change.takeFrom(schema);
     }
     return new ProductionHistory(
-        schema, Stream.concat(lacking.stream(), changes.stream()).toList(), current, keys);
+        schema, Stream.concat(lacking.stream(), changes.stream()).toList(), current, keys, values);
   }
 
   ProductionHistory from(long version) {
-    return new ProductionHistory(at(version), List.copyOf(changesSince(version)), current, keys);
+    return new ProductionHistory(at(version), List.copyOf(changesSince(version)), current, keys, values);
   }
 
   List<SchemaChange> changesSince(long version) {

@@ -92,7 +92,7 @@ final class Replay {
       case Edit.BeginHistory(HistoryId id) ->
           histories = histories.then(new Histories.Span(lastNumber + 1, id));
       case Edit.ChangeProduction(SchemaChange change) ->
-          production = trimmed(production.then(change));
+          production = trimmed(production.then(change, state().machines().versions()));
       case Edit.ReplaceProduction(Schema schema) -> {
         production = ProductionHistory.startingAt(schema);
         loss = new CatalogState.Loss(lastNumber, schema.version());

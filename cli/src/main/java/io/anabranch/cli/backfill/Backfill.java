@@ -1,5 +1,7 @@
 package io.anabranch.cli.backfill;
 
+import io.anabranch.api.Problem;
+import io.anabranch.api.ApiException;
 import com.google.common.base.Throwables;
 import io.anabranch.api.BackfillPlan;
 import io.anabranch.cli.backfill.ProgressTable.Position;
@@ -36,9 +38,10 @@ public final class Backfill {
     private static final long serialVersionUID = 1;
   }
 
+  private static final int MOST_PASSES = 3;
+
   private final BackfillPlan plan;
   private final Login login;
-  private final Map<BackfillPlan.Part, Position> positions = new ConcurrentHashMap<>();
 
   public Backfill(BackfillPlan plan, Login login) {
     this.plan = plan;
@@ -53,26 +56,52 @@ public final class Backfill {
    */
   public Result run(boolean repeat, LongConsumer progress)
       throws SQLException, InterruptedException {
-    try (var session = new RetryingSession(login)) {
-      if (session.call(connection -> open(connection, repeat))) {
-        if (!repeat) {
-          return new Result(sum(Position::changed), true);
+    int passes = 0;
+    for (boolean first = true; ; first = false) {
+      boolean again = first && repeat;
+      Pass pass;
+      try (var session = new RetryingSession(login)) {
+        pass = session.call(connection -> review(connection, again));
+      }
+      switch (pass.state()) {
+        case JUST_FINISHED -> {
+          return new Result(pass.rowsChanged(), false);
         }
-        session.call(this::startAgain);
-        positions.clear();
+        case FINISHED_BEFORE -> {
+          return new Result(pass.rowsChanged(), first);
+        }
+        case BEGUN -> passes++;
+        case UNDER_WAY -> {}
+      }
+      if (passes > MOST_PASSES) {
+        throw new ApiException(
+            Problem.Kind.REFUSED,
+            ("rows took other keys during each of %d passes, so the backfill may have missed some. It has"
+                    + " changed %d, none twice. Run it again when keys stay, or if few rows are left, run its statement in SQL")
+                .formatted(MOST_PASSES, pass.rowsChanged()));
+      }
+      try {
+        runParts(pass.keys(), progress);
+      } catch (PartRunner.NewKey _) {
+        // The next review sees it too, and decides.
       }
     }
+  }
+
+  private void runParts(KeyWatch keys, LongConsumer progress)
+      throws SQLException, InterruptedException {
+    Map<BackfillPlan.Part, Long> passed = new ConcurrentHashMap<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       var parts = new ExecutorCompletionService<Position>(threads);
       for (BackfillPlan.Part part : plan.parts()) {
         var _ =
             parts.submit(() ->
-                new PartRunner(plan, part)
+                new PartRunner(plan, part, keys)
                     .run(
                         login,
                         position -> {
-                          positions.put(part, position);
-                          progress.accept(sum(Position::passed));
+                          passed.put(part, position.passed());
+                          progress.accept(passed.values().stream().mapToLong(Long::longValue).sum());
                         }));
       }
       try {
@@ -88,38 +117,16 @@ public final class Backfill {
         threads.shutdownNow();
       }
     }
-    return new Result(sum(Position::changed), false);
   }
 
-  /** Returns whether the backfill has finished. A statement that is not valid leaves no trace. */
-  private boolean open(Connection connection, boolean repeat) throws SQLException {
+  /** A statement that is not valid leaves no trace. */
+  private Pass review(Connection connection, boolean repeat) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.execute("EXPLAIN " + plan.head() + " WHERE " + plan.condition());
     }
     connection.commit();
-    var table = new ProgressTable(connection, plan);
-    table.open();
-    for (BackfillPlan.Part part : plan.parts()) {
-      positions.put(part, table.read(part, repeat));
-    }
-    return positions.values().stream().allMatch(Position::finished);
-  }
-
-  /** Returns false if another run, or an earlier try of this one, has started it again already. */
-  private boolean startAgain(Connection connection) throws SQLException {
-    var table = new ProgressTable(connection, plan);
-    for (BackfillPlan.Part part : plan.parts()) {
-      Position end = Objects.requireNonNull(positions.get(part));
-      if (!table.advance(part, end, new Position(end.step() + 1, List.of(), false, 0, 0))) {
-        return false;
-      }
-    }
-    connection.commit();
-    return true;
-  }
-
-  private long sum(ToLongFunction<Position> count) {
-    return positions.values().stream().mapToLong(count).sum();
+    new ProgressTable(connection, plan).create();
+    return Pass.review(connection, plan, repeat);
   }
 }

@@ -20,14 +20,21 @@ final class PartRunner {
   private static final int FIRST_ROWS = 50;
   private static final int MOST_ROWS = 250;
 
+  /** A row has taken another key, so the batch might have changed it for the second time. */
+  static final class NewKey extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final BackfillPlan plan;
+  private final KeyWatch keys;
   private final BackfillPlan.Part part;
   private final KeyRanges ranges;
   private int rows = FIRST_ROWS;
   private long quickestNanos;
 
-  PartRunner(BackfillPlan plan, BackfillPlan.Part part) {
+  PartRunner(BackfillPlan plan, BackfillPlan.Part part, KeyWatch keys) {
     this.plan = plan;
+    this.keys = keys;
     this.part = part;
     this.ranges = new KeyRanges(plan, part);
   }
@@ -66,7 +73,7 @@ final class PartRunner {
 
   private Position batch(Connection connection) throws SQLException {
     var progress = new ProgressTable(connection, plan);
-    Position from = progress.read(part, false);
+    Position from = progress.read(part);
     if (from.finished()) {
       return from;
     }
@@ -76,6 +83,9 @@ final class PartRunner {
       long passed = from.passed() + (last.isEmpty() ? 0 : rows);
       long changed = write(statement, ranges.write(from.lastKey(), last));
       requireSameSchema(connection);
+      if (changed > 0 && !plan.skipsDoneRows() && keys.seesNewKey(connection, part)) {
+        throw new NewKey();
+      }
       var to =
           new Position(from.step() + 1, last, last.isEmpty(), passed, from.changed() + changed);
       if (!progress.advance(part, from, to)) {

@@ -1,5 +1,9 @@
 package io.anabranch.gateway.introspect;
 
+import io.anabranch.protocol.ShardRequests;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.base.version.VersionGate;
 import static io.anabranch.model.type.Type.BIGINT;
 import static io.anabranch.model.type.Type.BOOLEAN;
 import static io.anabranch.model.type.Type.DOUBLE;
@@ -44,7 +48,7 @@ public final class SystemFunctions {
 
   private static final Pattern WITH_EFFECT =
       Pattern.compile(
-          "pg_(try_)?advisory_.*|pg_(cancel|terminate)_backend|(set|next|curr|last)val|set_config|pg_sleep");
+          "pg_(try_)?advisory_.*|pg_(cancel|terminate)_backend|(set|next|curr|last)val|set_config|pg_sleep|anabranch_key_mark");
 
   static {
     defineSessionFunctions();
@@ -116,6 +120,28 @@ public final class SystemFunctions {
         List.of(),
         0,
         call -> call.session().schema().version());
+    define(
+        "anabranch_key_mark",
+        BIGINT,
+        List.of(BIGINT, INTEGER, BOOLEAN),
+        3,
+        call -> {
+          var table = new TableId(call.number(0));
+          if (!VersionGate.allows(6)) {
+            throw new SqlException(
+                SqlState.CANNOT_CONNECT_NOW, "keys are watched only after: anabranch upgrade finish");
+          }
+          if (!call.session().databaseId().equals(DatabaseId.PRODUCTION)
+              || call.session().schema().findTable(table).isEmpty()) {
+            throw new SqlException(
+                SqlState.UNDEFINED_TABLE, table.value() + " is no table of production");
+          }
+          return call.session()
+              .database()
+              .keyMark(
+                  (int) call.number(1),
+                  new ShardRequests.ReadKeyMark(table, call.arguments().contains(true)));
+        });
     define("pg_backend_pid", INTEGER, List.of(), 0, call -> (long) call.session().id());
     define(
         "pg_cancel_backend",

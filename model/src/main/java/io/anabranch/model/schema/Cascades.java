@@ -43,6 +43,10 @@ public final class Cascades {
     return written;
   }
 
+  public boolean mayDeleteFrom(TableId table) {
+    return deletedFrom.contains(table);
+  }
+
   public boolean maySet(ColumnId column) {
     return updated.contains(column);
   }

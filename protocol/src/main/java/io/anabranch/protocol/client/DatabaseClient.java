@@ -1,5 +1,7 @@
 package io.anabranch.protocol.client;
 
+import io.anabranch.base.SqlState;
+import io.anabranch.base.SqlException;
 import com.google.common.collect.ContiguousSet;
 import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
@@ -66,6 +68,13 @@ public final class DatabaseClient {
     return cluster
         .await(cluster.router().call(Lease.SHARD, new ShardRequests.ReadCounter(id, counterId)))
         .first();
+  }
+
+  public long keyMark(int shard, ShardRequests.ReadKeyMark request) {
+    if (shard < 0 || shard >= cluster.router().shardCount()) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "there is no shard " + shard);
+    }
+    return cluster.await(cluster.router().call(shard, request)).value();
   }
 
   public ShardSession session() {

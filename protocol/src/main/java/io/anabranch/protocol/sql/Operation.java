@@ -138,8 +138,17 @@ public sealed interface Operation {
 
   /** Inserts the rows of the {@link Arguments}, after computing their generated columns. */
   @WireTag(0xee81fa)
-  record Insert(TableId table, @Nullable OnConflict onConflict, List<Expr> returning)
+  record Insert(TableId table, @Nullable OnConflict onConflict, List<Expr> returning, @Nullable Boolean moved)
       implements Operation {
+    public Insert(TableId table, @Nullable OnConflict onConflict, List<Expr> returning) {
+      this(table, onConflict, returning, null);
+    }
+
+    /** Inserts the rows that an {@link Update} handed back, and says that they are not new. */
+    public static Insert ofMoved(TableId table) {
+      return new Insert(table, null, List.of(), true);
+    }
+
     @Override
     public List<Type> resultTypes() {
       return typesOf(returning);

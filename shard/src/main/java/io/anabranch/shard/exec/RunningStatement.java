@@ -165,6 +165,9 @@ final class RunningStatement extends RunningStep {
     work = new RowWork(transaction, compiled.plan(), arguments, access, term.shard());
     misfits = database.hasMisfits(table, store);
     inserts = operation instanceof Operation.Insert;
+    if (operation instanceof Operation.Insert insert && insert.moved() != null) {
+      access.noteNewKey();
+    }
     if (inserts) {
       if (arguments.rows().size() >= MANY_ROWS) {
         access.expectManyNewKeys();

@@ -1,5 +1,6 @@
 package io.anabranch.shard.leader;
 
+import io.anabranch.shard.txn.KeyMarks;
 import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
@@ -157,6 +158,10 @@ public final class LeaderEndpoints {
         ShardRequests.ReadCounter.class,
         Sets.union(gateways, Set.of(NodeKind.CATALOG)),
         (leader, request) -> leader.counters.read(request));
+    serve(
+        ShardRequests.ReadKeyMark.class,
+        gateways,
+        (leader, request) -> new KeyMarks(leader.term, leader.transactions).read(request));
     serve(ShardRequests.Lease.class, gateways, (leader, request) -> leader.counters.lease(request));
     read(
         ShardRequests.ReadNotice.class,

@@ -1,5 +1,6 @@
 package io.anabranch.shard.state;
 
+import io.anabranch.model.schema.TableId;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.row.RowChange;
@@ -130,6 +131,10 @@ public sealed interface ShardCommand {
   @WireTag(0x5c07e1)
   record RaiseCounters(Map<ShardState.CounterKey, Long> values, long comparedInTerm)
       implements ShardCommand {}
+
+  /** Changes a table's {@link ShardState#keyMarks key mark}, or gives it its first. */
+  @WireTag(0x6b3d01)
+  record MarkKeys(TableId table, long epochMillis) implements Transactional {}
 
   /** Replaces the notice with a later one. */
   @WireTag(0x57b88e)

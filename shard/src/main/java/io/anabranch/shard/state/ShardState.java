@@ -71,6 +71,7 @@ public final class ShardState {
       new MetaTable<>('x', Only.class, Boolean.class);
   private final MetaTable<TransactionId, Long> drainStamps =
       new MetaTable<>('y', TransactionId.class, Long.class);
+  private final MetaTable<TableId, Long> keyMarks = new MetaTable<>('K', TableId.class, Long.class);
   private final PastSwaps pastSwaps = new PastSwaps();
   private final SharedHistory shared = new SharedHistory();
 
@@ -95,8 +96,20 @@ public final class ShardState {
             forgotten,
             logsOrigins,
             drainStamps,
+            keyMarks,
             stamp)
         .forEach(table -> table.load(store));
+  }
+
+  /** For each table of production that a backfill has watched, a number that new keys change. */
+  public MetaTable<TableId, Long> keyMarks() {
+    return keyMarks;
+  }
+
+  /** Marks start from the time, so that another cluster with the same rows does not repeat one. */
+  void markKeys(Batch batch, ShardCommand.MarkKeys command) {
+    Long mark = keyMarks.get(command.table());
+    keyMarks.put(batch, command.table(), mark == null ? command.epochMillis() << 16 : mark + 1);
   }
 
   public MetaTable<Slot, Receipt> receipts() {

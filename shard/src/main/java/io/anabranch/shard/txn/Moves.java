@@ -56,6 +56,7 @@ public final class Moves {
 
   private final Map<TableId, DeletedKeys> unlistedDeletes = new LinkedHashMap<>(0);
   private final MemoryAccount spare = new MemoryAccount();
+  private final Set<TableId> withNewKeys = new LinkedHashSet<>(0);
   private int listedDeletes;
   private boolean inherited;
 
@@ -71,6 +72,15 @@ public final class Moves {
     } else {
       unlisted.add(move.table());
     }
+  }
+
+  /** Notes that a row took another key on this shard. Returns whether it is the table's first. */
+  boolean addNewKey(TableId table) {
+    return withNewKeys.add(table);
+  }
+
+  boolean mayHaveNewKey(TableId table) {
+    return inherited || withNewKeys.contains(table);
   }
 
   /** Notes that any row of the table may have moved. */

@@ -270,7 +270,13 @@ public final class TableAccess {
     write(key, before, null);
     write(newKey, null, after);
     transaction.moves().add(step, new Moves.Rekeyed(table, key, newKey));
+    noteNewKey();
     leaveDuties(key, before, after, newKey);
+  }
+
+  /** Notes that a row which it has written here had another key, on this shard or another. */
+  public void noteNewKey() {
+    new KeyMarks(term, transactions).note(transaction, table);
   }
 
   /** Deletes a row that is locked {@link LockMode#UPDATE for update}. */

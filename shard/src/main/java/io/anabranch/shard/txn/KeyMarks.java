@@ -1,0 +1,75 @@
+package io.anabranch.shard.txn;
+
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.ShardRequests.KeyMark;
+import io.anabranch.protocol.ShardRequests.ReadKeyMark;
+import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.shard.term.ShardTerm;
+import io.anabranch.shard.state.ShardCommand;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Lets a client that walks a table by key tell whether any row has taken another key on this shard
+ * meanwhile. The mark changes when the statement runs, and so ahead of its commit in the log,
+ * whichever leader makes that.
+ */
+public record KeyMarks(ShardTerm term, Transactions transactions) {
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  void note(ShardTransaction transaction, TableId table) {
+    if (transaction.database().equals(DatabaseId.PRODUCTION)
+        && transaction.moves().addNewKey(table)
+        && isWatched(table)) {
+      change(table);
+    }
+  }
+
+  public CompletableFuture<KeyMark> read(ReadKeyMark request) {
+    TableId table = request.table();
+    if (!isWatched(table)) {
+      change(table);
+    }
+    return term.settled()
+        .thenCompose(_ -> term.confirm())
+        .thenCompose(_ -> {
+          var mark = new KeyMark(Objects.requireNonNull(term.state().keyMarks().get(table)));
+          return ended(request.begins() ? moving(table) : List.of(), term.nanos())
+              .thenApply(_ -> mark);
+        });
+  }
+
+  private boolean isWatched(TableId table) {
+    return term.state().keyMarks().get(table) != null;
+  }
+
+  /** If this entry is lost, so are all later ones of the term. */
+  private void change(TableId table) {
+    var _ = term.propose(new ShardCommand.MarkKeys(table, term.epochMillis()));
+  }
+
+  private List<TransactionId> moving(TableId table) {
+    return transactions.all().stream()
+        .filter(each -> each.database().equals(DatabaseId.PRODUCTION))
+        .filter(each -> each.moves().mayHaveNewKey(table))
+        .map(ShardTransaction::id)
+        .toList();
+  }
+
+  private CompletableFuture<Void> ended(List<TransactionId> open, long sinceNanos) {
+    if (open.stream().allMatch(id -> transactions.find(id) == null)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (term.nanos() - sinceNanos > PATIENCE.toNanos()) {
+      throw new SqlException(
+          SqlState.LOCK_NOT_AVAILABLE,
+          "a transaction that may have changed keys of the table is still open");
+    }
+    return term.after(ShardTerm.TICK).thenCompose(_ -> ended(open, sinceNanos));
+  }
+}
