@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param table as an item of FROM
  * @param target changes when another table, or another column that it sets, takes the same name
  * @param keysKeptSince a position that was reached under an earlier version may mean other rows
- * @param meaning changes when any name that it reads comes to stand for something else; null from a catalog of 0.4.0
+ * @param meaning changes when any name that it reads comes to stand for something else; null from a
+ *     catalog of 0.4.0
  * @param valuesKeptSince under an earlier version, a column that it reads or sets had other values
  * @param skipsDoneRows whether it can pass a row again without changing that again
  * @param schemaVersion of production. A later one needs a new plan
@@ -45,7 +46,8 @@ public record BackfillPlan(
    * @param key the columns that order the rows and tell them apart
    * @param watch null until the cluster uses version 6
    */
-  public record Part(int number, int slot, String condition, List<KeyColumn> key, @Nullable Watch watch) {}
+  public record Part(
+      int number, int slot, String condition, List<KeyColumn> key, @Nullable Watch watch) {}
 
   /** The arguments of {@code anabranch_key_mark}, which tells whether a row took another key. */
   public record Watch(long table, int shard) {}

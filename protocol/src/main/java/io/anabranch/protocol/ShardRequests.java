@@ -1,9 +1,9 @@
 package io.anabranch.protocol;
 
-import io.anabranch.model.schema.TableId;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.net.Mark;
 import io.anabranch.net.Request;

@@ -354,7 +354,9 @@ class BackfillTest {
       assertThatThrownBy(() -> api.planBackfill(sql), sql)
           .hasMessageContaining("would see the earlier ones");
     }
-    assertThat(api.planBackfill("UPDATE tree t SET n = t.n + u.m FROM tree u WHERE u.id = t.up").parts())
+    assertThat(
+            api.planBackfill("UPDATE tree t SET n = t.n + u.m FROM tree u WHERE u.id = t.up")
+                .parts())
         .hasSize(1);
   }
 

@@ -1,17 +1,13 @@
 package io.anabranch.catalog.service;
 
-import static io.anabranch.sql.syntax.Term.Form.Kind.NOT;
 import static io.anabranch.sql.syntax.Term.Form.Kind.IS_NULL;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.function.BiPredicate;
-import io.anabranch.sql.syntax.Syntax;
-import io.anabranch.sql.syntax.Term;
-import io.anabranch.base.version.VersionGate;
+import static io.anabranch.sql.syntax.Term.Form.Kind.NOT;
+
 import io.anabranch.api.ApiException;
 import io.anabranch.api.BackfillPlan;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.model.row.Sharding;
@@ -27,12 +23,17 @@ import io.anabranch.sql.parse.StatementText;
 import io.anabranch.sql.print.SqlPrinter;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.Syntax;
+import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog's part of {@code backfill}, which does the rest as an SQL client. */
 final class BackfillPlanner {
@@ -135,7 +136,8 @@ final class BackfillPlanner {
   /** Returns whether the statement plainly does nothing more to a row that it has changed. */
   private static boolean skipsDoneRows(Write.OfTable write) {
     // A second pass would give the rows that a random condition left out another chance.
-    if (Syntax.all(write, Term.Call.class).stream().anyMatch(call -> call.name().equals("random"))) {
+    if (Syntax.all(write, Term.Call.class).stream()
+        .anyMatch(call -> call.name().equals("random"))) {
       return false;
     }
     if (!(write instanceof Write.Update update)) {
@@ -195,7 +197,12 @@ final class BackfillPlanner {
     if (!table.hasPrimaryKey() && key.size() > 1) {
       int home = Sharding.shardOf(table.column(table.shardKey()).type(), null, shards);
       parts.add(
-          new BackfillPlan.Part(shards, slotOn(0), shardKey + " IS NULL", List.of(key.getLast()), watch(table, home)));
+          new BackfillPlan.Part(
+              shards,
+              slotOn(0),
+              shardKey + " IS NULL",
+              List.of(key.getLast()),
+              watch(table, home)));
     }
     return parts;
   }

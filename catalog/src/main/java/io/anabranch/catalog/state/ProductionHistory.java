@@ -1,14 +1,14 @@
 package io.anabranch.catalog.state;
 
-import io.anabranch.model.schema.ColumnId;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.change.Reversal;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  * @param values null until the first change in a cluster that uses version 6
  */
 public record ProductionHistory(
-    Schema oldest, List<SchemaChange> changes, Schema current, @Nullable KeyAges keys, @Nullable ValueAges values) {
+    Schema oldest,
+    List<SchemaChange> changes,
+    Schema current,
+    @Nullable KeyAges keys,
+    @Nullable ValueAges values) {
   static final ProductionHistory EMPTY = startingAt(Schema.EMPTY);
 
   static ProductionHistory startingAt(Schema schema) {
@@ -96,7 +100,7 @@ public record ProductionHistory(
         Stream.concat(changes.stream(), Stream.of(change)).toList(),
         change.applyTo(current),
         keyAges().then(change, current.version() + 1),
- logged.used() >= 6 ? valueAges().then(change, current.version() + 1) : null);
+        logged.used() >= 6 ? valueAges().then(change, current.version() + 1) : null);
   }
 
   /** Returns a history that reaches back to a version, given at least the changes that it lacks. */
@@ -111,7 +115,8 @@ public record ProductionHistory(
   }
 
   ProductionHistory from(long version) {
-    return new ProductionHistory(at(version), List.copyOf(changesSince(version)), current, keys, values);
+    return new ProductionHistory(
+        at(version), List.copyOf(changesSince(version)), current, keys, values);
   }
 
   List<SchemaChange> changesSince(long version) {

@@ -1,11 +1,11 @@
 package io.anabranch.catalog.state;
 
-import io.anabranch.model.type.Type;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.type.Type;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +33,8 @@ public record ValueAges(Map<ColumnId, Long> rewrittenAt) {
         : value;
   }
 
-  private static void note(List<? extends TableChange> tables, long version, Map<ColumnId, Long> ages) {
+  private static void note(
+      List<? extends TableChange> tables, long version, Map<ColumnId, Long> ages) {
     for (TableChange table : tables) {
       if (table instanceof TableChange.Altered altered) {
         Map<ColumnId, Expr> values = altered.rows().valuesById();

@@ -1,14 +1,13 @@
 package io.anabranch.cli.backfill;
 
-import io.anabranch.api.Problem;
-import io.anabranch.api.ApiException;
 import com.google.common.base.Throwables;
+import io.anabranch.api.ApiException;
 import io.anabranch.api.BackfillPlan;
+import io.anabranch.api.Problem;
 import io.anabranch.cli.backfill.ProgressTable.Position;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,7 +16,6 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongConsumer;
-import java.util.function.ToLongFunction;
 
 /** Runs all the parts of a backfill side by side, from wherever an earlier run left each. */
 public final class Backfill {
@@ -101,7 +99,8 @@ public final class Backfill {
                         login,
                         position -> {
                           passed.put(part, position.passed());
-                          progress.accept(passed.values().stream().mapToLong(Long::longValue).sum());
+                          progress.accept(
+                              passed.values().stream().mapToLong(Long::longValue).sum());
                         }));
       }
       try {

@@ -28,7 +28,9 @@ record Pass(State state, KeyWatch keys, long rowsChanged) {
   static Pass review(Connection connection, BackfillPlan plan, boolean repeat) throws SQLException {
     KeyWatch keys = KeyWatch.begin(connection, plan);
     var table = new ProgressTable(connection, plan);
-    var now = new Premises(plan.target(), Strings.nullToEmpty(plan.meaning()), plan.schemaVersion(), keys);
+    var now =
+        new Premises(
+            plan.target(), Strings.nullToEmpty(plan.meaning()), plan.schemaVersion(), keys);
     ProgressTable.Saved saved = table.lock(now);
     List<Row> parts = saved.parts();
     long changed = parts.stream().mapToLong(row -> row.position().changed()).sum();
@@ -45,9 +47,7 @@ record Pass(State state, KeyWatch keys, long rowsChanged) {
       return new Pass(State.BEGUN, keys, 0);
     }
     boolean meansTheSame =
-        !replaced
-            && then.mayMeanTheSameAs(now)
-            && then.schemaVersion() >= plan.valuesKeptSince();
+        !replaced && then.mayMeanTheSameAs(now) && then.schemaVersion() >= plan.valuesKeptSince();
     boolean rowsStayed =
         table.hasThePlansParts(parts)
             && then.schemaVersion() >= plan.keysKeptSince()

@@ -1,8 +1,5 @@
 package io.anabranch.cli.backfill;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.ArrayList;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.BackfillPlan;
 import io.anabranch.api.Json;
@@ -12,7 +9,10 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A backfill's progress, as rows of production. Each part's row is on that part's shard and commits
@@ -114,7 +114,9 @@ record ProgressTable(Connection connection, BackfillPlan plan) {
     for (BackfillPlan.Part part : plan.parts()) {
       insert(part.slot(), part.number());
       advance(
-          part, read(part), new Position(step, List.of(), false, 0, part.number() == 0 ? changed : 0));
+          part,
+          read(part),
+          new Position(step, List.of(), false, 0, part.number() == 0 ? changed : 0));
     }
     save(premises, /* finished= */ false);
   }
@@ -149,8 +151,9 @@ record ProgressTable(Connection connection, BackfillPlan plan) {
   private Row row(int slot, int part) throws SQLException {
     return select(ONE_ROW, slot, plan.id(), part).stream()
         .findAny()
-        .orElseThrow(() -> new ApiException(
-        Problem.Kind.FAILED, "this backfill's progress was deleted from " + TABLE));
+        .orElseThrow(() ->
+            new ApiException(
+                Problem.Kind.FAILED, "this backfill's progress was deleted from " + TABLE));
   }
 
   private int insert(int slot, int part) throws SQLException {
@@ -202,7 +205,9 @@ record ProgressTable(Connection connection, BackfillPlan plan) {
                 + TABLE
                 + " SET step = ?, last_key = ?, finished = ?, rows_passed = ?, rows_changed = ?,"
                 + " target = ?, schema_version = ?, updated_at = now()"
-                + " WHERE " + ONE_ROW + " AND step = ?",
+                + " WHERE "
+                + ONE_ROW
+                + " AND step = ?",
             to.step(),
             Json.write(to.lastKey()),
             to.finished(),

@@ -1,9 +1,5 @@
 package io.anabranch.gateway.introspect;
 
-import io.anabranch.protocol.ShardRequests;
-import io.anabranch.protocol.DatabaseId;
-import io.anabranch.model.schema.TableId;
-import io.anabranch.base.version.VersionGate;
 import static io.anabranch.model.type.Type.BIGINT;
 import static io.anabranch.model.type.Type.BOOLEAN;
 import static io.anabranch.model.type.Type.DOUBLE;
@@ -13,10 +9,14 @@ import static io.anabranch.model.type.Type.TEXT;
 import com.google.common.math.DoubleMath;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Type;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.ShardRequests;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.print.SqlPrinter;
 import io.anabranch.sql.syntax.RelationName;
@@ -129,7 +129,8 @@ public final class SystemFunctions {
           var table = new TableId(call.number(0));
           if (!VersionGate.allows(6)) {
             throw new SqlException(
-                SqlState.CANNOT_CONNECT_NOW, "keys are watched only after: anabranch upgrade finish");
+                SqlState.CANNOT_CONNECT_NOW,
+                "keys are watched only after: anabranch upgrade finish");
           }
           if (!call.session().databaseId().equals(DatabaseId.PRODUCTION)
               || call.session().schema().findTable(table).isEmpty()) {

@@ -1,7 +1,7 @@
 package io.anabranch.gateway.plan;
 
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.RowBatch;
 import io.anabranch.gateway.exec.ShardStep;
@@ -12,7 +12,8 @@ import io.anabranch.query.run.Execution;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Inserts the rows that an update took off their shard by changing their shard key.
+/**
+ * Inserts the rows that an update took off their shard by changing their shard key.
  *
  * @param asNew the step for a cluster that does not use version 6 yet
  */

@@ -1,8 +1,8 @@
 package io.anabranch.protocol.client;
 
-import io.anabranch.base.SqlState;
-import io.anabranch.base.SqlException;
 import com.google.common.collect.ContiguousSet;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;

@@ -138,7 +138,8 @@ public sealed interface Operation {
 
   /** Inserts the rows of the {@link Arguments}, after computing their generated columns. */
   @WireTag(0xee81fa)
-  record Insert(TableId table, @Nullable OnConflict onConflict, List<Expr> returning, @Nullable Boolean moved)
+  record Insert(
+      TableId table, @Nullable OnConflict onConflict, List<Expr> returning, @Nullable Boolean moved)
       implements Operation {
     public Insert(TableId table, @Nullable OnConflict onConflict, List<Expr> returning) {
       this(table, onConflict, returning, null);

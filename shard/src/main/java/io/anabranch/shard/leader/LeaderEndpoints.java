@@ -1,6 +1,5 @@
 package io.anabranch.shard.leader;
 
-import io.anabranch.shard.txn.KeyMarks;
 import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
@@ -32,6 +31,7 @@ import io.anabranch.shard.term.Agreement;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.shard.term.ShardTerm;
+import io.anabranch.shard.txn.KeyMarks;
 import io.anabranch.shard.txn.LockListing;
 import io.anabranch.store.StoreException;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.anabranch.shard.state;
 
-import io.anabranch.model.schema.TableId;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.ShardRequests.Notice;
