@@ -32,7 +32,7 @@ final class MergeCommand extends Subcommand {
       @Parameters(paramLabel = "NAME") String branch,
       @Option(
               names = "--without-rows",
-              description = "Even if the branch ran a data migration, whose rows stay behind.")
+              description = "Even if the branch wrote rows, which stay behind.")
           boolean withoutRows,
       @Option(
               names = "--repeat",

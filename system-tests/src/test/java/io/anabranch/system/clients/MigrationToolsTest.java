@@ -130,7 +130,8 @@ class MigrationToolsTest {
     Outcome request = cluster.run("merge", "request", "fill");
 
     assertThat(request.exitCode()).isEqualTo(3);
-    assertThat(request.json().get("message").asText()).contains("listed as run", "people.age");
+    assertThat(request.json().get("message").asText())
+        .contains("rows of people before a migration was listed as run");
     cluster.merge("fill");
     assertRefused("fill", "rows stayed behind");
   }
@@ -140,9 +141,12 @@ class MigrationToolsTest {
     cluster.execute(PRODUCTION, INVOICES);
     cluster.execute(branch("one"), HISTORY, "ALTER TABLE invoices ADD CHECK (id > 0)", ran("one"));
     cluster.execute(branch("two"), HISTORY, "ALTER TABLE invoices ADD two int", ran("two"));
+    api.requestMerge("two");
     cluster.execute("two", "INSERT INTO invoices VALUES (0)");
     release("one");
-    release("two");
+    api.approveMerge("two", null);
+    assertThat(cluster.ok("merge", "apply", "two").get("migration_tables")).hasSize(1);
+    cluster.ok("record-migrations", "two");
     assertThat(history(PRODUCTION)).containsExactly("one", "two");
   }
 
