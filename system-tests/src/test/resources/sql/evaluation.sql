@@ -26,3 +26,28 @@ SELECT count(DISTINCT x.token) FROM ejobs j, LATERAL (SELECT j.label, gen_random
 SELECT count(DISTINCT x.token) FROM ejobs j LEFT JOIN LATERAL (SELECT 1 / (j.done - 2) AS unread, gen_random_uuid() AS token) x ON true
 WITH drawn AS (SELECT * FROM ejobs WHERE job IN (SELECT job FROM ejobs ORDER BY random() LIMIT 1)) SELECT count(DISTINCT (SELECT d.job FROM drawn d WHERE d.done = j.done)) FROM ejobs j
 WITH drawn AS (SELECT * FROM ejobs WHERE job IN (SELECT job FROM ejobs ORDER BY random() LIMIT 3)) SELECT count(DISTINCT x.job) FROM ejobs j, LATERAL (SELECT d.job FROM drawn d WHERE d.done = j.done) x
+
+-- Two draws that read alike are two
+SELECT count(*) FROM (SELECT job, gen_random_uuid() a, gen_random_uuid() b FROM ejobs GROUP BY 1, 2, 3) x WHERE a = b
+SELECT count(*) FROM (SELECT unnest(ARRAY[gen_random_uuid()]) a, unnest(ARRAY[gen_random_uuid()]) b) x WHERE a = b
+SELECT count(*) FROM (SELECT sum(random()) OVER () a, sum(random()) OVER () b FROM ejobs) x WHERE a = b
+
+-- A branch that no row takes has no effect, and a key is drawn once
+UPDATE ejobs SET page = coalesce(page, (SELECT setval('edrawn', 100))) WHERE job = 1
+DELETE FROM ejobs WHERE CASE WHEN done > 2 THEN (SELECT setval('edrawn', 200)) > 0 END
+CREATE TABLE ecoupons (id int PRIMARY KEY, rates numeric(5,2)[], codes varchar(2)[])
+INSERT INTO ecoupons VALUES (1)
+UPDATE ecoupons SET rates = NULL WHERE id = nextval('edrawn') RETURNING id
+SELECT (SELECT id FROM ecoupons WHERE j.label <> 'big' AND id = j.label::int) FROM ejobs j
+SELECT (SELECT max(n) FROM esteps s WHERE j.label <> 'big' AND s.job > j.label::int) FROM ejobs j
+
+-- Values keep their own form
+SELECT coalesce(rates, '{0.125}')::text, coalesce(codes, '{unknown}')::text FROM ecoupons
+SELECT jsonb_each_text('{"a": null, "b": "x,y", "c": "", "d": "\"\\"}')::text
+SELECT jsonb_object_agg(1e20::float8, 1)::text
+
+-- Frames that end with their partition, and rows that spill
+SELECT job, n, sum(n) OVER w, avg(n) OVER w, count(*) FILTER (WHERE n > 2) OVER w, min(name) OVER w FROM esteps WINDOW w AS (PARTITION BY job ORDER BY n ROWS BETWEEN 2 FOLLOWING AND UNBOUNDED FOLLOWING)
+SELECT job, n, sum(n) OVER (ORDER BY n RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM esteps
+SELECT sum(rest) FROM (SELECT sum(g) OVER (ORDER BY g ROWS BETWEEN 1 PRECEDING AND UNBOUNDED FOLLOWING) AS rest FROM generate_series(1, 100000) g) s
+SELECT count(*), max(length(filler)) FROM (SELECT *, row_number() OVER (PARTITION BY g % 2) AS n FROM (SELECT g, repeat('x', 4000) AS filler FROM generate_series(0, 12000) g ORDER BY g % 2, g) s) w WHERE n = g / 2 + 1

@@ -107,6 +107,25 @@ class GatewayLimitsTest {
   }
 
   @Test
+  void theArraysThatFunctionsReadAreCounted() throws SQLException {
+    String call = "unnest(string_to_array(repeat('%d,', 400000), ','))";
+    assertThat(outcome("SELECT " + list(20, call::formatted) + " LIMIT 1")).containsExactly("53200");
+    assertThat(outcome("SELECT count(*) FROM " + call.formatted(1))).containsExactly("400001");
+  }
+
+  @Test
+  void longListsOfKeysAndLongTemplatesTakeOnePass() throws SQLException {
+    String texts = "string_to_array(repeat('%s,', 40000) || '%<s', ',')";
+    assertThat(outcome("SET statement_timeout = '30s'", "SELECT to_jsonb(" + texts.formatted("a") + ") ?| " + texts.formatted("b"))).containsExactly("f");
+    assertThat(outcome("SELECT length(to_char(now(), repeat('-', 3000000)))")).containsExactly("3000000");
+  }
+
+  @Test
+  void groupsOfManyAggregatesSpill() throws SQLException {
+    assertThat(outcome("SELECT " + list(60, "max(n + %d)"::formatted) + " FROM t GROUP BY id")).hasSize(ROWS);
+  }
+
+  @Test
   void slowExpressionsEnd() throws SQLException {
     String slow = "0 IN (" + list(100, n -> "length(repeat('a', 16000000 - " + n + "))") + ")";
     String endless = "0 IN (" + list(20_000, _ -> "length(upper(repeat('a', 8000000)))") + ")";

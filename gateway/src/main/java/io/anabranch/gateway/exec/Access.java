@@ -97,9 +97,22 @@ public final class Access {
    * always found out.
    */
   public Map<Integer, Arguments> route(Execution execution, Arguments base) {
-    Map<Integer, Arguments> routed =
-        byFullKey ? routeKeys(execution, base) : routeRanges(execution, base);
+    Map<Integer, Arguments> routed = Map.of();
+    try {
+      routed = byFullKey ? routeKeys(execution, base) : routeRanges(execution, base);
+    } catch (SqlException e) {
+      if (!e.state().blamesValues() || passesGuards(execution)) {
+        throw e;
+      }
+    }
     return routed.isEmpty() ? Map.of(0, base.withKeys(List.of())) : routed;
+  }
+
+  /** A condition that reads no column can rule out all rows, and then no key is needed. */
+  private boolean passesGuards(Execution execution) {
+    return Exprs.conjuncts(Objects.requireNonNullElse(path.filter(), Exprs.TRUE)).stream()
+        .filter(guard -> Exprs.columns(guard).isEmpty() && !execution.slots().isVolatile(guard))
+        .allMatch(guard -> new Formula(guard).holds(execution));
   }
 
   /** Returns the shards that it can reach, or null if they depend on what the statement reads. */

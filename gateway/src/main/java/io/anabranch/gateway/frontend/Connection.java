@@ -70,7 +70,7 @@ final class Connection {
     socket.setKeepAlive(true);
     this.bytes = new ClientInput(socket);
     this.input = new MessageReader(bytes, listener.messageRoom, this::dismissStalled);
-    this.output = new MessageWriter(socket.getOutputStream());
+    this.output = new MessageWriter(input.watching(socket.getOutputStream()));
   }
 
   void serve() throws IOException {
@@ -249,7 +249,7 @@ final class Connection {
     encrypted = (SSLSocket) tls.getSocketFactory().createSocket(socket, null, true);
     bytes = new ClientInput(encrypted);
     input = new MessageReader(bytes, listener.messageRoom, this::dismissStalled);
-    output = new MessageWriter(encrypted.getOutputStream());
+    output = new MessageWriter(input.watching(encrypted.getOutputStream()));
   }
 
   private Startup startup(int version, Message packet) {

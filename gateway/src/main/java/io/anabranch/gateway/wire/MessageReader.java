@@ -1,5 +1,7 @@
 package io.anabranch.gateway.wire;
 
+import java.io.FilterOutputStream;
+import java.io.OutputStream;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.gateway.limits.MessageRoom;
@@ -76,6 +78,28 @@ public final class MessageReader implements AutoCloseable {
   /** Waits until the next message has begun to arrive. The last one is no longer valid. */
   public void awaitMore() {
     fill(1);
+  }
+
+  /** Returns the client's stream, on which a write that stalls counts as silence too. */
+  public OutputStream watching(OutputStream output) {
+    return new FilterOutputStream(output) {
+      @Override
+      public void write(byte[] bytes, int offset, int length) {
+        for (int sent = 0; sent < length; sent += MessageRoom.UNIT_BYTES) {
+          int from = offset + sent;
+          int count = Math.min(length - sent, MessageRoom.UNIT_BYTES);
+          place.awaitClient(() -> writeUnit(bytes, from, count), disconnect);
+        }
+      }
+
+      private void writeUnit(byte[] bytes, int from, int count) {
+        try {
+          out.write(bytes, from, count);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    };
   }
 
   @Override

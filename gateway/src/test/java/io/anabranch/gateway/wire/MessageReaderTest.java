@@ -1,5 +1,7 @@
 package io.anabranch.gateway.wire;
 
+import java.io.OutputStream;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -83,6 +85,26 @@ class MessageReaderTest {
     assertThatThrownBy(stalled::next).isInstanceOf(UncheckedIOException.class);
     assertThat(taken).isTrue();
     assertThat(disconnected).isFalse();
+  }
+
+  @Test
+  void aClientThatDoesNotReadItsAnswerIsDisconnectedOnceItsRoomIsNeeded() throws IOException {
+    reader(message('B', LARGE)).next();
+    var disconnected = new AtomicBoolean();
+    MessageReader stalled = stallingAfter(message('B', LARGE), () -> disconnected.set(true), () -> {});
+    stalled.next();
+    var unread =
+        new OutputStream() {
+          @Override
+          public void write(int next) {
+            nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+            room.open().take(LARGE, 1);
+          }
+        };
+
+    stalled.watching(unread).write(new byte[1]);
+
+    assertThat(disconnected).isTrue();
   }
 
   @Test

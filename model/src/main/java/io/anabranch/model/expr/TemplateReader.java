@@ -1,12 +1,14 @@
 package io.anabranch.model.expr;
 
+import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.Iterators;
 import com.google.common.primitives.Ints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.TimeTemplate.Digits;
 import io.anabranch.model.type.DateTimes;
 import java.util.EnumMap;
-import java.util.List;
+
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -29,15 +31,16 @@ final class TemplateReader {
 
   static long read(String template, String text, boolean escapes) {
     TemplateReader reader = new TemplateReader(text);
-    List<MatchResult> items = TimeTemplate.items(template, escapes);
+    // The whole template is checked, however little of it the text needs.
+    TimeTemplate.items(template, escapes).forEach(_ -> {});
+    PeekingIterator<MatchResult> items = Iterators.peekingIterator(TimeTemplate.items(template, escapes).iterator());
     reader.skipSpaces();
-    for (int i = 0; i < items.size() && reader.at < text.length(); i++) {
-      MatchResult item = items.get(i);
+    while (items.hasNext() && reader.at < text.length()) {
+ MatchResult item = items.next();
       if (TimeTemplate.isPattern(item)) {
         boolean abutting =
-            i + 1 < items.size()
-                && (items.get(i + 1).group("digits") != null
-                    || items.get(i + 1).group().matches("(?s)\"?\\d.*"));
+            items.hasNext() && (items.peek().group("digits") != null
+                    || items.peek().group().matches("(?s)\"?\\d.*"));
         reader.readNumber(item, abutting && item.group("bare") == null);
       } else {
         TimeTemplate.literal(item)

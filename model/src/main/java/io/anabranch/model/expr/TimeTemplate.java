@@ -1,5 +1,8 @@
 package io.anabranch.model.expr;
 
+import java.util.stream.Stream;
+import com.google.common.collect.PeekingIterator;
+import com.google.common.collect.Iterators;
 import com.google.common.base.Strings;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -91,19 +94,18 @@ final class TimeTemplate {
   }
 
   /** Returns a template's parts, and refuses those that PostgreSQL would split another way. */
-  static List<MatchResult> items(String template, boolean escapes) {
-    List<MatchResult> items =
-        (escapes ? ITEM : ITEM_WITHOUT_ESCAPES).matcher(template).results().toList();
-    for (MatchResult item : items) {
-      if (isPattern(item) && !KNOWN_CASE.matcher(item.group()).matches()) {
-        throw unsupported(item.group());
-      }
-      if (item.group("digits") != null
-          && template.regionMatches(true, item.start("digits"), "IDDD", 0, 4)) {
-        throw unsupported("IDDD");
-      }
+  static Stream<MatchResult> items(String template, boolean escapes) {
+    return (escapes ? ITEM : ITEM_WITHOUT_ESCAPES).matcher(template).results().map(item -> known(item, template));
+  }
+
+  private static MatchResult known(MatchResult item, String template) {
+    if (isPattern(item) && !KNOWN_CASE.matcher(item.group()).matches()) {
+      throw unsupported(item.group());
     }
-    return items;
+    if (item.group("digits") != null && template.regionMatches(true, item.start("digits"), "IDDD", 0, 4)) {
+      throw unsupported("IDDD");
+    }
+    return item;
   }
 
   static boolean isPattern(MatchResult item) {
@@ -111,11 +113,10 @@ final class TimeTemplate {
   }
 
   static String format(String template, LocalDateTime time, boolean revised, boolean escapes) {
-    return (revised
-            ? items(template, escapes).stream()
-            : ITEM_WITHOUT_ESCAPES.matcher(template).results())
-        .map(item -> format(item, time))
-        .collect(Collectors.joining());
+    var text = new StringBuilder();
+    (revised ? items(template, escapes) : ITEM_WITHOUT_ESCAPES.matcher(template).results())
+        .forEach(item -> text.append(format(item, time)));
+    return text.toString();
   }
 
   private static String format(MatchResult item, LocalDateTime time) {
@@ -187,10 +188,10 @@ final class TimeTemplate {
    */
   static long readOriginally(String template, String text) {
     Map<Digits, Integer> fields = new EnumMap<>(Digits.class);
-    List<MatchResult> items = ITEM_WITHOUT_ESCAPES.matcher(template).results().toList();
+    PeekingIterator<MatchResult> items = Iterators.peekingIterator(ITEM_WITHOUT_ESCAPES.matcher(template).results().iterator());
     int at = 0;
-    for (int i = 0; i < items.size() && at < text.length(); i++) {
-      MatchResult item = items.get(i);
+    while (items.hasNext() && at < text.length()) {
+ MatchResult item = items.next();
       if (!isPattern(item)) {
         for (int left = literal(item).length();
             left > 0 && at < text.length() && !Character.isDigit(text.charAt(at));
@@ -200,7 +201,7 @@ final class TimeTemplate {
         continue;
       }
       Digits digits = readable(item);
-      boolean abutting = i + 1 < items.size() && items.get(i + 1).group("digits") != null;
+      boolean abutting = items.hasNext() && items.peek().group("digits") != null;
       Matcher number =
           NUMBER
               .matcher(text)

@@ -1,5 +1,6 @@
 package io.anabranch.query.algebra;
 
+import java.util.EnumSet;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.run.ParameterSlots;
@@ -18,6 +19,7 @@ public final class Variables {
   private final Map<Expr.Parameter, Subquery> subqueries = new LinkedHashMap<>();
   private final IdentityHashMap<Node, Set<Expr.Parameter>> free = new IdentityHashMap<>();
   private final IdentityHashMap<Node, Boolean> volatility = new IdentityHashMap<>();
+ private final IdentityHashMap<Node, Boolean> effects = new IdentityHashMap<>();
 
   public Variables(ParameterSlots slots) {
     this.slots = slots;
@@ -36,9 +38,15 @@ public final class Variables {
           case Subquery.Any any -> List.of(any.value().value());
         };
     boolean correlated = !free(query).isEmpty();
-    Expr.Parameter slot =
-        slots.deferred(
-            type, Node.concat(operands, List.copyOf(free(query))), correlated && isVolatile(query));
+    Set<ParameterSlots.Trait> traits = EnumSet.noneOf(ParameterSlots.Trait.class);
+    if (correlated && isVolatile(query)) {
+      traits.add(ParameterSlots.Trait.VOLATILE);
+    }
+    if (hasEffect(query)) {
+      traits.add(ParameterSlots.Trait.EFFECT);
+    }
+    Expr.Parameter slot = slots.deferred(
+            type, Node.concat(operands, List.copyOf(free(query))), traits);
     subqueries.put(slot, new Subquery(use, query, correlated));
     return slot;
   }
@@ -86,6 +94,18 @@ public final class Variables {
               || node.expressions().stream().anyMatch(slots::isVolatile)
               || node.inputs().stream().anyMatch(this::isVolatile);
       volatility.put(node, known);
+    }
+    return known;
+  }
+
+  private boolean hasEffect(Node node) {
+    Boolean known = effects.get(node);
+    if (known == null) {
+      known =
+          (node instanceof Node.Mention mention && hasEffect(mention.common().query()))
+              || node.expressions().stream().anyMatch(slots::hasEffect)
+              || node.inputs().stream().anyMatch(this::hasEffect);
+      effects.put(node, known);
     }
     return known;
   }

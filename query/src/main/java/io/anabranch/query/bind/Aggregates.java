@@ -282,8 +282,10 @@ record Aggregates(Names names, Binder binder) {
           SqlState.INVALID_PARAMETER_VALUE,
           "key value must be scalar, not array, composite, or json");
     }
-    return Typing.operator(
-        "#>>", List.of(Typing.function("to_jsonb", List.of(key)), Exprs.literal("{}")));
+    if (key.type().equals(Type.REAL) || key.type().equals(Type.DOUBLE)) {
+      return Typing.cast(key, Type.TEXT);
+    }
+    return Typing.operator("#>>", List.of(Typing.function("to_jsonb", List.of(key)), Exprs.literal("{}")));
   }
 
   private static Json object(List<List<Object>> rows, Function<List<Object>, Json> value) {

@@ -39,7 +39,8 @@ final class Grouping implements Scope {
   private final Map<Term, Supplier<Expr>> keyTerms = new HashMap<>();
 
   private final Map<Expr, Expr.Parameter> keys = new LinkedHashMap<>();
-  private final Map<Term, Expr> boundCalls = new HashMap<>();
+  private final Set<Integer> groupedOutputs = new HashSet<>();
+ private final Map<Term, Expr> boundCalls = new HashMap<>();
   private final List<AggregateCall> calls = new ArrayList<>();
 
   /**
@@ -174,7 +175,7 @@ final class Grouping implements Scope {
             : outputs.find(term, "GROUP BY");
     Expr key =
         output.isPresent()
-            ? outputs.values().get(output.getAsInt())
+            ? own(outputs, output.getAsInt())
             : names.binding().binder(this).bind(term);
     // Aggregates and window functions have the variables that are newer than this scope.
     for (Expr.Parameter read : slots.reads(List.of(key))) {
@@ -199,6 +200,17 @@ final class Grouping implements Scope {
                 ? column
                 : slots.register(key.type()));
     return key;
+  }
+
+  /** Keys are told apart by their values, so one that draws is made to differ from its like. */
+  private Expr own(Outputs outputs, int position) {
+    List<Expr> values = outputs.values();
+    if (groupedOutputs.add(position) && slots.isVolatile(values.get(position))) {
+      while (groupedOutputs.stream().filter(other -> values.get(other).equals(values.get(position))).count() > 1) {
+        values.set(position, new Expr.Coalesce(values.get(position).type(), List.of(values.get(position))));
+      }
+    }
+    return values.get(position);
   }
 
   /** Groups by a column too, if it follows from a primary key that every set has. */

@@ -45,7 +45,10 @@ final class JsonRows {
         row(
             new ResultColumn(keysOnly ? alias : "key", Type.TEXT),
             () -> new ResultColumn("value", asText ? Type.TEXT : argumentType())),
-        execution -> RowSource.of(rows(argument.evaluate(execution))));
+        execution -> {
+          Object value = argument.evaluate(execution);
+          return execution.holding(Collections.singletonList(value), RowSource.of(rows(value)));
+        });
   }
 
   private Iterable<List<Object>> rows(@Nullable Object value) {

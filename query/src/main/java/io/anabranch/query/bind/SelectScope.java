@@ -1,5 +1,9 @@
 package io.anabranch.query.bind;
 
+import java.util.function.Predicate;
+import java.util.Set;
+import com.google.common.collect.Lists;
+import com.google.common.base.Equivalence;
 import com.google.common.collect.Streams;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.query.algebra.Node;
@@ -22,27 +26,28 @@ import org.jspecify.annotations.Nullable;
 final class SelectScope implements Scope {
   private final Scope rows;
   private final Windows windows;
-  private final Map<Term, Expr> supplied = new HashMap<>();
+  private final Map<Equivalence.Wrapper<Term>, Expr> supplied = new HashMap<>();
   private final Optional<Node> multiplier;
 
   /** Takes the scope of the query's rows, or of its groups. */
   SelectScope(Query query, Names names, Scope rows) {
     this.rows = rows;
     this.windows = new Windows(query.windows(), names, names.binding().binder(rows));
-    List<Term.Call> calls =
-        query
-            .resultTerms()
+    List<Term> outputs = Lists.transform(query.outputs(), Query.Output::value);
+ List<Term.Call> calls =
+        Stream.concat(outputs.stream(), query.resultTerms().filter(Predicate.not(Set.copyOf(outputs)::contains)))
             .flatMap(SelectScope::subterms)
             .filter(SetFunctions::returnsRows)
+            .map(SelectScope::mention)
             .distinct()
-            .map(Term.Call.class::cast)
+            .map(call -> (Term.Call) call.get())
             .toList();
     this.multiplier =
         calls.isEmpty()
             ? Optional.empty()
             : Optional.of(new SetFunctions(names).bindAsValues(calls));
     multiplier.ifPresent(
-        node -> Streams.forEachPair(calls.stream(), node.columns().stream(), supplied::put));
+        node -> Streams.forEachPair(calls.stream().map(SelectScope::mention), node.columns().stream(), supplied::put));
   }
 
   @Override
@@ -53,9 +58,9 @@ final class SelectScope implements Scope {
   @Override
   public @Nullable Expr intercept(Term term, Binder binder) {
     if (term instanceof Term.Window window) {
-      return supplied.computeIfAbsent(window, _ -> windows.bind(window));
+      return supplied.computeIfAbsent(mention(window), _ -> windows.bind(window));
     }
-    Expr known = multiplier.isPresent() && term instanceof Term.Call ? supplied.get(term) : null;
+    Expr known = multiplier.isPresent() && term instanceof Term.Call ? supplied.get(mention(term)) : null;
     return known != null ? known : rows.intercept(term, binder);
   }
 
@@ -75,6 +80,11 @@ final class SelectScope implements Scope {
         multiplier.isEmpty()
             ? windowed.apply(input)
             : new Node.Join(JoinKind.EXPAND, windowed.apply(input), multiplier.get(), List.of());
+  }
+
+  /** Calls that read alike share their results, unless each draws its own. */
+  private static Equivalence.Wrapper<Term> mention(Term call) {
+    return (call.draws() ? Equivalence.identity() : Equivalence.equals()).wrap(call);
   }
 
   private static Stream<Term> subterms(Term term) {

@@ -1,5 +1,6 @@
 package io.anabranch.query.bind;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -50,6 +51,8 @@ final class SetFunctions {
           "pg_options_to_table",
           "anabranch_positions",
           "anabranch_last_commit");
+
+  private static final CharMatcher QUOTED_IN_RECORD = CharMatcher.anyOf("\"\\(), \t\n\r\f\013");
 
   private final Names names;
 
@@ -177,8 +180,15 @@ final class SetFunctions {
                 .map(row ->
                     List.of(
                         row.stream()
-                            .map(String::valueOf)
+                            .map(SetFunctions::fieldOfRecord)
                             .collect(Collectors.joining(",", "(", ")")))));
+  }
+
+  private static String fieldOfRecord(@Nullable Object value) {
+    String text = Objects.toString(value, "");
+    return value != null && (text.isEmpty() || QUOTED_IN_RECORD.matchesAnyOf(text))
+        ? '"' + text.replace("\\", "\\\\").replace("\"", "\"\"") + '"'
+        : text;
   }
 
   private Listing series(Term.Call call, String name, Binder binder) {
@@ -256,8 +266,8 @@ final class SetFunctions {
         execution -> {
           List<RowSource> sources =
               plans.stream().map(plan -> plan.rows().open(execution)).toList();
-          return () -> {
-            List<Object> whole = new ArrayList<>();
+          RowSource paired = () -> {
+ List<Object> whole = new ArrayList<>();
             boolean any = false;
             for (int i = 0; i < sources.size(); i++) {
               List<Object> row = sources.get(i).next();
@@ -266,7 +276,8 @@ final class SetFunctions {
                   row == null ? Collections.nCopies(plans.get(i).columns().size(), null) : row);
             }
             return any ? whole : null;
-          };
+};
+ return paired.onClose(() -> sources.forEach(RowSource::close));
         });
   }
 
@@ -353,13 +364,13 @@ final class SetFunctions {
       Formula array, ResultColumn column, BiFunction<ArrayValue, Execution, List<Object>> values) {
     return new Listing(
         List.of(column),
-        execution ->
-            array.evaluate(execution) instanceof ArrayValue found
-                ? RowSource.of(
-                    values.apply(found, execution).stream()
-                        .map(Collections::singletonList)
-                        .toList())
-                : RowSource.EMPTY);
+        execution -> {
+          if (!(array.evaluate(execution) instanceof ArrayValue found)) {
+            return RowSource.EMPTY;
+          }
+          List<Object> each = values.apply(found, execution);
+          return execution.holding(each, RowSource.of(Lists.transform(each, Collections::singletonList)));
+        });
   }
 
   private static String bareName(Term.Call call) {

@@ -133,9 +133,7 @@ final class Fragments {
     }
     UnaryOperator<Expr> inline = Definition.inlining(fragment.outputs());
     UnaryOperator<Expr> onShard = value -> subqueries.onShard(inline.apply(value), scan.row());
-    return Optional.of(
-        shards
-            .summarize(
+    Step step = shards.summarize(
                 path(scan, List.of(), false),
                 keys.stream().map(onShard).toList(),
                 aggregates.stream()
@@ -146,7 +144,8 @@ final class Fragments {
                     .toList())
             .with(
                 subqueries.within(
-                    Node.concat(scan.conditions(), values.stream().map(inline).toList()))));
+                    Node.concat(scan.conditions(), values.stream().map(inline).toList())));
+ return Optional.of(started(scan, step));
   }
 
   private Step select(Fragment fragment, RowOrder order, Paging paging, boolean outermost) {
@@ -173,9 +172,19 @@ final class Fragments {
             .with(
                 subqueries.within(
                     Node.concat(scan.conditions(), Node.concat(wanted, paging.expressions()))));
-    return wanted.isEmpty()
+    return started(scan, wanted.isEmpty()
         ? step.map(rows -> execution -> rows.open(execution).map(_ -> List.of()))
-        : step;
+        : step);
+  }
+
+  /** The batches of a join are one read, unless a call depends on the row of an outer query. */
+  private Step started(Node.Scan scan, Step read) {
+    return subqueries.callingAnew(
+        scan.conditions().stream()
+            .filter(slots::hasEffect)
+            .filter(condition -> !(scan.reading() instanceof Node.Probed) || !slots.readsUnseen(List.of(condition)).isEmpty())
+            .toList(),
+        read);
   }
 
   AccessPath path(Node.Scan scan, List<Index.Part> order, boolean limited) {

@@ -1,5 +1,6 @@
 package io.anabranch.query.place;
 
+import org.jspecify.annotations.Nullable;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -25,6 +26,8 @@ import java.util.function.Function;
 
 /** Plans the subqueries of expressions, and gives their slots the means to compute them. */
 final class SubqueryPlans {
+ private record Called(@Nullable Object result) {}
+
   private final Variables variables;
   private final ParameterSlots slots;
   private final Shards shards;
@@ -59,14 +62,34 @@ final class SubqueryPlans {
   /** Returns a portable expression as a shard computes it. */
   Expr onShard(Expr expr, StoredRow row) {
     Expr stored = row.stored(expr);
-    return variables.subqueries().isEmpty()
+    return variables.subqueries().isEmpty() && !slots.hasEffect(expr)
         ? stored
-        : Exprs.rewrite(
-            stored,
-            part ->
-                part instanceof Expr.Parameter slot && variables.subqueries().containsKey(slot)
-                    ? failingOnlyIfRead(slot)
-                    : part);
+        : Exprs.rewrite(stored, part -> part instanceof Expr.Parameter slot ? onShard(slot) : part);
+  }
+
+  private Expr onShard(Expr.Parameter slot) {
+    if (variables.subqueries().containsKey(slot)) {
+      return failingOnlyIfRead(slot);
+    }
+    return slots.hasEffect(slot) ? forShards.computeIfAbsent(slot, this::calledOnce) : slot;
+  }
+
+  /** A read asks for a value several times: for its filter, for its keys, and for each request. */
+  private Expr calledOnce(Expr.Parameter call) {
+    return slots.computed(
+        call.type(),
+        execution -> execution.once(call, Called.class, () -> new Called(execution.get(call.index()))).result());
+  }
+
+  /** Returns a read that calls the functions with effects in these conditions anew at each start. */
+  Step callingAnew(List<Expr> conditions, Step read) {
+    List<Expr.Parameter> calls = slots.slotsIn(conditions).stream().filter(slots::hasEffect).toList();
+    return calls.isEmpty()
+        ? read
+        : read.map(rows -> execution -> {
+              calls.forEach(call -> execution.forget(call, Called.class));
+              return rows.open(execution);
+            });
   }
 
   /** A shard is sent a subquery's outcome before it knows whether any row needs it. */

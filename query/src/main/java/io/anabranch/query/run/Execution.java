@@ -166,6 +166,17 @@ public final class Execution implements AutoCloseable {
     memory.reserve(RowSizes.of(row), purpose);
   }
 
+  /** Returns rows that are made from some values, which are counted until the rows are closed. */
+  public RowSource holding(List<Object> sources, RowSource rows) {
+    long bytes = RowSizes.of(sources);
+    if (bytes <= SHORT_ROW_BYTES) {
+      return rows;
+    }
+    var room = new Room(this);
+    room.hold(bytes, "the rows of a function");
+    return rows.onClose(room::close);
+  }
+
   /** Returns what was computed for the key earlier in this run, or computes it. */
   public <T> T once(Object key, Class<T> type, Supplier<T> computation) {
     if (remembered == null) {

@@ -1,5 +1,6 @@
 package io.anabranch.query.run;
 
+import io.anabranch.model.type.Type;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.expr.Accumulator;
 import io.anabranch.model.expr.Aggregate;
@@ -17,6 +18,11 @@ public interface Fold {
   /** Begins a group. What grows with its rows is counted in the room. */
   State start(Execution execution, Room room);
 
+  /** Returns whether its rows give exactly the same result in any order. */
+  default boolean ignoresOrder() {
+    return false;
+  }
+
   /** One group's progress. More rows may be added after a result was taken. */
   interface State {
     void add(List<Object> arguments);
@@ -26,7 +32,25 @@ public interface Fold {
 
   /** Folds the values of the aggregate's argument. */
   static Fold ofValues(Aggregate aggregate) {
-    return accumulating(aggregate, Accumulator::add, 1);
+    Fold fold = accumulating(aggregate, Accumulator::add, 1);
+    return new Fold() {
+      @Override
+      public State start(Execution execution, Room room) {
+        return fold.start(execution, room);
+      }
+
+      @Override
+      public boolean ignoresOrder() {
+        Type type = aggregate.type();
+        return switch (aggregate.function()) {
+          case COUNT, BOOL_AND, BOOL_OR -> true;
+          case SUM, AVG -> !type.equals(Type.REAL) && !type.equals(Type.DOUBLE);
+          // Values of other types can be equal and yet read differently.
+          case MIN, MAX -> type.isInteger() || type.isTimestamp() || type.equals(Type.DATE) || type.equals(Type.TEXT);
+          case STRING_AGG -> false;
+        };
+      }
+    };
   }
 
   /** Folds the states that shards have reached, which take far more room once they are decoded. */

@@ -1,22 +1,54 @@
 package io.anabranch.query.run;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.function.LongFunction;
+import java.util.ArrayList;
 import io.anabranch.model.type.Type;
 import java.util.List;
 
 /** Any number of rows, found by the values that they start with. */
 final class KeyedRows implements AutoCloseable {
-  private final RowOrder order;
+  private static final int MOST_SIGNPOST_BYTES = 2 << 20;
+
+ private final RowOrder order;
   private final RowStore sorted;
+  private final Room room;
+
+  /** The key of every so many rows, so that a search of spilled rows reads few blocks. */
+  private List<List<Object>> signposts = new ArrayList<>();
+
+  private long rowsPerSignpost = 16;
+  private long signpostBytes;
   private boolean hasNullKey;
 
   KeyedRows(Execution execution, RowSource rows, List<Type> types, int keyCount) {
     this.order = RowOrder.ofAll(types.subList(0, keyCount));
     this.sorted = new RowStore(execution, types);
+ this.room = new Room(execution);
     (keyCount == 0 ? rows : Sorter.sort(execution, rows, types, order, Paging.ALL))
         .drain(row -> {
           hasNullKey |= RowLists.hasNull(row.subList(0, keyCount));
           sorted.add(row);
+          if (keyCount > 0 && sorted.size() % rowsPerSignpost == 0) {
+            post(new ArrayList<>(row.subList(0, keyCount)));
+          }
         });
+    if (!signposts.stream().allMatch(room::tryHold)) {
+      signposts.clear();
+      room.clear();
+    }
+  }
+
+  private void post(List<Object> key) {
+    signposts.add(key);
+    signpostBytes += RowSizes.of(key);
+    while (signpostBytes > MOST_SIGNPOST_BYTES) {
+      signposts =
+          IntStream.range(0, signposts.size() / 2).mapToObj(i -> signposts.get(2 * i + 1)).collect(Collectors.toCollection(ArrayList::new));
+      signpostBytes = signposts.stream().mapToLong(RowSizes::of).sum();
+      rowsPerSignpost *= 2;
+    }
   }
 
   RowStore all() {
@@ -29,11 +61,20 @@ final class KeyedRows implements AutoCloseable {
 
   /** Returns the position of the first row whose key is not below this one. */
   long seek(List<Object> key) {
-    long low = 0;
-    long high = key.isEmpty() ? 0 : sorted.size();
+    if (key.isEmpty()) {
+      return 0;
+    }
+    long passed = search(key, 0, signposts.size(), i -> signposts.get((int) i));
+    long from = passed * rowsPerSignpost;
+    return search(key, from, passed == signposts.size() ? sorted.size() : from + rowsPerSignpost, sorted::get);
+  }
+
+  private long search(List<Object> key, long from, long to, LongFunction<List<Object>> rows) {
+    long low = from;
+    long high = to;
     while (low < high) {
       long middle = (low + high) >>> 1;
-      if (order.compare(sorted.get(middle), key) < 0) {
+      if (order.compare(rows.apply(middle), key) < 0) {
         low = middle + 1;
       } else {
         high = middle;
@@ -49,5 +90,6 @@ final class KeyedRows implements AutoCloseable {
   @Override
   public void close() {
     sorted.close();
+ room.close();
   }
 }

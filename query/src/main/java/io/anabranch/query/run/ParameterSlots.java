@@ -1,5 +1,6 @@
 package io.anabranch.query.run;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Lists;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -31,7 +32,8 @@ public final class ParameterSlots {
     @Nullable Object compute(Execution execution);
   }
 
-  private enum Trait {
+  /** What limits where, and how often, a slot may be computed. */
+ public enum Trait {
     /** Reading it changes something, as taking a lock does. */
     EFFECT,
     /** It may have another value each time. */
@@ -84,13 +86,11 @@ public final class ParameterSlots {
    * Adds the value of a subquery with these inputs, which is {@linkplain #define defined} once it
    * is planned.
    */
-  public Expr.Parameter deferred(Type type, List<Expr> inputs, boolean isVolatile) {
+  public Expr.Parameter deferred(Type type, List<Expr> inputs, Set<Trait> traits) {
     return derived(
         type,
         inputs,
-        inputs.isEmpty()
-            ? Set.of()
-            : isVolatile ? Set.of(Trait.FOR_EACH_ROW, Trait.VOLATILE) : Set.of(Trait.FOR_EACH_ROW),
+        inputs.isEmpty() ? traits : Sets.union(traits, Set.of(Trait.FOR_EACH_ROW)),
         _ -> {
           throw new IllegalStateException("a subquery was never planned");
         });
@@ -119,8 +119,17 @@ public final class ParameterSlots {
    */
   public boolean isPortable(Expr expr, List<Expr.Parameter> columns) {
     return recipes.isEmpty()
-        || (!has(expr, Trait.FOR_EACH_ROW)
+        || (!has(expr, Trait.FOR_EACH_ROW) && !mayPassOverEffect(expr)
             && Collections.disjoint(readsUnseen(List.of(expr)), columns));
+  }
+
+  /** What is sent to a shard is computed beforehand, whichever branch the rows then take. */
+  private boolean mayPassOverEffect(Expr expr) {
+    return hasEffect(expr)
+        && Exprs.walk(expr)
+            .filter(part -> part instanceof Expr.Case || part instanceof Expr.Coalesce)
+            .flatMap(choice -> Exprs.children(choice).stream().skip(1))
+            .anyMatch(this::hasEffect);
   }
 
   /** Returns whether it reads no slot but the client's parameters. */

@@ -1,5 +1,8 @@
 package io.anabranch.query.run;
 
+import io.anabranch.model.type.Type;
+import java.util.Collections;
+import java.util.Optional;
 import com.google.common.math.LongMath;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Windower implements RowSource {
   /** One call over the window. */
   public record Call(
-      WindowFunction function, Formula filter, List<Formula> arguments, WindowFrame frame) {}
+      WindowFunction function, Type type, Formula filter, List<Formula> arguments, WindowFrame frame) {}
 
   private final Execution execution;
   private final Input input;
@@ -65,7 +68,7 @@ public final class Windower implements RowSource {
   public void close() {
     rows.close();
     partition.close();
-    calls.forEach(call -> call.room.close());
+    calls.forEach(Running::close);
   }
 
   private boolean readPartition() {
@@ -94,6 +97,9 @@ public final class Windower implements RowSource {
     private long foldedFrom;
     private long foldedTo;
 
+    /** The results for the partition's last rows: for none, for one, for two and so on. */
+    private @Nullable RowStore tails;
+
     Running(Call call) {
       this.call = call;
       this.toStart = call.frame().start().distance(execution);
@@ -108,7 +114,8 @@ public final class Windower implements RowSource {
       long to =
           Math.clamp(LongMath.saturatedAdd(byPeers ? afterPeers : position + 1, toEnd), from, size);
       return switch (call.function()) {
-        case WindowFunction.Folded(Fold fold) -> folded(fold, from, to);
+        case WindowFunction.Folded(Fold fold) ->
+            toEnd == Long.MAX_VALUE && toStart != -Long.MAX_VALUE && fold.ignoresOrder() ? ofTail(fold, from) : folded(fold, from, to);
         case WindowFunction.BuiltIn function ->
             switch (function) {
               case ROW_NUMBER -> position + 1;
@@ -135,13 +142,37 @@ public final class Windower implements RowSource {
         foldedFrom = from;
         foldedTo = from;
       }
-      var folding = new FoldCall(fold, call.filter(), call.arguments());
       for (; foldedTo < to; foldedTo++) {
-        execution.checkCancelled();
-        execution.load(input.columns(), partition.get(foldedTo));
-        folding.addTo(state, execution);
+        add(fold, state, foldedTo);
       }
       return state.result();
+    }
+
+    /** Frames that end with the partition are all folded in one pass, from that end. */
+    private @Nullable Object ofTail(Fold fold, long from) {
+      if (tails == null || position == 0) {
+        Optional.ofNullable(tails).ifPresent(RowStore::close);
+        tails = new RowStore(execution, List.of(call.type()));
+        room.clear();
+        Fold.State backward = fold.start(execution, room);
+        tails.add(Collections.singletonList(backward.result()));
+        for (long row = partition.size() - 1; row >= from; row--) {
+          add(fold, backward, row);
+          tails.add(Collections.singletonList(backward.result()));
+        }
+      }
+      return tails.get(partition.size() - from).getFirst();
+    }
+
+    private void add(Fold fold, Fold.State to, long row) {
+      execution.checkCancelled();
+      execution.load(input.columns(), partition.get(row));
+      new FoldCall(fold, call.filter(), call.arguments()).addTo(to, execution);
+    }
+
+    void close() {
+      room.close();
+      Optional.ofNullable(tails).ifPresent(RowStore::close);
     }
 
     private long tile(long tiles, long size) {

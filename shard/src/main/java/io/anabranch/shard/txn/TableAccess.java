@@ -425,7 +425,7 @@ public final class TableAccess {
         if (holderOf(value) != null) {
           throw Violations.unique(rules, value.index(), Objects.requireNonNull(after));
         }
-        transaction.writes().took(value, key);
+        transaction.writes().took(step, value, key);
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.anabranch.shard.txn;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.anabranch.base.Bytes;
@@ -40,11 +41,13 @@ public final class WriteSet {
   /** One version of a row. The before image is the committed row, not the previous version. */
   public record Write(int step, RowChange change, int cost, @Nullable Write previous) {}
 
-  private final Map<TableId, TableWrites> latest = new LinkedHashMap<>();
+  private record Taker(int step, Bytes key, int heapBytes) {}
+
+ private final Map<TableId, TableWrites> latest = new LinkedHashMap<>();
   private final List<Write> journal = new ArrayList<>();
   private final Deque<Write> untranslated = new ArrayDeque<>(0);
   private final MemoryAccount memory;
-  private @Nullable ListMultimap<UniqueValue, Bytes> takers;
+  private @Nullable ListMultimap<UniqueValue, Taker> takers;
   private long bytes;
   private long cost;
   private int highestStep;
@@ -144,15 +147,17 @@ public final class WriteSet {
   }
 
   /** Notes that a row took a unique value. It may have given the value up since. */
-  void took(UniqueValue value, Bytes key) {
+  void took(int step, UniqueValue value, Bytes key) {
+ memory.add(value.value().length());
+ highestStep = Math.max(highestStep, step);
     if (takers == null) {
       takers = ArrayListMultimap.create(1, 1);
     }
-    takers.put(value, key);
+    takers.put(value, new Taker(step, key, value.value().length()));
   }
 
   List<Bytes> takersOf(UniqueValue value) {
-    return takers == null ? List.of() : takers.get(value);
+    return takers == null ? List.of() : Lists.transform(takers.get(value), Taker::key);
   }
 
   /**
@@ -175,6 +180,10 @@ public final class WriteSet {
         .forEach(write -> uncount(write.change()));
     journal.removeIf(write -> write.step() > step);
     untranslated.removeIf(write -> write.step() > step);
+    if (takers != null) {
+      takers.values().stream().filter(taker -> taker.step() > step).forEach(this::uncount);
+      takers.values().removeIf(taker -> taker.step() > step);
+    }
   }
 
   /** Returns the net change of each row. */
@@ -219,11 +228,18 @@ public final class WriteSet {
   private void clearTranslated() {
     journal.clear();
     latest.clear();
-    takers = null;
+    if (takers != null) {
+ takers.values().forEach(this::uncount);
+ takers = null;
+}
     cost = 0;
   }
 
-  private void uncount(RowChange change) {
+  private void uncount(Taker taker) {
+ memory.add(-taker.heapBytes());
+}
+
+ private void uncount(RowChange change) {
     bytes -= sizeOf(change);
     memory.add(-heapOf(change));
   }

@@ -1,5 +1,7 @@
 package io.anabranch.shard.txn;
 
+import io.anabranch.model.schema.IndexId;
+import io.anabranch.shard.query.TableRules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Bytes;
@@ -38,6 +40,21 @@ class WriteSetTest {
 
     assertThat(writes.changes()).containsExactly(change("k", null, "first"));
     assertThat(memory.used()).isEqualTo(used);
+  }
+
+  @Test
+  void uniqueValuesAreCountedUntilTheyAreUndone() {
+    var value = new TableRules.UniqueValue(new IndexId(1), Bytes.utf8("x".repeat(1000)));
+    writes.took(1, value, Bytes.utf8("kept"));
+    writes.took(2, value, Bytes.utf8("undone"));
+    assertThat(memory.used()).isEqualTo(2000);
+
+    writes.undoAfter(1);
+    assertThat(writes.takersOf(value)).containsExactly(Bytes.utf8("kept"));
+    assertThat(memory.used()).isEqualTo(1000);
+
+    writes.clear();
+    assertThat(memory.used()).isZero();
   }
 
   @Test

@@ -183,14 +183,7 @@ final class PrimaryParser {
     long start = in.size();
     Term subject = in.at("when") ? null : terms.term();
     long subjectSize = in.size() - start;
-    if (subject != null) {
-      // The subject is repeated in each comparison, and even a clock could slip between two
-      // branches.
-      subject.requireNotRandom("CASE");
-      if (subject.calls("clock_timestamp")) {
-        throw SqlException.unsupported("CASE on a changing value");
-      }
-    }
+    
 
     List<Term> operands = new ArrayList<>();
     do {
@@ -202,6 +195,14 @@ final class PrimaryParser {
       in.expect("then");
       operands.add(terms.inner());
     } while (in.at("when"));
+    if (subject != null && operands.size() > 2) {
+      // The subject is repeated in each comparison, and even a clock could slip between two
+      // branches.
+      subject.requireNotRandom("CASE");
+      if (subject.calls("clock_timestamp")) {
+        throw SqlException.unsupported("CASE on a changing value");
+      }
+    }
     operands.add(in.accept("else") ? terms.inner() : new Term.Null());
     in.expect("end");
     return new Term.Form(Kind.CASE, List.copyOf(operands));

@@ -1,5 +1,6 @@
 package io.anabranch.sql.syntax;
 
+import java.util.Objects;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import io.anabranch.model.row.LockMode;
@@ -82,6 +83,27 @@ public record Query(
         outputs.stream().map(Output::value),
         orderBy.stream().map(SortKey::value),
         windows.stream().flatMap(named -> named.window().terms()));
+  }
+
+  /** Returns the terms of all its clauses, and of the queries that it takes rows from. */
+  Stream<Term> terms() {
+    return Streams.concat(
+        with.stream().flatMap(common -> common.body() instanceof Query query ? query.terms() : Stream.empty()),
+        resultTerms(),
+        Stream.ofNullable(from).flatMap(Query::termsOf),
+        Stream.of(where, having, limit, offset).filter(Objects::nonNull),
+        groupBy.stream().flatMap(List::stream),
+        unions.stream().flatMap(union -> union.query().terms()));
+  }
+
+  private static Stream<Term> termsOf(Source source) {
+    return switch (source) {
+      case FromTable _ -> Stream.empty();
+      case FromFunction function -> Stream.of(function.call());
+      case FromQuery inner -> inner.query().terms();
+      case FromValues values -> values.rows().stream().flatMap(List::stream);
+      case Join join -> Streams.concat(termsOf(join.left()), termsOf(join.right()), Stream.ofNullable(join.on()));
+    };
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.anabranch.sql.syntax;
 
+import java.util.Set;
 import com.google.common.collect.ImmutableSet;
 import io.anabranch.base.SqlException;
 import java.util.List;
@@ -21,9 +22,16 @@ public sealed interface Term {
 
   /** Refuses a term that is about to be repeated, if each mention would be drawn anew. */
   default void requireNotRandom(String construct) {
-    if (calls("random") || calls("gen_random_uuid")) {
+    if (draws()) {
       throw SqlException.unsupported(construct + " on a random value");
     }
+  }
+
+  /** Returns whether each evaluation gives a value of its own, here or in a subquery. */
+  default boolean draws() {
+    return contains(term ->
+        (term instanceof Call call && Call.DRAWING.contains(call.name()))
+            || (term instanceof Subquery subquery && subquery.query().terms().anyMatch(Term::draws)));
   }
 
   default boolean calls(String function) {
@@ -124,6 +132,8 @@ public sealed interface Term {
     /** The aggregates whose order is written after them, in WITHIN GROUP. */
     public static final ImmutableSet<String> WITHIN_GROUP =
         ImmutableSet.of("percentile_cont", "percentile_disc", "mode");
+
+    private static final Set<String> DRAWING = Set.of("random", "gen_random_uuid", "nextval");
 
     public static final ImmutableSet<String> WITHOUT_PARENTHESES =
         ImmutableSet.of(
