@@ -48,6 +48,22 @@ SELECT jsonb_object_agg(1e20::float8, 1)::text
 
 -- Frames that end with their partition, and rows that spill
 SELECT job, n, sum(n) OVER w, avg(n) OVER w, count(*) FILTER (WHERE n > 2) OVER w, min(name) OVER w FROM esteps WINDOW w AS (PARTITION BY job ORDER BY n ROWS BETWEEN 2 FOLLOWING AND UNBOUNDED FOLLOWING)
-SELECT job, n, sum(n) OVER (ORDER BY n RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM esteps
+SELECT job, n, sum(n) OVER (ORDER BY n RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM esteps ORDER BY 1, 2
 SELECT sum(rest) FROM (SELECT sum(g) OVER (ORDER BY g ROWS BETWEEN 1 PRECEDING AND UNBOUNDED FOLLOWING) AS rest FROM generate_series(1, 100000) g) s
-SELECT count(*), max(length(filler)) FROM (SELECT *, row_number() OVER (PARTITION BY g % 2) AS n FROM (SELECT g, repeat('x', 4000) AS filler FROM generate_series(0, 12000) g ORDER BY g % 2, g) s) w WHERE n = g / 2 + 1
+SELECT count(*), max(length(filler)) FROM (SELECT *, row_number() OVER (PARTITION BY k) AS n FROM (SELECT g, g % 2 AS k, repeat('x', 4000) AS filler FROM generate_series(0, 12000) g ORDER BY k, g) s) w WHERE n = g / 2 + 1
+
+-- A cascade that has more duties than it queues at once
+CREATE TABLE eaccounts (account int PRIMARY KEY)
+CREATE TABLE ebills (account int REFERENCES eaccounts ON DELETE CASCADE, id int, PRIMARY KEY (account, id))
+CREATE TABLE eparts (account int, bill int, other int, PRIMARY KEY (account, bill), FOREIGN KEY (account, bill) REFERENCES ebills ON DELETE CASCADE, FOREIGN KEY (account, other) REFERENCES ebills ON DELETE CASCADE)
+CREATE TABLE enotes (account int, bill int, other int, PRIMARY KEY (account, bill), FOREIGN KEY (account, bill) REFERENCES ebills ON DELETE CASCADE, FOREIGN KEY (account, other) REFERENCES eparts)
+CREATE TABLE eholds (account int, bill int, PRIMARY KEY (account, bill), FOREIGN KEY (account, bill) REFERENCES ebills)
+INSERT INTO eaccounts VALUES (1)
+INSERT INTO ebills SELECT 1, g FROM generate_series(1, 17000) g
+INSERT INTO eparts VALUES (1, 1, 2), (1, 17000, 17000)
+INSERT INTO enotes VALUES (1, 17000, 1)
+INSERT INTO eholds VALUES (1, 5)
+DELETE FROM eaccounts
+DELETE FROM eholds
+DELETE FROM eaccounts
+SELECT (SELECT count(*) FROM ebills), (SELECT count(*) FROM eparts), (SELECT count(*) FROM enotes)

@@ -109,20 +109,44 @@ class GatewayLimitsTest {
   @Test
   void theArraysThatFunctionsReadAreCounted() throws SQLException {
     String call = "unnest(string_to_array(repeat('%d,', 400000), ','))";
-    assertThat(outcome("SELECT " + list(20, call::formatted) + " LIMIT 1")).containsExactly("53200");
+    assertThat(outcome("SELECT " + list(20, call::formatted) + " LIMIT 1"))
+        .containsExactly("53200");
     assertThat(outcome("SELECT count(*) FROM " + call.formatted(1))).containsExactly("400001");
   }
 
   @Test
   void longListsOfKeysAndLongTemplatesTakeOnePass() throws SQLException {
     String texts = "string_to_array(repeat('%s,', 40000) || '%<s', ',')";
-    assertThat(outcome("SET statement_timeout = '30s'", "SELECT to_jsonb(" + texts.formatted("a") + ") ?| " + texts.formatted("b"))).containsExactly("f");
-    assertThat(outcome("SELECT length(to_char(now(), repeat('-', 3000000)))")).containsExactly("3000000");
+    assertThat(
+            outcome(
+                "SET statement_timeout = '30s'",
+                "SELECT to_jsonb(" + texts.formatted("a") + ") ?| " + texts.formatted("b")))
+        .containsExactly("f");
+    assertThat(outcome("SELECT length(to_char(now(), repeat('-', 3000000)))"))
+        .containsExactly("3000000");
   }
 
   @Test
   void groupsOfManyAggregatesSpill() throws SQLException {
-    assertThat(outcome("SELECT " + list(60, "max(n + %d)"::formatted) + " FROM t GROUP BY id")).hasSize(ROWS);
+    assertThat(outcome("SELECT " + list(60, "max(n + %d)"::formatted) + " FROM t GROUP BY id"))
+        .hasSize(ROWS);
+  }
+
+  @Test
+  void thePlansOfOpenCursorsAreCounted() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE VIEW listed AS SELECT 'sku' = ANY ('{"
+            + list(40_000, String::valueOf)
+            + "}') AS known");
+    String cursors =
+        IntStream.range(0, 30)
+            .mapToObj(
+                "DECLARE c%1$d CURSOR FOR SELECT *, %1$d FROM listed; FETCH 1 FROM c%1$d;"
+                    ::formatted)
+            .collect(Collectors.joining());
+    assertThat(outcome("BEGIN", cursors)).containsExactly("53200");
+    assertThat(outcome("TABLE listed")).containsExactly("f");
   }
 
   @Test

@@ -86,7 +86,7 @@ class SqlMatchesPostgresTest {
         "CASE nextval('s') WHEN 1 THEN 'a' WHEN 2 THEN 'b' END",
         "CASE (SELECT n FROM generate_series(1, 2) n ORDER BY random() LIMIT 1) WHEN 1 THEN 'a' WHEN 2 THEN 'b' END",
         "(WITH a AS (WITH b AS (SELECT 1) DELETE FROM t RETURNING 1) TABLE a)",
- "overlay('hello' PLACING 'XY' FROM 2)",
+        "overlay('hello' PLACING 'XY' FROM 2)",
         "'NaN'::numeric",
         "'now'::timestamp",
         "'aa' ~ '(a)\\1'",

@@ -246,7 +246,7 @@ final class Planning implements Database {
         slots(),
         columns,
         binding.positions(),
-        command,
+        CountedPlan.of(command, HEAP_PER_VALUE * binding.valuesOfViews()),
         effect,
         verb,
         usesTables,
@@ -255,7 +255,7 @@ final class Planning implements Database {
             || (binding.namesEnums() && !usesTables)
             || (usesViews && (callsWithEffect || statement.writes())),
         returnsDeleted,
-        HEAP_PER_VALUE * (slots().size() + binding.tokensOfViews()));
+        HEAP_PER_VALUE * (slots().size() + binding.valuesOfViews()));
   }
 
   /**

@@ -1,7 +1,5 @@
 package io.anabranch.gateway.wire;
 
-import java.io.OutputStream;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +7,8 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.limits.MessageRoom;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -91,7 +91,8 @@ class MessageReaderTest {
   void aClientThatDoesNotReadItsAnswerIsDisconnectedOnceItsRoomIsNeeded() throws IOException {
     reader(message('B', LARGE)).next();
     var disconnected = new AtomicBoolean();
-    MessageReader stalled = stallingAfter(message('B', LARGE), () -> disconnected.set(true), () -> {});
+    MessageReader stalled =
+        stallingAfter(message('B', LARGE), () -> disconnected.set(true), () -> {});
     stalled.next();
     var unread =
         new OutputStream() {

@@ -1,14 +1,13 @@
 package io.anabranch.model.expr;
 
-import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import com.google.common.primitives.Ints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.TimeTemplate.Digits;
 import io.anabranch.model.type.DateTimes;
 import java.util.EnumMap;
-
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -33,13 +32,15 @@ final class TemplateReader {
     TemplateReader reader = new TemplateReader(text);
     // The whole template is checked, however little of it the text needs.
     TimeTemplate.items(template, escapes).forEach(_ -> {});
-    PeekingIterator<MatchResult> items = Iterators.peekingIterator(TimeTemplate.items(template, escapes).iterator());
+    PeekingIterator<MatchResult> items =
+        Iterators.peekingIterator(TimeTemplate.items(template, escapes).iterator());
     reader.skipSpaces();
     while (items.hasNext() && reader.at < text.length()) {
- MatchResult item = items.next();
+      MatchResult item = items.next();
       if (TimeTemplate.isPattern(item)) {
         boolean abutting =
-            items.hasNext() && (items.peek().group("digits") != null
+            items.hasNext()
+                && (items.peek().group("digits") != null
                     || items.peek().group().matches("(?s)\"?\\d.*"));
         reader.readNumber(item, abutting && item.group("bare") == null);
       } else {

@@ -1,9 +1,8 @@
 package io.anabranch.model.expr;
 
-import java.util.stream.Stream;
-import com.google.common.collect.PeekingIterator;
-import com.google.common.collect.Iterators;
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.type.DateTimes;
@@ -15,7 +14,6 @@ import java.time.temporal.TemporalField;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +21,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The templates of to_char, to_date and to_timestamp, such as {@code YYYY-MM-DD HH24:MI}. */
 final class TimeTemplate {
@@ -95,14 +94,18 @@ final class TimeTemplate {
 
   /** Returns a template's parts, and refuses those that PostgreSQL would split another way. */
   static Stream<MatchResult> items(String template, boolean escapes) {
-    return (escapes ? ITEM : ITEM_WITHOUT_ESCAPES).matcher(template).results().map(item -> known(item, template));
+    return (escapes ? ITEM : ITEM_WITHOUT_ESCAPES)
+        .matcher(template)
+        .results()
+        .map(item -> known(item, template));
   }
 
   private static MatchResult known(MatchResult item, String template) {
     if (isPattern(item) && !KNOWN_CASE.matcher(item.group()).matches()) {
       throw unsupported(item.group());
     }
-    if (item.group("digits") != null && template.regionMatches(true, item.start("digits"), "IDDD", 0, 4)) {
+    if (item.group("digits") != null
+        && template.regionMatches(true, item.start("digits"), "IDDD", 0, 4)) {
       throw unsupported("IDDD");
     }
     return item;
@@ -188,10 +191,11 @@ final class TimeTemplate {
    */
   static long readOriginally(String template, String text) {
     Map<Digits, Integer> fields = new EnumMap<>(Digits.class);
-    PeekingIterator<MatchResult> items = Iterators.peekingIterator(ITEM_WITHOUT_ESCAPES.matcher(template).results().iterator());
+    PeekingIterator<MatchResult> items =
+        Iterators.peekingIterator(ITEM_WITHOUT_ESCAPES.matcher(template).results().iterator());
     int at = 0;
     while (items.hasNext() && at < text.length()) {
- MatchResult item = items.next();
+      MatchResult item = items.next();
       if (!isPattern(item)) {
         for (int left = literal(item).length();
             left > 0 && at < text.length() && !Character.isDigit(text.charAt(at));

@@ -325,15 +325,21 @@ public final class Typing {
   /** Returns the one type that the values of a construct such as CASE or VALUES all take. */
   public static Type commonType(List<Expr> values, String construct) {
     if (hasDerived(values)) {
-      Type derived = oneDerived(values, (first, other) -> first.type().kind() == other.type().kind()
-                  ? new SqlException(
-                      SqlState.CANNOT_COERCE,
-                      "%s could not convert type %s to %s"
-                          .formatted(construct, other.type(), first.type()))
-                  : unmatched(construct, first.type().baseName(), other.type().baseName()));
- return derived.isArray() && values.stream().anyMatch(Typing::isUnknown) ? derived.unlimited() : derived;
-}
- Kind common = Kind.UNKNOWN;
+      Type derived =
+          oneDerived(
+              values,
+              (first, other) ->
+                  first.type().kind() == other.type().kind()
+                      ? new SqlException(
+                          SqlState.CANNOT_COERCE,
+                          "%s could not convert type %s to %s"
+                              .formatted(construct, other.type(), first.type()))
+                      : unmatched(construct, first.type().baseName(), other.type().baseName()));
+      return derived.isArray() && values.stream().anyMatch(Typing::isUnknown)
+          ? derived.unlimited()
+          : derived;
+    }
+    Kind common = Kind.UNKNOWN;
     for (Kind kind : kinds(values)) {
       Kind before = common;
       common =

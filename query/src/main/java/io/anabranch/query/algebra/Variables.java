@@ -1,10 +1,10 @@
 package io.anabranch.query.algebra;
 
-import java.util.EnumSet;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.run.ParameterSlots;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +19,7 @@ public final class Variables {
   private final Map<Expr.Parameter, Subquery> subqueries = new LinkedHashMap<>();
   private final IdentityHashMap<Node, Set<Expr.Parameter>> free = new IdentityHashMap<>();
   private final IdentityHashMap<Node, Boolean> volatility = new IdentityHashMap<>();
- private final IdentityHashMap<Node, Boolean> effects = new IdentityHashMap<>();
+  private final IdentityHashMap<Node, Boolean> effects = new IdentityHashMap<>();
 
   public Variables(ParameterSlots slots) {
     this.slots = slots;
@@ -45,8 +45,8 @@ public final class Variables {
     if (hasEffect(query)) {
       traits.add(ParameterSlots.Trait.EFFECT);
     }
-    Expr.Parameter slot = slots.deferred(
-            type, Node.concat(operands, List.copyOf(free(query))), traits);
+    Expr.Parameter slot =
+        slots.deferred(type, Node.concat(operands, List.copyOf(free(query))), traits);
     subqueries.put(slot, new Subquery(use, query, correlated));
     return slot;
   }

@@ -285,7 +285,8 @@ record Aggregates(Names names, Binder binder) {
     if (key.type().equals(Type.REAL) || key.type().equals(Type.DOUBLE)) {
       return Typing.cast(key, Type.TEXT);
     }
-    return Typing.operator("#>>", List.of(Typing.function("to_jsonb", List.of(key)), Exprs.literal("{}")));
+    return Typing.operator(
+        "#>>", List.of(Typing.function("to_jsonb", List.of(key)), Exprs.literal("{}")));
   }
 
   private static Json object(List<List<Object>> rows, Function<List<Object>, Json> value) {

@@ -1,6 +1,8 @@
 package io.anabranch.query.bind;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Domain;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** What the parts of one statement share while it is bound. */
 public final class Binding {
   private static final int MOST_COPIES = 10_000;
+  private static final int CHARACTERS_PER_VALUE = 20;
 
   private final Database database;
   private final ParameterSlots slots;
@@ -39,6 +42,7 @@ public final class Binding {
   private final Set<TableId> groupedByKey = new LinkedHashSet<>();
   private int depthOfViews;
   private long tokensOfViews;
+  private long valuesOfViews;
   private int copies;
   private int sources;
   private boolean readsCatalogs;
@@ -152,6 +156,9 @@ public final class Binding {
     Parser.Part part = Parser.parsePart(sql);
     depthOfViews += part.depth();
     tokensOfViews += part.tokens();
+    // One string may be an array, which is then written out as a list is.
+    long listed = 2L * CharMatcher.is(',').countIn(sql);
+    valuesOfViews += Longs.max(part.tokens(), listed, sql.length() / CHARACTERS_PER_VALUE);
     if (depthOfViews > Parser.MAX_DEPTH || tokensOfViews > Parser.MAX_TOKENS) {
       throw new SqlException(
           SqlState.STATEMENT_TOO_COMPLEX,
@@ -163,9 +170,9 @@ public final class Binding {
     return bound;
   }
 
-  /** Returns how much longer the statement is with its views written out. */
-  public long tokensOfViews() {
-    return tokensOfViews;
+  /** Returns about how many values the texts of its views add to the plan. */
+  public long valuesOfViews() {
+    return valuesOfViews;
   }
 
   void noteGroupedByKey(TableId table) {

@@ -40,7 +40,7 @@ final class Grouping implements Scope {
 
   private final Map<Expr, Expr.Parameter> keys = new LinkedHashMap<>();
   private final Set<Integer> groupedOutputs = new HashSet<>();
- private final Map<Term, Expr> boundCalls = new HashMap<>();
+  private final Map<Term, Expr> boundCalls = new HashMap<>();
   private final List<AggregateCall> calls = new ArrayList<>();
 
   /**
@@ -206,8 +206,13 @@ final class Grouping implements Scope {
   private Expr own(Outputs outputs, int position) {
     List<Expr> values = outputs.values();
     if (groupedOutputs.add(position) && slots.isVolatile(values.get(position))) {
-      while (groupedOutputs.stream().filter(other -> values.get(other).equals(values.get(position))).count() > 1) {
-        values.set(position, new Expr.Coalesce(values.get(position).type(), List.of(values.get(position))));
+      while (groupedOutputs.stream()
+              .filter(other -> values.get(other).equals(values.get(position)))
+              .count()
+          > 1) {
+        values.set(
+            position,
+            new Expr.Coalesce(values.get(position).type(), List.of(values.get(position))));
       }
     }
     return values.get(position);

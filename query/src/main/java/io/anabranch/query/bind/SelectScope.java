@@ -1,9 +1,7 @@
 package io.anabranch.query.bind;
 
-import java.util.function.Predicate;
-import java.util.Set;
-import com.google.common.collect.Lists;
 import com.google.common.base.Equivalence;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.query.algebra.Node;
@@ -16,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +34,10 @@ final class SelectScope implements Scope {
     this.rows = rows;
     this.windows = new Windows(query.windows(), names, names.binding().binder(rows));
     List<Term> outputs = Lists.transform(query.outputs(), Query.Output::value);
- List<Term.Call> calls =
-        Stream.concat(outputs.stream(), query.resultTerms().filter(Predicate.not(Set.copyOf(outputs)::contains)))
+    List<Term.Call> calls =
+        Stream.concat(
+                outputs.stream(),
+                query.resultTerms().filter(Predicate.not(Set.copyOf(outputs)::contains)))
             .flatMap(SelectScope::subterms)
             .filter(SetFunctions::returnsRows)
             .map(SelectScope::mention)
@@ -46,8 +48,9 @@ final class SelectScope implements Scope {
         calls.isEmpty()
             ? Optional.empty()
             : Optional.of(new SetFunctions(names).bindAsValues(calls));
-    multiplier.ifPresent(
-        node -> Streams.forEachPair(calls.stream().map(SelectScope::mention), node.columns().stream(), supplied::put));
+    multiplier.ifPresent(node ->
+        Streams.forEachPair(
+            calls.stream().map(SelectScope::mention), node.columns().stream(), supplied::put));
   }
 
   @Override
@@ -60,7 +63,8 @@ final class SelectScope implements Scope {
     if (term instanceof Term.Window window) {
       return supplied.computeIfAbsent(mention(window), _ -> windows.bind(window));
     }
-    Expr known = multiplier.isPresent() && term instanceof Term.Call ? supplied.get(mention(term)) : null;
+    Expr known =
+        multiplier.isPresent() && term instanceof Term.Call ? supplied.get(mention(term)) : null;
     return known != null ? known : rows.intercept(term, binder);
   }
 

@@ -266,18 +266,19 @@ final class SetFunctions {
         execution -> {
           List<RowSource> sources =
               plans.stream().map(plan -> plan.rows().open(execution)).toList();
-          RowSource paired = () -> {
- List<Object> whole = new ArrayList<>();
-            boolean any = false;
-            for (int i = 0; i < sources.size(); i++) {
-              List<Object> row = sources.get(i).next();
-              any |= row != null;
-              whole.addAll(
-                  row == null ? Collections.nCopies(plans.get(i).columns().size(), null) : row);
-            }
-            return any ? whole : null;
-};
- return paired.onClose(() -> sources.forEach(RowSource::close));
+          RowSource paired =
+              () -> {
+                List<Object> whole = new ArrayList<>();
+                boolean any = false;
+                for (int i = 0; i < sources.size(); i++) {
+                  List<Object> row = sources.get(i).next();
+                  any |= row != null;
+                  whole.addAll(
+                      row == null ? Collections.nCopies(plans.get(i).columns().size(), null) : row);
+                }
+                return any ? whole : null;
+              };
+          return paired.onClose(() -> sources.forEach(RowSource::close));
         });
   }
 
@@ -369,7 +370,8 @@ final class SetFunctions {
             return RowSource.EMPTY;
           }
           List<Object> each = values.apply(found, execution);
-          return execution.holding(each, RowSource.of(Lists.transform(each, Collections::singletonList)));
+          return execution.holding(
+              each, RowSource.of(Lists.transform(each, Collections::singletonList)));
         });
   }
 

@@ -133,7 +133,9 @@ final class Fragments {
     }
     UnaryOperator<Expr> inline = Definition.inlining(fragment.outputs());
     UnaryOperator<Expr> onShard = value -> subqueries.onShard(inline.apply(value), scan.row());
-    Step step = shards.summarize(
+    Step step =
+        shards
+            .summarize(
                 path(scan, List.of(), false),
                 keys.stream().map(onShard).toList(),
                 aggregates.stream()
@@ -145,7 +147,7 @@ final class Fragments {
             .with(
                 subqueries.within(
                     Node.concat(scan.conditions(), values.stream().map(inline).toList())));
- return Optional.of(started(scan, step));
+    return Optional.of(started(scan, step));
   }
 
   private Step select(Fragment fragment, RowOrder order, Paging paging, boolean outermost) {
@@ -172,9 +174,11 @@ final class Fragments {
             .with(
                 subqueries.within(
                     Node.concat(scan.conditions(), Node.concat(wanted, paging.expressions()))));
-    return started(scan, wanted.isEmpty()
-        ? step.map(rows -> execution -> rows.open(execution).map(_ -> List.of()))
-        : step);
+    return started(
+        scan,
+        wanted.isEmpty()
+            ? step.map(rows -> execution -> rows.open(execution).map(_ -> List.of()))
+            : step);
   }
 
   /** The batches of a join are one read, unless a call depends on the row of an outer query. */
@@ -182,7 +186,9 @@ final class Fragments {
     return subqueries.callingAnew(
         scan.conditions().stream()
             .filter(slots::hasEffect)
-            .filter(condition -> !(scan.reading() instanceof Node.Probed) || !slots.readsUnseen(List.of(condition)).isEmpty())
+            .filter(condition ->
+                !(scan.reading() instanceof Node.Probed)
+                    || !slots.readsUnseen(List.of(condition)).isEmpty())
             .toList(),
         read);
   }

@@ -241,7 +241,8 @@ public final class Placer {
         window.calls().stream()
             .map(call ->
                 new Windower.Call(
-                    call.function(), call.result().type(),
+                    call.function(),
+                    call.result().type(),
                     new Formula(call.filter()),
                     Formula.all(call.arguments()),
                     call.frame()))

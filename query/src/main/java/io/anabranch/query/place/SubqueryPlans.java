@@ -1,6 +1,5 @@
 package io.anabranch.query.place;
 
-import org.jspecify.annotations.Nullable;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -23,10 +22,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Plans the subqueries of expressions, and gives their slots the means to compute them. */
 final class SubqueryPlans {
- private record Called(@Nullable Object result) {}
+  private record Called(@Nullable Object result) {}
 
   private final Variables variables;
   private final ParameterSlots slots;
@@ -78,15 +78,22 @@ final class SubqueryPlans {
   private Expr calledOnce(Expr.Parameter call) {
     return slots.computed(
         call.type(),
-        execution -> execution.once(call, Called.class, () -> new Called(execution.get(call.index()))).result());
+        execution ->
+            execution
+                .once(call, Called.class, () -> new Called(execution.get(call.index())))
+                .result());
   }
 
-  /** Returns a read that calls the functions with effects in these conditions anew at each start. */
+  /**
+   * Returns a read that calls the functions with effects in these conditions anew at each start.
+   */
   Step callingAnew(List<Expr> conditions, Step read) {
-    List<Expr.Parameter> calls = slots.slotsIn(conditions).stream().filter(slots::hasEffect).toList();
+    List<Expr.Parameter> calls =
+        slots.slotsIn(conditions).stream().filter(slots::hasEffect).toList();
     return calls.isEmpty()
         ? read
-        : read.map(rows -> execution -> {
+        : read.map(rows ->
+            execution -> {
               calls.forEach(call -> execution.forget(call, Called.class));
               return rows.open(execution);
             });

@@ -23,7 +23,9 @@ record Pruner(Variables variables) {
                   project.input(),
                   project.outputs().stream()
                       .filter(output ->
-                          wanted.contains(output.variable()) || slots.isVolatile(output.value()) || slots.hasEffect(output.value()))
+                          wanted.contains(output.variable())
+                              || slots.isVolatile(output.value())
+                              || slots.hasEffect(output.value()))
                       .toList());
           default -> node;
         };

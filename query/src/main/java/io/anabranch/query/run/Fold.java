@@ -1,9 +1,9 @@
 package io.anabranch.query.run;
 
-import io.anabranch.model.type.Type;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.expr.Accumulator;
 import io.anabranch.model.expr.Aggregate;
+import io.anabranch.model.type.Type;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -46,7 +46,11 @@ public interface Fold {
           case COUNT, BOOL_AND, BOOL_OR -> true;
           case SUM, AVG -> !type.equals(Type.REAL) && !type.equals(Type.DOUBLE);
           // Values of other types can be equal and yet read differently.
-          case MIN, MAX -> type.isInteger() || type.isTimestamp() || type.equals(Type.DATE) || type.equals(Type.TEXT);
+          case MIN, MAX ->
+              type.isInteger()
+                  || type.isTimestamp()
+                  || type.equals(Type.DATE)
+                  || type.equals(Type.TEXT);
           case STRING_AGG -> false;
         };
       }

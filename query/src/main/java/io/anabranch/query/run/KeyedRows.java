@@ -1,17 +1,17 @@
 package io.anabranch.query.run;
 
+import io.anabranch.model.type.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.function.LongFunction;
-import java.util.ArrayList;
-import io.anabranch.model.type.Type;
-import java.util.List;
 
 /** Any number of rows, found by the values that they start with. */
 final class KeyedRows implements AutoCloseable {
   private static final int MOST_SIGNPOST_BYTES = 2 << 20;
 
- private final RowOrder order;
+  private final RowOrder order;
   private final RowStore sorted;
   private final Room room;
 
@@ -25,7 +25,7 @@ final class KeyedRows implements AutoCloseable {
   KeyedRows(Execution execution, RowSource rows, List<Type> types, int keyCount) {
     this.order = RowOrder.ofAll(types.subList(0, keyCount));
     this.sorted = new RowStore(execution, types);
- this.room = new Room(execution);
+    this.room = new Room(execution);
     (keyCount == 0 ? rows : Sorter.sort(execution, rows, types, order, Paging.ALL))
         .drain(row -> {
           hasNullKey |= RowLists.hasNull(row.subList(0, keyCount));
@@ -45,7 +45,9 @@ final class KeyedRows implements AutoCloseable {
     signpostBytes += RowSizes.of(key);
     while (signpostBytes > MOST_SIGNPOST_BYTES) {
       signposts =
-          IntStream.range(0, signposts.size() / 2).mapToObj(i -> signposts.get(2 * i + 1)).collect(Collectors.toCollection(ArrayList::new));
+          IntStream.range(0, signposts.size() / 2)
+              .mapToObj(i -> signposts.get(2 * i + 1))
+              .collect(Collectors.toCollection(ArrayList::new));
       signpostBytes = signposts.stream().mapToLong(RowSizes::of).sum();
       rowsPerSignpost *= 2;
     }
@@ -66,7 +68,11 @@ final class KeyedRows implements AutoCloseable {
     }
     long passed = search(key, 0, signposts.size(), i -> signposts.get((int) i));
     long from = passed * rowsPerSignpost;
-    return search(key, from, passed == signposts.size() ? sorted.size() : from + rowsPerSignpost, sorted::get);
+    return search(
+        key,
+        from,
+        passed == signposts.size() ? sorted.size() : from + rowsPerSignpost,
+        sorted::get);
   }
 
   private long search(List<Object> key, long from, long to, LongFunction<List<Object>> rows) {
@@ -90,6 +96,6 @@ final class KeyedRows implements AutoCloseable {
   @Override
   public void close() {
     sorted.close();
- room.close();
+    room.close();
   }
 }

@@ -1,7 +1,7 @@
 package io.anabranch.query.run;
 
-import com.google.common.collect.Sets;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
@@ -33,7 +33,7 @@ public final class ParameterSlots {
   }
 
   /** What limits where, and how often, a slot may be computed. */
- public enum Trait {
+  public enum Trait {
     /** Reading it changes something, as taking a lock does. */
     EFFECT,
     /** It may have another value each time. */
@@ -119,7 +119,8 @@ public final class ParameterSlots {
    */
   public boolean isPortable(Expr expr, List<Expr.Parameter> columns) {
     return recipes.isEmpty()
-        || (!has(expr, Trait.FOR_EACH_ROW) && !mayPassOverEffect(expr)
+        || (!has(expr, Trait.FOR_EACH_ROW)
+            && !mayPassOverEffect(expr)
             && Collections.disjoint(readsUnseen(List.of(expr)), columns));
   }
 

@@ -23,7 +23,7 @@ public final class Room implements AutoCloseable {
 
   void hold(long bytes, String purpose) {
     memory.reserve(bytes, purpose);
- heldBytes += bytes;
+    heldBytes += bytes;
   }
 
   /** Counts a row, and returns false if it is time to spill. */

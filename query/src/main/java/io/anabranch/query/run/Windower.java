@@ -1,13 +1,13 @@
 package io.anabranch.query.run;
 
-import io.anabranch.model.type.Type;
-import java.util.Collections;
-import java.util.Optional;
 import com.google.common.math.LongMath;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.type.Type;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
 public final class Windower implements RowSource {
   /** One call over the window. */
   public record Call(
-      WindowFunction function, Type type, Formula filter, List<Formula> arguments, WindowFrame frame) {}
+      WindowFunction function,
+      Type type,
+      Formula filter,
+      List<Formula> arguments,
+      WindowFrame frame) {}
 
   private final Execution execution;
   private final Input input;
@@ -115,7 +119,9 @@ public final class Windower implements RowSource {
           Math.clamp(LongMath.saturatedAdd(byPeers ? afterPeers : position + 1, toEnd), from, size);
       return switch (call.function()) {
         case WindowFunction.Folded(Fold fold) ->
-            toEnd == Long.MAX_VALUE && toStart != -Long.MAX_VALUE && fold.ignoresOrder() ? ofTail(fold, from) : folded(fold, from, to);
+            toEnd == Long.MAX_VALUE && toStart != -Long.MAX_VALUE && fold.ignoresOrder()
+                ? ofTail(fold, from)
+                : folded(fold, from, to);
         case WindowFunction.BuiltIn function ->
             switch (function) {
               case ROW_NUMBER -> position + 1;

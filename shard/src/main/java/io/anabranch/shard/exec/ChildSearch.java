@@ -143,6 +143,12 @@ final class ChildSearch implements AutoCloseable {
     return link;
   }
 
+  boolean deletes() {
+    return byValue.values().stream()
+        .limit(1)
+        .anyMatch(duty -> duty.isDelete() && duty.action() == ForeignKey.Action.CASCADE);
+  }
+
   /** Returns whether it does some duties ahead of their turn. */
   boolean isBatched() {
     return batched;

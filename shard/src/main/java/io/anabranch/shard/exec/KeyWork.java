@@ -16,6 +16,8 @@ import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.txn.LockTable;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.TableAccess;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 final class KeyWork implements AutoCloseable {
   /** Unlisted keys get so many duties at a time, which then share each search for children. */
   private static final int MOST_WORKED_OUT = 8192;
+
+  /** A cascade lets the queue go first once it is so long. */
+  private static final int MOST_CASCADED = 65_536;
 
   private enum Phase {
     /**
@@ -66,6 +72,10 @@ final class KeyWork implements AutoCloseable {
   private @Nullable WrittenRows writtenRows;
   private boolean workingOut;
   private @Nullable ChildSearch search;
+
+  /** Cascades that wait for the duties of the rows that they have deleted so far, newest first. */
+  private final Deque<ChildSearch> setAside = new ArrayDeque<>(0);
+
   private @Nullable CompletableFuture<Void> pause;
   private @Nullable Duty secondTry;
 
@@ -92,6 +102,12 @@ final class KeyWork implements AutoCloseable {
 
   @Override
   public void close() {
+    endSearch();
+    setAside.forEach(ChildSearch::close);
+    setAside.clear();
+  }
+
+  private void endSearch() {
     if (search != null) {
       search.close();
       search = null;
@@ -149,8 +165,13 @@ final class KeyWork implements AutoCloseable {
   /** Does one small thing. Returns false if there is nothing left to do. */
   private boolean advance() {
     Duty duty = duties.peek();
-    if (search != null) {
+    if (search != null && duties.queued() >= MOST_CASCADED && mayWaitFor(search, duty)) {
+      setAside.push(search);
+      search = null;
+    } else if (search != null) {
       visitNext(search);
+    } else if (!setAside.isEmpty() && !mayWaitFor(setAside.getFirst(), duty)) {
+      search = setAside.pop();
     } else if (writtenRows != null && (duty == null || workingOut)) {
       writtenRows = writtenRows.queueSome() ? writtenRows : null;
       workingOut = duties.queued() < MOST_WORKED_OUT;
@@ -160,6 +181,15 @@ final class KeyWork implements AutoCloseable {
       return nextPhase();
     }
     return true;
+  }
+
+  /** Returns whether a duty can go first: it must not concern a table that is half deleted. */
+  private boolean mayWaitFor(ChildSearch cascade, @Nullable Duty next) {
+    return next instanceof Duty.Vacated
+        && cascade.deletes()
+        && !tables.access(cascade.link().child()).rules().links().actsOnItself()
+        && Stream.concat(Stream.of(cascade), setAside.stream())
+            .noneMatch(each -> each.link().child().equals(next.reference().child().id()));
   }
 
   private boolean nextPhase() {
@@ -248,7 +278,7 @@ final class KeyWork implements AutoCloseable {
     }
     pause = children.more(step.term);
     if (pause == null) {
-      close();
+      endSearch();
     }
   }
 
@@ -270,7 +300,8 @@ final class KeyWork implements AutoCloseable {
       table.lockRow(key, LockMode.KEY_SHARE);
       fail(
           duty,
-          phase == Phase.EARLY || (phase == Phase.ENDING && children.isBatched()),
+          phase == Phase.EARLY
+              || (phase == Phase.ENDING && (children.isBatched() || !setAside.isEmpty())),
           () -> link.stillReferenced(duty.value()));
     }
     children.drop(duty);

@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Reference;
+import io.anabranch.model.type.Values;
 import io.anabranch.protocol.sql.Deferral;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -254,6 +255,9 @@ public final class Duties {
   private static long heapOf(Duty duty) {
     return OVERHEAD_BYTES
         + duty.row().length()
-        + (duty instanceof Duty.Vacated vacated ? 3L * vacated.value().length() : 0);
+        + (duty instanceof Duty.Vacated vacated
+            ? 3L * vacated.value().length()
+                + 2 * vacated.replacement().stream().mapToLong(Values::weight).sum()
+            : 0);
   }
 }

@@ -1,8 +1,8 @@
 package io.anabranch.shard.txn;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Heap;
 import io.anabranch.model.row.RowChange;
@@ -43,7 +43,7 @@ public final class WriteSet {
 
   private record Taker(int step, Bytes key, int heapBytes) {}
 
- private final Map<TableId, TableWrites> latest = new LinkedHashMap<>();
+  private final Map<TableId, TableWrites> latest = new LinkedHashMap<>();
   private final List<Write> journal = new ArrayList<>();
   private final Deque<Write> untranslated = new ArrayDeque<>(0);
   private final MemoryAccount memory;
@@ -148,8 +148,8 @@ public final class WriteSet {
 
   /** Notes that a row took a unique value. It may have given the value up since. */
   void took(int step, UniqueValue value, Bytes key) {
- memory.add(value.value().length());
- highestStep = Math.max(highestStep, step);
+    memory.add(value.value().length());
+    highestStep = Math.max(highestStep, step);
     if (takers == null) {
       takers = ArrayListMultimap.create(1, 1);
     }
@@ -229,17 +229,17 @@ public final class WriteSet {
     journal.clear();
     latest.clear();
     if (takers != null) {
- takers.values().forEach(this::uncount);
- takers = null;
-}
+      takers.values().forEach(this::uncount);
+      takers = null;
+    }
     cost = 0;
   }
 
   private void uncount(Taker taker) {
- memory.add(-taker.heapBytes());
-}
+    memory.add(-taker.heapBytes());
+  }
 
- private void uncount(RowChange change) {
+  private void uncount(RowChange change) {
     bytes -= sizeOf(change);
     memory.add(-heapOf(change));
   }

@@ -1,13 +1,13 @@
 package io.anabranch.shard.txn;
 
-import io.anabranch.model.schema.IndexId;
-import io.anabranch.shard.query.TableRules;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.shard.query.MemoryAccount;
+import io.anabranch.shard.query.TableRules;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 

@@ -183,7 +183,6 @@ final class PrimaryParser {
     long start = in.size();
     Term subject = in.at("when") ? null : terms.term();
     long subjectSize = in.size() - start;
-    
 
     List<Term> operands = new ArrayList<>();
     do {

@@ -1,10 +1,10 @@
 package io.anabranch.sql.syntax;
 
-import java.util.Objects;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import io.anabranch.model.row.LockMode;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +88,9 @@ public record Query(
   /** Returns the terms of all its clauses, and of the queries that it takes rows from. */
   Stream<Term> terms() {
     return Streams.concat(
-        with.stream().flatMap(common -> common.body() instanceof Query query ? query.terms() : Stream.empty()),
+        with.stream()
+            .flatMap(
+                common -> common.body() instanceof Query query ? query.terms() : Stream.empty()),
         resultTerms(),
         Stream.ofNullable(from).flatMap(Query::termsOf),
         Stream.of(where, having, limit, offset).filter(Objects::nonNull),
@@ -102,7 +104,8 @@ public record Query(
       case FromFunction function -> Stream.of(function.call());
       case FromQuery inner -> inner.query().terms();
       case FromValues values -> values.rows().stream().flatMap(List::stream);
-      case Join join -> Streams.concat(termsOf(join.left()), termsOf(join.right()), Stream.ofNullable(join.on()));
+      case Join join ->
+          Streams.concat(termsOf(join.left()), termsOf(join.right()), Stream.ofNullable(join.on()));
     };
   }
 

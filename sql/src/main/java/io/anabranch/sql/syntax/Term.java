@@ -1,9 +1,9 @@
 package io.anabranch.sql.syntax;
 
-import java.util.Set;
 import com.google.common.collect.ImmutableSet;
 import io.anabranch.base.SqlException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,8 @@ public sealed interface Term {
   default boolean draws() {
     return contains(term ->
         (term instanceof Call call && Call.DRAWING.contains(call.name()))
-            || (term instanceof Subquery subquery && subquery.query().terms().anyMatch(Term::draws)));
+            || (term instanceof Subquery subquery
+                && subquery.query().terms().anyMatch(Term::draws)));
   }
 
   default boolean calls(String function) {

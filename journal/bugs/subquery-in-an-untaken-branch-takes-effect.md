@@ -1,0 +1,13 @@
+# A subquery in an untaken branch took effect
+
+**Found by:** Independent model-run testing of 70dcf0bd.
+
+**How it showed.** `CASE WHEN stale THEN (SELECT setval(...)) END` moved the sequence, though no row was stale.
+
+**Cause.** A subquery never passed on that it has an effect. So the expression went to the shards, and the subquery ran beforehand to give them its value.
+
+**Fix.** A subquery has the effects of all that is in it. Such a value is computed on the gateway, as a bare call is, and is not pruned. A condition stays there too if the effect lies in a later part of `CASE` or `coalesce`.
+
+**Test.** `evaluation.sql`, which `SqlMatchesPostgresTest` runs here and on PostgreSQL, also through views.
+
+**Not done.** In `ON CONFLICT DO UPDATE` and an `INSERT`'s `RETURNING`, which only shards compute, such a subquery still runs beforehand. A subquery that only locks rows does so too.
