@@ -9,7 +9,6 @@ Status: fixed
 
 import shutil
 import signal
-import time
 
 import psycopg2
 
@@ -38,8 +37,7 @@ def main():
         not CONTROL,
         "refused",
     )
-    time.sleep(3)  # The catalog asks every 2 s.
-    named = any("older than the catalog" in node.get("problem", "") for node in cluster.nodes())
+    named = any("none of its replicas has its data" in node.get("problem", "") for node in cluster.nodes())
     expect(named, not CONTROL, "status names the mismatch")
 
 

@@ -18,6 +18,7 @@ import io.anabranch.catalog.drive.UserPublisher;
 import io.anabranch.catalog.moves.Healer;
 import io.anabranch.catalog.moves.Layouts;
 import io.anabranch.catalog.moves.MoveDriver;
+import io.anabranch.catalog.moves.Registrar;
 import io.anabranch.catalog.service.ApiCall;
 import io.anabranch.catalog.service.ApiService;
 import io.anabranch.catalog.service.DdlService;
@@ -282,6 +283,10 @@ public final class Catalog implements AutoCloseable {
     during(term, "catalog-moves", new MoveDriver(leader, layouts, healer::silent)::run);
     during(term, "catalog-moments", new MomentDuty(leader)::run);
     during(term, "catalog-healer", healer::look);
+    during(
+        term,
+        "catalog-registrar",
+        new Registrar(layouts, transport, scheduler, staleness::heardAll)::look);
     during(term, "catalog-upgrades", leading::driveUpgrades);
     for (Runnable duty : leading.backupDuties()) {
       during(

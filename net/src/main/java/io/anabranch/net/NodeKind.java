@@ -23,6 +23,10 @@ public enum NodeKind {
     return isOfBranches() || !other.isOfBranches();
   }
 
+  public boolean holdsShards() {
+    return this == PRODUCTION_SHARD || this == BRANCH_SHARD;
+  }
+
   private boolean isOfBranches() {
     return this == BRANCH_SHARD || this == BRANCH_GATEWAY;
   }

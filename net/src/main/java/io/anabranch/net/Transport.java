@@ -1,5 +1,6 @@
 package io.anabranch.net;
 
+import io.anabranch.net.tcp.AddressBook;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
@@ -35,6 +36,13 @@ public interface Transport {
 
   /** Returns the nodes that this one has an address for, which include all that have called it. */
   Set<NodeId> knownNodes();
+
+  /**
+   * Returns the latest generation of a node that this one has heard of, if nodes have addresses.
+   */
+  default Optional<AddressBook.Entry> addressOf(NodeId node) {
+    return Optional.empty();
+  }
 
   /**
    * Sends a request, at most once. The future fails with a {@link CallException}, or with the

@@ -10,6 +10,8 @@ import io.anabranch.base.Wire;
 import io.anabranch.base.WireException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Topology;
+import io.anabranch.net.layout.ClusterLayout;
+import io.anabranch.net.layout.ShardLayout;
 import io.anabranch.net.tcp.AddressBook;
 import io.anabranch.shard.HeldReplicas;
 import java.io.IOException;
@@ -29,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +39,7 @@ import org.slf4j.LoggerFactory;
 /** A node's folder, locked against a second process and labelled against use by another node. */
 final class DataFolder implements java.io.Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+  private static final String ADDRESSES = "addresses";
 
   /** A process that was just killed holds its lock until the kernel has torn it down. */
   private static final Duration LOCK_PATIENCE = Duration.ofSeconds(15);
@@ -109,22 +113,29 @@ final class DataFolder implements java.io.Closeable {
    */
   static void requireOnlyCopies(NodeConfig node, Topology topology, List<Integer> lossAccepted) {
     if (!FolderLabel.exists(node.dataDir())) {
-      requireOnlyCopiesIn(topology, node, lossAccepted);
+      requireOnlyCopiesIn(ClusterLayout.founding(topology, List.of()), node, lossAccepted);
     }
   }
 
-  /** Does so for any folder. Replicas move, so only the layout gives a topology that fits all. */
-  static void requireOnlyCopiesIn(Topology topology, NodeConfig node, List<Integer> lossAccepted) {
+  /**
+   * Does so for any folder. Replicas move, so only the layout knows. One that is arriving is no
+   * copy.
+   */
+  static void requireOnlyCopiesIn(
+      ClusterLayout layout, NodeConfig node, List<Integer> lossAccepted) {
+    List<ShardLayout> shards = layout.shardsOf(Placement.kindOf(node));
     List<Integer> alone =
         switch (node.role()) {
           case GATEWAY -> List.of();
           case CATALOG ->
-              topology.catalog().size() == 1 && !FolderLabel.exists(node.dataDir())
+              layout.catalog().size() == 1 && !FolderLabel.exists(node.dataDir())
                   ? List.of(0)
                   : List.of();
           case SHARD ->
-              Placement.shardsOn(node, topology).stream()
-                  .filter(shard -> Placement.clusterOf(node, topology).get(shard).size() == 1)
+              IntStream.range(0, shards.size())
+                  .boxed()
+                  .filter(shard ->
+                      shards.get(shard).settled().voters().equals(List.of(new NodeId(node.id()))))
                   .filter(shard ->
                       !Files.exists(node.dataDir().resolve(HeldReplicas.folderName(shard))))
                   .toList();
@@ -155,11 +166,11 @@ final class DataFolder implements java.io.Closeable {
    * node that the file lacks may be newer than the file, unless an earlier file had it.
    */
   AddressBook addressBook(ClusterConfig config, Bytes authority, Executor writer) {
-    Path file = path.resolve("addresses");
+    Path file = path.resolve(ADDRESSES);
     var entries = new HashMap<NodeId, AddressBook.Entry>();
     var retired = new HashMap<String, Integer>();
     // Without a sound file, the peers tell of each replacement again.
-    Addresses saved = read(Addresses.class, file).filter(Addresses::intact).orElse(null);
+    Addresses saved = savedAddresses().orElse(null);
     boolean foreign =
         saved != null && saved.authority != null && !saved.authority.equals(authority);
     if (saved != null && !foreign) {
@@ -185,6 +196,15 @@ final class DataFolder implements java.io.Closeable {
         retired.entrySet().stream()
             .collect(Collectors.toMap(node -> new NodeId(node.getKey()), Map.Entry::getValue)),
         changed -> writer.execute(() -> save(file, Addresses.of(changed, authority, listed))));
+  }
+
+  /** Returns the authority under which the node last took part in a cluster. */
+  Optional<Bytes> savedAuthority() {
+    return savedAddresses().map(Addresses::authority);
+  }
+
+  private Optional<Addresses> savedAddresses() {
+    return read(Addresses.class, path.resolve(ADDRESSES)).filter(Addresses::intact);
   }
 
   @Override

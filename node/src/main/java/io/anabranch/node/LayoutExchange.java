@@ -10,7 +10,6 @@ import io.anabranch.net.Peer;
 import io.anabranch.net.Topology;
 import io.anabranch.net.layout.ClusterLayout;
 import io.anabranch.net.layout.KnownLayout;
-import io.anabranch.net.layout.Machine;
 import io.anabranch.net.tcp.TcpTransport;
 import io.anabranch.protocol.control.LayoutRequests.Later;
 import io.anabranch.protocol.control.LayoutRequests.PostLayout;
@@ -19,12 +18,11 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +37,6 @@ final class LayoutExchange {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final Duration RETRY = Duration.ofMillis(100);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
-  private static final int OTHERS_ASKED = 2;
 
   /** A cluster is put back by a start, so the catalog is asked in every round at first. */
   private static final int EAGER_ROUNDS = 30;
@@ -70,29 +67,36 @@ final class LayoutExchange {
   private Later answer(Peer caller, ReadLayout request) {
     KnownLayout own = known;
     if (own == null) {
-      return new Later(null, List.of());
+      return LayoutSearch.answerWithoutLayout(file);
     }
     strangers.ifPresent(watch -> watch.heardFrom(caller, request.after()));
     ClusterLayout layout = own.get();
-    return new Later(layout.epoch() > request.after() ? layout : null, own.forgotten());
+    return new Later(
+        layout.epoch() > request.after() ? layout.withReplacements(transport::addressOf) : null,
+        own.forgotten());
   }
 
   /**
    * Returns the layout, and keeps it up to date from now on. An empty folder must not work it out
    * from the cluster file: nodes that were added together would found a second copy of a shard.
    *
-   * @param waiting runs whenever no node has given one
+   * @param waiting hears why, whenever no node has given one
    */
-  KnownLayout await(Runnable waiting) {
+  KnownLayout await(Consumer<String> waiting) {
     while (known == null) {
-      seek()
+      ClusterLayout founding = Placement.founding(cluster);
+      var search =
+          new LayoutSearch(
+              new Peer(transport.self(), transport.kind()), founding, file.readInherited());
+      scheduler
+          .await(search.run(informants(founding), node -> ask(node, -1)))
           .ifPresentOrElse(
               found -> {
                 file.write(found);
                 begin(found);
               },
               () -> {
-                waiting.run();
+                waiting.accept(file.exists() ? LayoutSearch.UNTRUSTED : LayoutSearch.EMPTY);
                 scheduler.sleep(RETRY);
               });
     }
@@ -137,41 +141,6 @@ final class LayoutExchange {
         .machines()
         .forEach(
             machine -> transport.admit(new Peer(machine.id(), machine.kind()), machine.address()));
-  }
-
-  private Optional<ClusterLayout> seek() {
-    ClusterLayout founding = Placement.founding(cluster);
-    boolean founder = transport.self().equals(founding.catalog().getFirst());
-    List<NodeId> others = informants(founding);
-    var asked =
-        new LinkedHashSet<>(
-            founder ? others : others.subList(0, Math.min(OTHERS_ASKED, others.size())));
-    asked.addAll(founding.catalog());
-    asked.remove(transport.self());
-    Set<NodeId> empty = ConcurrentHashMap.newKeySet();
-    empty.add(transport.self());
-    var first = new CompletableFuture<Optional<ClusterLayout>>();
-    Futures.successes(
-            asked.stream()
-                .map(node ->
-                    ask(node, -1)
-                        .thenApply(answer ->
-                            answer.layout() == null
-                                ? empty.add(node)
-                                : first.complete(Optional.of(answer.layout()))))
-                .toList())
-        .thenRun(() -> first.complete(Optional.empty()));
-    return scheduler
-        .await(first)
-        .or(() -> Optional.of(founding).filter(_ -> founder && isNew(founding, empty)));
-  }
-
-  /** An emptied catalog alone is no new cluster. */
-  private static boolean isNew(ClusterLayout founding, Set<NodeId> empty) {
-    List<Machine> production = founding.machinesOf(NodeKind.PRODUCTION_SHARD);
-    return empty.containsAll(founding.catalog())
-        && 2 * production.stream().map(Machine::id).filter(empty::contains).count()
-            > production.size();
   }
 
   private void askAround(KnownLayout layout, long round) {

@@ -16,6 +16,7 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.net.layout.KnownLayout;
+import io.anabranch.net.tcp.AddressBook;
 import io.anabranch.net.tcp.TcpTransport;
 import io.anabranch.net.tls.Credentials;
 import io.anabranch.protocol.ShardRequests;
@@ -32,6 +33,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -111,13 +113,8 @@ public final class Node implements java.io.Closeable {
     gate.install();
     Loop chores = scheduler.loop("chores");
     parts.register(chores::close);
-    var transport =
-        new TcpTransport(
-            credentials,
-            folder.addressBook(cluster, credentials.authority(), chores),
-            topology,
-            scheduler,
-            gate);
+    AddressBook addresses = folder.addressBook(cluster, credentials.authority(), chores);
+    var transport = new TcpTransport(credentials, addresses, topology, scheduler, gate);
     parts.register(transport::close);
     replaced = transport::isReplaced;
     transport.serve(
@@ -139,14 +136,16 @@ public final class Node implements java.io.Closeable {
     }
     Monitor monitor = parts.register(new Monitor(cluster, config, credentials, this::status));
     KnownLayout layout =
-        exchange.await(() -> {
-          startingAs =
-              "has an empty folder, and waits for the catalog or a shard node to say where the replicas are";
+        exchange.await(reason -> {
+          startingAs = reason;
           monitor.start(Map::of);
         });
     startingAs = STARTING;
+    if (!folder.savedAuthority().equals(Optional.of(credentials.authority()))) {
+      addresses.save();
+    }
     monitor.show(layout.topology());
-    DataFolder.requireOnlyCopiesIn(layout.topology(), config, lossAccepted);
+    DataFolder.requireOnlyCopiesIn(layout.get(), config, lossAccepted);
     var runtime =
         new NodeRuntime(cluster, config, layout, folder, credentials, transport, scheduler);
     service = parts.register(startService(runtime));

@@ -131,6 +131,7 @@ record ShardService(
             Placement.clusterOf(node.config(), node.topology()),
             node.layout().get().shardsOf(kind).get(shard).settled(),
             Suppliers.memoizeWithExpiration(() -> preferredLeader(node, shard), PREFERENCE_LIFE),
+            () -> node.layout().get().mustHaveData(kind, shard),
             RaftTuning.DEFAULT,
             StagingLimits.DEFAULT);
     return ShardServer.start(

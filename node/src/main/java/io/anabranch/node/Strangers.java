@@ -1,7 +1,6 @@
 package io.anabranch.node;
 
 import io.anabranch.net.NodeId;
-import io.anabranch.net.NodeKind;
 import io.anabranch.net.Peer;
 import io.anabranch.net.layout.ClusterLayout;
 import io.anabranch.net.layout.ForgottenMove;
@@ -46,9 +45,7 @@ final class Strangers {
 
   void heardFrom(Peer caller, long epoch) {
     ClusterLayout own = known.get();
-    boolean shardNode =
-        caller.kind() == NodeKind.PRODUCTION_SHARD || caller.kind() == NodeKind.BRANCH_SHARD;
-    if (shardNode && epoch >= own.epoch() && !own.has(caller.id())) {
+    if (caller.kind().holdsShards() && epoch >= own.epoch() && !own.has(caller.id())) {
       suspects.putIfAbsent(caller, List.of());
       examine(caller);
     }

@@ -53,10 +53,18 @@ final class Admission {
 
   /** An empty replica stands only in a new group, where every member is known to be as empty. */
   boolean mayStand() {
-    boolean empty = replica.log.last().index() == 0 && replica.knownCommitted() == 0;
     return replica.roster.isVoter()
         && isOpen()
-        && (!empty || (gate.heardAll() && !replica.log.ballot().diverged()));
+        && (!isEmpty() || (gate.heardAll() && !replica.log.ballot().diverged() && !awaitsData()));
+  }
+
+  /** Returns whether every voter is empty, in a group that is not new. */
+  boolean awaitsData() {
+    return isEmpty() && isOpen() && !mayOverride && replica.config.founded().getAsBoolean();
+  }
+
+  private boolean isEmpty() {
+    return replica.log.last().index() == 0 && replica.knownCommitted() == 0;
   }
 
   String reason() {

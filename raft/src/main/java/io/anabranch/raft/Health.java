@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** Says how a replica is doing, to its leader and to operators. For the strand. */
 final class Health {
   private static final String LEADERLESS = "has no leader";
+  private static final String WITHOUT_DATA =
+      "none of its replicas has its data, and it is not started empty. Give one of their nodes the shard's latest folder, which a node that held it earlier may have. To go on without its rows, start one with --accept-data-loss";
   private static final String ELECTED = "was elected, and is committing and applying its log";
 
   /** A leader whose disk falls so far behind its followers hands over, which bounds its memory. */
@@ -156,6 +158,8 @@ final class Health {
       case READY, SHORT_OF_DISK -> {
         if (!replica.admission.isOpen()) {
           yield replica.admission.reason();
+        } else if (replica.admission.awaitsData()) {
+          yield WITHOUT_DATA;
         } else if (replica.leads()) {
           yield applier.serving() ? null : ELECTED;
         } else if (following == null || replica.liveLeader() == null) {

@@ -6,6 +6,7 @@ import io.anabranch.net.NodeId;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param membership the founders, or any that {@link RaftGroup#reconfigure} has returned. A later
  *     one on the disk or from a peer replaces it. A replica that is to join is not yet in it.
  * @param preference names, on any thread, who takes over whenever it has been healthy for a while
+ * @param founded says, on any thread, whether the group is known to have had a leader. Replicas
+ *     that are all empty then wait for its data.
  */
 public record RaftConfig(
     Path folder,
@@ -24,6 +27,7 @@ public record RaftConfig(
     NodeId self,
     Membership membership,
     Supplier<Optional<NodeId>> preference,
+    BooleanSupplier founded,
     RaftTuning tuning) {
   /** Describes one of the founders, which are in the same order on each. */
   public RaftConfig(
@@ -39,6 +43,7 @@ public record RaftConfig(
         self,
         Membership.founding(founders),
         () -> Optional.ofNullable(preferredLeader),
+        () -> false,
         tuning);
     Preconditions.checkArgument(
         founders.contains(self), "the members %s must include %s", founders, self);

@@ -11,6 +11,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.net.Mark;
+import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.memory.MemoryNetwork;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -30,6 +32,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups on real threads and files. The simulation covers the interleavings. */
 @org.junit.jupiter.api.Timeout(30)
@@ -183,6 +187,33 @@ class RaftGroupTest {
   private void awaitEverywhere(Integer... lengths) {
     until(
         () -> members.stream().allMatch(member -> member.state.lengths().equals(List.of(lengths))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void emptyReplicasOfAFoundedGroupWaitForAnOverride(int size) {
+    var ids = IntStream.range(0, size).mapToObj(i -> new NodeId("n" + i)).toList();
+    ids.forEach(id ->
+        members.add(
+            new Member(
+                new RaftConfig(
+                    folder.resolve(id.name()),
+                    0,
+                    id,
+                    Membership.founding(ids),
+                    Optional::empty,
+                    () -> true,
+                    SMALL))));
+    members.forEach(Member::open);
+    until(() ->
+        members.stream()
+            .allMatch(member ->
+                String.valueOf(member.group.status().waiting())
+                    .contains("none of its replicas has its data")));
+    assertThat(members).allMatch(member -> member.leading == 0);
+    members.getLast().group.overrideGate();
+    write(1);
+    awaitEverywhere(1);
   }
 
   @Test

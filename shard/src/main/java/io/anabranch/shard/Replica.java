@@ -156,6 +156,7 @@ final class Replica implements ShardHost, LocalShard {
             transport.self(),
             config.membership(),
             config.preference(),
+            config.founded(),
             config.tuning());
     raft = opener.open(raftConfig, transport, scheduler, loop, machine);
   }

@@ -8,6 +8,7 @@ import io.anabranch.shard.term.StagingLimits;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kind which cluster it belongs to
  * @param replicas the replicas of every shard of that cluster, by shard number
- * @param membership as in {@link io.anabranch.raft.RaftConfig}, and so is the preference
+ * @param membership as in {@link io.anabranch.raft.RaftConfig}, and so are the next two
  */
 public record ShardConfig(
     Path folder,
@@ -25,6 +26,7 @@ public record ShardConfig(
     List<List<NodeId>> replicas,
     Membership membership,
     Supplier<Optional<NodeId>> preference,
+    BooleanSupplier founded,
     RaftTuning tuning,
     StagingLimits stagingLimits) {
   /** Describes a founder of its group. */
@@ -43,6 +45,7 @@ public record ShardConfig(
         replicas,
         Membership.founding(replicas.get(shard)),
         () -> Optional.ofNullable(preferredLeader),
+        () -> false,
         tuning,
         stagingLimits);
   }

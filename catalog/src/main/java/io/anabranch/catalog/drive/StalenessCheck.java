@@ -69,6 +69,11 @@ public final class StalenessCheck {
     }
   }
 
+  /** Returns whether every shard of production has answered in this term. Any thread. */
+  public boolean heardAll() {
+    return heardAll;
+  }
+
   /** Any thread. */
   public boolean productionIsOlder() {
     return olderProduction != null;

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -116,6 +117,12 @@ public final class Layouts {
         note.accept(draft);
       }
     });
+  }
+
+  /** Logs the layout that a function makes of the latest, if it makes one. */
+  void amend(Function<ClusterLayout, Optional<ClusterLayout>> change) {
+    term.update(
+        draft -> change.apply(in(draft.state())).map(Edit.PutLayout::new).ifPresent(draft::add));
   }
 
   /** Sends a layout to every node. One that misses it learns it from another. */

@@ -130,13 +130,14 @@ final class ConfigCommands {
         throw Guards.refused(id + " cannot change its cluster or its role; give it a new id");
       }
       if (node.role() == NodeRole.SHARD) {
-        machines.add(
+        var listed =
             new Machine(
                 id,
                 kind,
                 node.zone(),
                 new AddressBook.Entry(node.host(), node.port(), node.generation()),
-                false));
+                false);
+        machines.add(old == null ? listed : listed.orLater(old.address()));
       }
     }
     return machines;

@@ -1,23 +1,34 @@
 package io.anabranch.net.layout;
 
 import io.anabranch.base.EncodedOnce;
+import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
+import io.anabranch.net.tcp.AddressBook;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where every replica is.
  *
  * @param epoch rises with each change
  * @param shards production's by number, and then the branch cluster's
+ * @param founded true once every shard of production has had a leader. It is null until then, and
+ *     before version 6.
  */
 @EncodedOnce
 public record ClusterLayout(
-    long epoch, List<Machine> machines, List<ShardLayout> shards, List<NodeId> catalog) {
+    long epoch,
+    List<Machine> machines,
+    List<ShardLayout> shards,
+    List<NodeId> catalog,
+    @Nullable Boolean founded) {
   public static ClusterLayout founding(Topology topology, List<Machine> machines) {
     return new ClusterLayout(
         0,
@@ -25,7 +36,8 @@ public record ClusterLayout(
         Stream.concat(topology.production().stream(), topology.branch().stream())
             .map(ShardLayout::founding)
             .toList(),
-        topology.catalog());
+        topology.catalog(),
+        null);
   }
 
   public int shardCount() {
@@ -57,6 +69,34 @@ public record ClusterLayout(
             .filter(machine -> !machine.draining() || holding.contains(machine.id()))
             .toList(),
         List.copyOf(newShards),
-        catalog);
+        catalog,
+        founded);
+  }
+
+  /** Returns the next layout, in which production has been founded. */
+  public ClusterLayout nextAsFounded() {
+    return new ClusterLayout(epoch + 1, machines, shards, catalog, true);
+  }
+
+  /** Returns this layout, in the same epoch, with any later generations of its machines. */
+  public ClusterLayout withReplacements(Function<NodeId, Optional<AddressBook.Entry>> announced) {
+    return new ClusterLayout(
+        epoch,
+        machines.stream()
+            .map(machine -> announced.apply(machine.id()).map(machine::orLater).orElse(machine))
+            .toList(),
+        shards,
+        catalog,
+        founded);
+  }
+
+  /**
+   * Returns whether a shard may never start empty again. One that has moved has had a leader. A
+   * branch shard may, since the catalog then reports its branches as lost.
+   */
+  public boolean mustHaveData(NodeKind kind, int shard) {
+    return kind == NodeKind.PRODUCTION_SHARD
+        && (founded != null
+            || shards.get(shard).settled().stamp().isAfter(Membership.Stamp.FOUNDING));
   }
 }

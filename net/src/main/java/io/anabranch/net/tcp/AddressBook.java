@@ -92,7 +92,12 @@ public final class AddressBook {
     if (known == null || known.generation < announced.generation) {
       LOG.info("{} is now at {}:{}", id, announced.host, announced.port);
       entries.put(id, announced);
-      changes.accept(Map.copyOf(entries));
+      save();
     }
+  }
+
+  /** Gives the whole book to the listener. */
+  public synchronized void save() {
+    changes.accept(Map.copyOf(entries));
   }
 }

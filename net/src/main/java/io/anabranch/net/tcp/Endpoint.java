@@ -6,6 +6,7 @@ import io.anabranch.base.version.VersionGate;
 import io.anabranch.base.version.VersionRange;
 import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.Peer;
 import io.anabranch.net.Services;
 import io.anabranch.net.tls.Credentials;
 import io.anabranch.net.tls.Identity;
@@ -51,6 +52,14 @@ record Endpoint(
   void bindLike(Identity other, VersionRange theirs) {
     if (believes(other)) {
       gate.raise(new VersionGate.Level(theirs.oldest(), gate.level().used()));
+    }
+  }
+
+  /** Counts a shard node of this one's own cluster among its fellows. */
+  void noteFellow(Peer node) {
+    Peer self = credentials.identity().peer();
+    if (node.kind().holdsShards() && node.kind() == self.kind() && !node.equals(self)) {
+      fellows.add(node.id());
     }
   }
 

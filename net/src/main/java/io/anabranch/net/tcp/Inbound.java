@@ -5,7 +5,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.base.version.VersionRange;
 import io.anabranch.net.Lane;
-import io.anabranch.net.NodeId;
+import io.anabranch.net.Peer;
 import io.anabranch.net.tls.Identity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -31,7 +31,10 @@ final class Inbound extends FrameHandler {
   @Override
   protected void channelRead0(ChannelHandlerContext context, Frame frame)
       throws SSLPeerUnverifiedException {
-    if (caller == null) {
+    if (endpoint.replaced().get()) {
+      // A caller with an empty disk and an old cluster file knows no better.
+      refuse(context, "another machine has taken its place");
+    } else if (caller == null) {
       admit(context, frame);
     } else if (endpoint.addresses().isReplaced(caller)) {
       close(context, REPLACED);
@@ -100,7 +103,7 @@ final class Inbound extends FrameHandler {
           .learn(
               identity.peer().id(),
               new AddressBook.Entry(hello.host(), hello.port(), identity.generation()));
-      learnReplacements(identity.peer().id(), hello);
+      learnReplacements(identity.peer(), hello);
       endpoint.onCaller().accept(identity.peer().id());
       if (hello.lane() == Lane.BULK) {
         channel
@@ -122,11 +125,15 @@ final class Inbound extends FrameHandler {
   /**
    * A replica with an old or empty disk must not count a replaced machine as the peer that it waits
    * for. It learns better here, before any message of the other peers. Only a node of its own
-   * cluster is believed, and only about that cluster.
+   * cluster is believed, and only about that cluster, whose added nodes this one may not know yet.
    */
-  private void learnReplacements(NodeId sender, Hello hello) {
-    if (endpoint.fellows().contains(sender)) {
-      Maps.filterKeys(hello.replacements(), endpoint.fellows()::contains)
+  private void learnReplacements(Peer sender, Hello hello) {
+    endpoint.noteFellow(sender);
+    if (endpoint.fellows().contains(sender.id())) {
+      Maps.filterKeys(
+              hello.replacements(),
+              node ->
+                  endpoint.fellows().contains(node) || endpoint.addresses().find(node).isEmpty())
           .forEach(endpoint.addresses()::learn);
     }
   }

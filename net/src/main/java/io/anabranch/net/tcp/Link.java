@@ -171,7 +171,9 @@ final class Link {
 
   private void connect() {
     Optional<AddressBook.Entry> address = endpoint.addresses().find(to);
-    if (address.isEmpty()) {
+    if (endpoint.replaced().get()) {
+      dropQueued(Inbound.REPLACED);
+    } else if (address.isEmpty()) {
       dropQueued("it is not in the cluster file");
     } else if (System.nanoTime() - nextConnectNanos < 0) {
       dropQueued(lastFailure);

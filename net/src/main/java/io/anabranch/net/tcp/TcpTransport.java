@@ -113,9 +113,7 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
   /** Lets in a shard node that this one's cluster file may lack. */
   public void admit(Peer node, AddressBook.Entry address) {
     endpoint.addresses().admit(node.id(), address);
-    if (node.kind() == kind() && !node.id().equals(self())) {
-      endpoint.fellows().add(node.id());
-    }
+    endpoint.noteFellow(node);
   }
 
   /** Returns whether this node has been refused, because another machine has its place. */
@@ -177,6 +175,11 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
   @Override
   public Set<NodeId> knownNodes() {
     return endpoint.addresses().nodes();
+  }
+
+  @Override
+  public Optional<AddressBook.Entry> addressOf(NodeId node) {
+    return endpoint.addresses().find(node);
   }
 
   @Override

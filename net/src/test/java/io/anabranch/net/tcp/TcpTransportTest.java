@@ -479,6 +479,30 @@ class TcpTransportTest {
   }
 
   @Test
+  void aReplicaLearnsOfAReplacementAmongNodesThatItsFileLacks() throws IOException {
+    var moved = new NodeId("moved");
+    var server = start(SERVER, NodeKind.PRODUCTION_SHARD, 1);
+    var later = new AddressBook.Entry("127.0.0.1", 1, 2);
+    var added = start(new NodeId("added"), NodeKind.PRODUCTION_SHARD, 1);
+    added.admit(new Peer(moved, NodeKind.PRODUCTION_SHARD), later);
+    assertThatThrownBy(() -> call(added)).hasMessageContaining("does not serve");
+    assertThat(server.addressOf(moved)).contains(later);
+  }
+
+  @Test
+  void aMachineThatKnowsOfItsReplacementAnswersNobody() throws IOException {
+    var old = echoServer();
+    var unaware = client();
+    assertThat(call(unaware)).isEqualTo(SMALL.bytes());
+    var catalog = start(new NodeId("catalog"), NodeKind.CATALOG, 1);
+    catalog.admit(new Peer(SERVER, old.kind()), new AddressBook.Entry("127.0.0.1", 1, 2));
+    old.admit(new Peer(catalog.self(), catalog.kind()), addresses.get(catalog.self()));
+    old.keepConnected(catalog.self(), Lane.CONTROL);
+    until(old::isReplaced);
+    assertThatThrownBy(() -> call(unaware)).hasMessageContaining("has taken its place");
+  }
+
+  @Test
   void anAuthorityWithoutItsCertificateKeepsItsKey() throws IOException {
     Authority.open(folder);
     String key = Files.readString(folder.resolve(Authority.KEY_FILE));

@@ -201,6 +201,7 @@ public final class Cluster implements AutoCloseable {
                   replicas,
                   place.get().settled(),
                   () -> Optional.of(place.get().planned().getFirst()),
+                  () -> layout.get().mustHaveData(machine.kind, shard),
                   RaftTuning.DEFAULT,
                   TINY_COMMITS),
               transport,

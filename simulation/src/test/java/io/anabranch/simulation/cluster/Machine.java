@@ -113,6 +113,7 @@ public final class Machine {
             config.self(),
             config.membership(),
             config.preference(),
+            config.founded(),
             SMALL_LOG);
     try {
       var group =

@@ -114,6 +114,7 @@ final class Member {
                     id,
                     Membership.founding(ids.subList(0, size)),
                     () -> Optional.ofNullable(preferred),
+                    () -> false,
                     tuning)))
         .toList();
   }
@@ -143,7 +144,14 @@ final class Member {
     transport.relay(config.group(), config.membership().voters()::contains, NodeKind.ANY);
     try {
       machine.open(
-          new RaftConfig(config.folder(), config.group(), id, told, config.preference(), tuning),
+          new RaftConfig(
+              config.folder(),
+              config.group(),
+              id,
+              told,
+              config.preference(),
+              config.founded(),
+              tuning),
           transport,
           disk.mount(process));
     } catch (IOException e) {
