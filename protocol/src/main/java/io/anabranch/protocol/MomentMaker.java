@@ -10,6 +10,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Fixes {@linkplain Moment moments}. A swap has no stamp that its shards share, so a moment that
@@ -22,7 +25,8 @@ public final class MomentMaker {
   /** A large commit keeps every later moment unsealed until it has drained. */
   private static final int MOST_UNSEALED = 3600;
 
-  private record Closed(long stamp, Instant time, long schemaVersion, List<Looked> looked) {}
+  /** A moment that has been begun. */
+  public record Closed(long stamp, Instant time, long schemaVersion, List<Looked> looked) {}
 
   private final Router production;
   private final Scheduler scheduler;
@@ -43,8 +47,8 @@ public final class MomentMaker {
   }
 
   /** Begins a moment that holds every commit acknowledged so far, unless a swap is under way. */
-  public void begin() {
-    begin(askAll(new MomentRequests.Look()));
+  public Optional<Closed> begin() {
+    return begin(askAll(new MomentRequests.Look()));
   }
 
   /** Does the same, unless no log has changed since an earlier moment was begun. */
@@ -56,7 +60,7 @@ public final class MomentMaker {
     }
   }
 
-  private void begin(List<Looked> shards) {
+  private Optional<Closed> begin(List<Looked> shards) {
     long version = shards.getFirst().schemaVersion();
     if (unsealed.size() < MOST_UNSEALED
         && shards.stream()
@@ -65,7 +69,13 @@ public final class MomentMaker {
       askAll(new MomentRequests.Close(stamp));
       unsealed.add(
           new Closed(stamp, Instant.ofEpochMilli(scheduler.epochMillis() + 1), version, shards));
+      return Optional.of(unsealed.getLast());
     }
+    return Optional.empty();
+  }
+
+  public Set<Instant> unsealedTimes() {
+    return unsealed.stream().map(Closed::time).collect(Collectors.toSet());
   }
 
   /** Returns, oldest first and only once, the moments that every shard's log now holds whole. */

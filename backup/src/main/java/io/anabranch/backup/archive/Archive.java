@@ -20,9 +20,12 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes the files that {@link Names} lists. Each ends with a checksum of its content and
@@ -32,7 +35,9 @@ import java.util.function.Supplier;
 public final class Archive {
   /** A client of S3 takes long to make, so all of a node's shards share one. */
   private static final LoadingCache<Location, Archive> OPEN =
-      CacheBuilder.newBuilder().maximumSize(4).build(CacheLoader.from(Archive::new));
+      CacheBuilder.newBuilder()
+          .maximumSize(4)
+          .build(CacheLoader.from(location -> new Archive(location, location.open(), null)));
 
   private interface Access<T> {
     T run() throws IOException;
@@ -41,9 +46,12 @@ public final class Archive {
   private final Location location;
   private final ObjectStore store;
 
-  private Archive(Location location) {
+  private final @Nullable UUID claimedBy;
+
+  private Archive(Location location, ObjectStore store, @Nullable UUID claimedBy) {
     this.location = location;
-    this.store = location.open();
+    this.store = store;
+    this.claimedBy = claimedBy;
   }
 
   public static Archive at(Location location) {
@@ -54,7 +62,7 @@ public final class Archive {
   public static Archive of(BackupId backup) {
     Archive archive = at(backup.location());
     archive.requireOwner(archive.label(), backup.owner());
-    return archive;
+    return new Archive(archive.location, archive.store, backup.owner());
   }
 
   /** Makes an empty location a backup. One that has the same owner stays as it is. */
@@ -81,7 +89,7 @@ public final class Archive {
   }
 
   public Optional<Label> findLabel() {
-    Optional<Label> label = find(Names.LABEL).map(bytes -> Wire.decodeStart(Label.class, bytes));
+    Optional<Label> label = fetch(Names.LABEL).map(bytes -> Wire.decodeStart(Label.class, bytes));
     if (label.isPresent() && label.get().format() > Label.FORMAT) {
       throw unfit("the backup in " + location + " was made by a later version of Anabranch");
     }
@@ -128,6 +136,37 @@ public final class Archive {
     return Wire.decode(BaseFiles.class, blob(Names.bases(shard), base.manifest()));
   }
 
+  /** Fails unless every piece of a base is listed. */
+  public void requirePieces(int shard, Generation.Base base) {
+    Set<String> absent = new TreeSet<>();
+    files(shard, base).pieces().forEach(piece -> absent.add(Names.of(Names.bases(shard), piece)));
+    list(Names.bases(shard), absent::remove);
+    if (!absent.isEmpty()) {
+      throw missing(absent.iterator().next());
+    }
+  }
+
+  /** Fails unless every file that an index's last moment needs is there. It reads only lists. */
+  public void requireRestorable(IndexFile file) {
+    Index.Point point = index(file).points().getLast();
+    blob(Names.RECORDS, point.counters());
+    blob(Names.RECORDS, point.records());
+    List<Generation.Base> bases = generation(file.generation()).bases();
+    for (int shard = 0; shard < bases.size(); shard++) {
+      requirePieces(shard, bases.get(shard));
+      log(shard, file.run(), bases.get(shard).position(), point.positions().get(shard));
+    }
+  }
+
+  /** Returns the index that was written last, by whichever cluster. */
+  public Optional<IndexFile> lastWritten() {
+    return ifSound(this::ends).flatMap(ends -> ends).map(Timeline.Ends::newest);
+  }
+
+  Optional<Timeline.Ends> ends() {
+    return find(Names.LATEST).map(bytes -> Wire.decode(Timeline.Ends.class, bytes));
+  }
+
   public Bytes entries(LogFile file) {
     return read(file.name());
   }
@@ -166,7 +205,7 @@ public final class Archive {
   }
 
   public void list(String folder, Consumer<String> names) {
-    access(
+    whilePresent(
         "list",
         folder,
         () -> {
@@ -196,6 +235,11 @@ public final class Archive {
   }
 
   Optional<Bytes> find(String name) {
+    return fetch(name)
+        .or(() -> isWatched() ? whilePresent("read", name, () -> fetch(name)) : Optional.empty());
+  }
+
+  private Optional<Bytes> fetch(String name) {
     return access("read", name, () -> store.get(name))
         .map(stored -> {
           int length = stored.length - Long.BYTES;
@@ -214,7 +258,7 @@ public final class Archive {
   private void write(String name, Bytes content) {
     ByteBuffer stored = ByteBuffer.allocate(content.length() + Long.BYTES);
     stored.put(content.array()).putLong(checksum(name, content.array(), content.length()));
-    access(
+    whilePresent(
         "write",
         name,
         () -> {
@@ -227,6 +271,24 @@ public final class Archive {
   private static long checksum(String name, byte[] content, int length) {
     return Hashing.farmHashFingerprint64().hashBytes(content, 0, length).asLong()
         ^ Hashing.farmHashFingerprint64().hashString(name, StandardCharsets.UTF_8).asLong();
+  }
+
+  /** What goes to a bare mount point is lost, and what is read there seems to be missing. */
+  private <T> T whilePresent(String verb, String name, Access<T> access) {
+    requirePresent();
+    T result = access(verb, name, access);
+    requirePresent();
+    return result;
+  }
+
+  private boolean isWatched() {
+    return claimedBy != null && store.vanishesSilently();
+  }
+
+  private void requirePresent() {
+    if (isWatched() && findLabel().filter(label -> label.owner().equals(claimedBy)).isEmpty()) {
+      throw new SqlException(SqlState.IO_ERROR, "the backup's files are gone from " + location);
+    }
   }
 
   private <T> T access(String verb, String name, Access<T> access) {
@@ -242,13 +304,22 @@ public final class Archive {
 
   /** Returns what a read gives, or nothing if a file is missing or damaged. */
   public static <T> Optional<T> ifSound(Supplier<T> read) {
+    List<T> content = new ArrayList<>();
+    return damageIn(() -> content.add(read.get())).isPresent()
+        ? Optional.empty()
+        : Optional.of(content.getFirst());
+  }
+
+  /** Returns how a check fails, if it finds a file missing or damaged. */
+  public static Optional<SqlException> damageIn(Runnable check) {
     try {
-      return Optional.of(read.get());
+      check.run();
+      return Optional.empty();
     } catch (SqlException e) {
       if (e.state() != SqlState.DATA_CORRUPTED) {
         throw e;
       }
-      return Optional.empty();
+      return Optional.of(e);
     }
   }
 

@@ -25,7 +25,12 @@ public record Index(Duration age, List<LogEnd> saved, List<Point> points) {
       List<Long> positions,
       long lastNumber,
       Blob counters,
-      Blob records) {}
+      Blob records) {
+    /** Returns whether writes may lie between this moment and the next that neither stands for. */
+    public boolean lapsesBefore(Point next) {
+      return !Timeline.areNear(time, next.time) && !positions.equals(next.positions);
+    }
+  }
 
   /** What {@link Point#counters} holds. */
   public record Counters(Map<Long, Long> byId) {}

@@ -20,7 +20,7 @@ public record IndexFile(
     return Instant.ofEpochMilli(earliestMillis);
   }
 
-  Instant latest() {
+  public Instant latest() {
     return Instant.ofEpochMilli(latestMillis);
   }
 

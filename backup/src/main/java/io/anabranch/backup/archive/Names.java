@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -29,6 +30,7 @@ public final class Names {
   static final String GENERATIONS = "generations/";
 
   private static final Splitter PARTS = Splitter.onPattern("[/-]");
+  private static final Pattern OWN = Pattern.compile("\\d{10,19}([/-]\\d{10,19})*(/[0-9a-f]{64})?");
 
   private Names() {}
 
@@ -50,12 +52,15 @@ public final class Names {
         .collect(Collectors.joining("-"));
   }
 
-  /** Returns the numbers with which a name goes on after its folder. */
+  /**
+   * Returns the numbers with which a name goes on after its folder, or none if no backup gives such
+   * a name.
+   */
   static List<Long> numbersIn(String folder, String name) {
-    return PARTS
-        .splitToStream(name.substring(folder.length()))
-        .map(Longs::tryParse)
-        .takeWhile(Objects::nonNull)
-        .toList();
+    String rest = name.substring(folder.length());
+    if (!OWN.matcher(rest).matches()) {
+      return List.of();
+    }
+    return PARTS.splitToStream(rest).map(Longs::tryParse).takeWhile(Objects::nonNull).toList();
   }
 }

@@ -1,6 +1,7 @@
 package io.anabranch.backup.archive;
 
-import io.anabranch.base.Wire;
+import io.anabranch.base.SqlException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -13,6 +14,9 @@ import java.util.stream.Stream;
 
 /** A backup's {@linkplain IndexFile indexes}, as they were listed once, oldest first. */
 public record Timeline(Archive archive, List<IndexFile> files) {
+  /** For so long a moment stands for the times after it, whatever has been written since. */
+  private static final Duration REACH = Duration.ofSeconds(10);
+
   /** A moment, and the index that holds it. */
   public record Choice(IndexFile file, Index.Point point) {}
 
@@ -22,11 +26,7 @@ public record Timeline(Archive archive, List<IndexFile> files) {
   public static Timeline read(Archive archive) {
     return list(
         archive,
-        archive
-            .find(Names.LATEST)
-            .map(bytes -> Wire.decode(Ends.class, bytes))
-            .map(ends -> List.of(ends.oldest(), ends.newest()))
-            .orElse(List.of()));
+        archive.ends().map(ends -> List.of(ends.oldest(), ends.newest())).orElse(List.of()));
   }
 
   /** Returns the indexes that are there, with some that should be. */
@@ -59,12 +59,48 @@ public record Timeline(Archive archive, List<IndexFile> files) {
     return new Choice(files.getLast(), archive.index(files.getLast()).points().getLast());
   }
 
+  public static boolean areNear(Instant one, Instant other) {
+    return Duration.between(one, other).abs().compareTo(REACH) <= 0;
+  }
+
   /**
-   * Returns the moment whose time is nearest before a time, unless the backup does not cover it.
+   * Returns the last moment at or before a time, unless the backup does not cover it. A clock that
+   * was set back shows a time twice, and the first then counts, which holds no later write.
    */
   public Choice at(Instant time) {
     requireAny();
-    // Times need not rise from one moment to the next, since a clock can be set.
+    if (files.getLast().latest().equals(time) && latest().point().time().equals(time)) {
+      return latest();
+    }
+    Choice choice = firstPassing(time).orElseGet(() -> nearestBefore(time));
+    if (choice.point().time().isBefore(time)) {
+      requireContinued(choice, time);
+    }
+    return choice;
+  }
+
+  /** Returns the first moment from which the clock ran through a time to the next, with no jump. */
+  private Optional<Choice> firstPassing(Instant time) {
+    for (int place = 0; place < files.size(); place++) {
+      IndexFile file = files.get(place);
+      IndexFile following = files.get(Math.min(place + 1, files.size() - 1));
+      if (file.earliest().isAfter(time)
+          || !(file.latest().isAfter(time) || following.earliest().isAfter(time))) {
+        continue;
+      }
+      List<Index.Point> points = archive.index(file).points();
+      for (int i = 0; i < points.size(); i++) {
+        Instant from = points.get(i).time();
+        Instant to = i + 1 < points.size() ? points.get(i + 1).time() : following.earliest();
+        if (!from.isAfter(time) && to.isAfter(time) && areNear(from, to)) {
+          return Optional.of(new Choice(file, points.get(i)));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Choice nearestBefore(Instant time) {
     Stream<IndexFile> around =
         files.stream()
             .filter(file -> !file.earliest().isAfter(time) && file.latest().isAfter(time));
@@ -72,33 +108,38 @@ public record Timeline(Archive archive, List<IndexFile> files) {
         files.stream()
             .filter(file -> !file.latest().isAfter(time))
             .max(Comparator.comparing(IndexFile::latest));
-    Choice choice =
-        Stream.concat(around, before.stream())
-            .flatMap(
-                file -> archive.index(file).points().stream().map(point -> new Choice(file, point)))
-            .filter(candidate -> !candidate.point().time().isAfter(time))
-            .max(Comparator.comparing(candidate -> candidate.point().time()))
-            .orElseThrow(
-                () -> Archive.unfit("the backup begins at " + files.getFirst().earliest()));
-    if (choice.point().time().isBefore(time)) {
-      requireContinued(choice.file(), choice.point());
-    }
-    return choice;
+    return Stream.concat(around, before.stream())
+        .flatMap(
+            file -> archive.index(file).points().stream().map(point -> new Choice(file, point)))
+        .filter(candidate -> !candidate.point().time().isAfter(time))
+        .max(Comparator.comparing(candidate -> candidate.point().time()))
+        .orElseThrow(() -> Archive.unfit("the backup begins at " + files.getFirst().earliest()));
   }
 
-  private void requireContinued(IndexFile file, Index.Point point) {
-    if (point.equals(archive.index(file).points().getLast())) {
-      int place = files.indexOf(file);
+  private void requireContinued(Choice choice, Instant time) {
+    Index.Point point = choice.point();
+    boolean near = areNear(point.time(), time);
+    List<Index.Point> points = archive.index(choice.file()).points();
+    List<Index.Point> later = points.subList(points.lastIndexOf(point) + 1, points.size());
+    if (later.isEmpty()) {
+      int place = files.indexOf(choice.file());
       if (place == files.size() - 1) {
         throw Archive.unfit("the backup ends at " + point.time());
       }
       requireSuccessor(place);
-      if (files.get(place + 1).run() != file.run()) {
-        throw Archive.unfit(
-            "the backup has a gap from %s to %s"
-                .formatted(point.time(), files.get(place + 1).earliest()));
+      IndexFile next = files.get(place + 1);
+      if (next.run() != choice.file().run()) {
+        throw gap(point.time(), next.earliest());
       }
+      later = near ? later : archive.index(next).points();
     }
+    if (!near && point.lapsesBefore(later.getFirst())) {
+      throw gap(point.time(), later.getFirst().time());
+    }
+  }
+
+  private static SqlException gap(Instant from, Instant to) {
+    return Archive.unfit("the backup has a gap from %s to %s".formatted(from, to));
   }
 
   /** Returns the first index of each generation, oldest first. */

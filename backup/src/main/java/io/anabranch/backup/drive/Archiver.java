@@ -8,11 +8,10 @@ import io.anabranch.backup.archive.Index;
 import io.anabranch.backup.archive.IndexFile;
 import io.anabranch.backup.archive.LogEnd;
 import io.anabranch.backup.archive.Names;
-import io.anabranch.backup.archive.Sweep;
+import io.anabranch.backup.archive.Timeline;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
-import io.anabranch.base.Wire;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.Moment;
@@ -42,7 +41,6 @@ public final class Archiver {
   private static final Duration PERIOD = Duration.ofSeconds(2);
 
   private static final Duration LONGEST_SILENT_DELAY = Duration.ofSeconds(30);
-  private static final Duration AFTER_FAILED_SWEEP = Duration.ofSeconds(30);
 
   /** It outlasts a failover. */
   private static final Duration PATIENCE_AT_STOP = Duration.ofSeconds(15);
@@ -54,18 +52,18 @@ public final class Archiver {
   private final Replicas replicas;
   private final Scheduler scheduler;
   private final BackupHost host;
-  private final Lock deletions;
+  private final Upkeep upkeep;
+  private final SoleWriter writer;
   private final MomentQueue queue;
 
   private volatile @Nullable Coverage coverage;
   private volatile @Nullable String failure;
   private volatile @Nullable String gap;
-  private volatile @Nullable String sweepFailure;
+
   private volatile long savedAtNanos;
   private volatile boolean resumed;
   private @Nullable Run run;
   private Map<Bytes, Blob> lastRecords = Map.of();
-  private List<IndexFile> swept = List.of();
 
   /**
    * Prepares to drive a backup.
@@ -80,7 +78,8 @@ public final class Archiver {
     this.replicas = replicas;
     this.scheduler = replicas.scheduler();
     this.host = host;
-    this.deletions = deletions;
+    this.upkeep = new Upkeep(backup, scheduler, deletions);
+    this.writer = new SoleWriter(backup.location(), scheduler);
     this.queue = new MomentQueue(new MomentMaker(replicas.router(), scheduler), scheduler, host);
     this.savedAtNanos = scheduler.nanos();
   }
@@ -107,7 +106,7 @@ public final class Archiver {
   }
 
   public Optional<String> problem() {
-    return Stream.of(failure, gap, queue.problem().orElse(null), sweepFailure)
+    return Stream.of(failure, gap, queue.problem().orElse(null), upkeep.problem().orElse(null))
         .filter(Objects::nonNull)
         .findFirst()
         .or(() ->
@@ -188,14 +187,24 @@ public final class Archiver {
 
   private void save(Archive archive) {
     if (!resumed) {
+      writer.awaitQuiet(archive);
       resume(archive);
       resumed = true;
     }
+    writer.require(archive);
+    findHole(archive)
+        .ifPresent(finding -> {
+          salvage(archive);
+          breakOff(finding);
+        });
+    // Before any write, since a store that is full takes none.
+    coverage = coverage().map(held -> held.keeping(host.keep())).orElse(null);
     List<MomentQueue.Entry> waiting = queue.waiting();
     if (waiting.isEmpty()) {
       return;
     }
-    List<MomentQueue.Entry> moments = run == null ? List.of(waiting.getLast()) : waiting;
+    List<MomentQueue.Entry> moments =
+        run == null ? List.of(waiting.getLast()) : untilLapse(waiting);
     Run present = run == null ? begin(moments.getFirst().moment()) : run;
     run = present;
     Optional<String> broken = present.saveLog(moments);
@@ -213,19 +222,38 @@ public final class Archiver {
             .orElse(Duration.ZERO));
   }
 
+  /** A store that has fallen back to an earlier state has lost the last index with the rest. */
+  private Optional<String> findHole(Archive archive) {
+    Coverage held = coverage;
+    if (run == null || held == null || held.newestFile().run() != run.id()) {
+      return Optional.empty();
+    }
+    return upkeep
+        .holeIn(run.id())
+        .or(() ->
+            Archive.damageIn(() -> archive.index(held.newestFile())).map(Throwable::getMessage));
+  }
+
   private void breakOff(String reason) {
+    Optional.ofNullable(run).ifPresent(Run::end);
     run = null;
     gap = reason + ". No later time can be restored until a new base is whole";
     host.reportGap(reason);
   }
 
-  private void resume(Archive archive) {
+  private void salvage(Archive archive) {
     Coverage held = Coverage.salvage(archive).orElse(null);
     coverage = held;
     if (held != null) {
       // A catalog that was put back from an older copy would name new files as these are named.
       host.skipNumbersThrough(held.beginnings().getLast().generation());
+      writer.goesOnFrom(held.newestFile());
     }
+  }
+
+  private void resume(Archive archive) {
+    salvage(archive);
+    Coverage held = coverage;
     if (held != null && hasBegun()) {
       IndexFile last = held.newestFile();
       Index index = held.newest();
@@ -237,6 +265,17 @@ public final class Archiver {
         run = new Run(last.run(), backup, replicas, host, index.saved(), generation.get());
       }
     }
+  }
+
+  /** The last long spell without moments falls between two indexes, so that their names show it. */
+  private static List<MomentQueue.Entry> untilLapse(List<MomentQueue.Entry> waiting) {
+    int last = waiting.size() - 1;
+    while (last > 0
+        && Timeline.areNear(
+            waiting.get(last - 1).moment().time(), waiting.get(last).moment().time())) {
+      last--;
+    }
+    return last == 0 ? waiting : waiting.subList(0, last);
   }
 
   private Run begin(Moment from) {
@@ -259,6 +298,8 @@ public final class Archiver {
             present.id(),
             index);
     Coverage after = Coverage.after(before, file, index).keeping(host.keep());
+    writer.require(archive);
+    writer.writes(file);
     archive.put(file, index, after.beginnings().getFirst());
     coverage = after;
     savedAtNanos = now;
@@ -276,9 +317,7 @@ public final class Archiver {
               ? known
               : archive.put(Names.RECORDS, generation, content);
         };
-    Blob counters =
-        used.computeIfAbsent(
-            Wire.encode(Index.Counters.class, new Index.Counters(moment.counters())), save);
+    Blob counters = used.computeIfAbsent(entry.counters(), save);
     Blob records = used.computeIfAbsent(entry.records().encoded().get(), save);
     lastRecords = used;
     return new Index.Point(
@@ -292,22 +331,6 @@ public final class Archiver {
 
   private void sweepStep() {
     scheduler.sleep(PERIOD);
-    List<IndexFile> kept = coverage().map(Coverage::beginnings).orElse(List.of());
-    if (kept.equals(swept)) {
-      return;
-    }
-    deletions.lock();
-    try {
-      new Sweep(Archive.of(backup)).keep(kept);
-      swept = kept;
-      sweepFailure = null;
-    } catch (SqlException e) {
-      sweepFailure = "old files cannot be deleted: " + e.getMessage();
-    } finally {
-      deletions.unlock();
-    }
-    if (sweepFailure != null) {
-      scheduler.sleep(AFTER_FAILED_SWEEP);
-    }
+    coverage().filter(_ -> host.isWanted()).ifPresent(upkeep::step);
   }
 }

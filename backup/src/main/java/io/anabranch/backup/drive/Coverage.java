@@ -1,5 +1,6 @@
 package io.anabranch.backup.drive;
 
+import com.google.common.collect.Comparators;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.Index;
 import io.anabranch.backup.archive.IndexFile;
@@ -18,9 +19,14 @@ import org.jspecify.annotations.Nullable;
  * @param generations oldest first
  * @param age how long the backup has run
  * @param newest the last index, or null if that is damaged
+ * @param lapseEnd the first time after the last {@linkplain Index.Point#lapsesBefore lapse}
  */
 public record Coverage(
-    List<Beginning> generations, IndexFile newestFile, Duration age, @Nullable Index newest) {
+    List<Beginning> generations,
+    IndexFile newestFile,
+    Duration age,
+    @Nullable Index newest,
+    Instant lapseEnd) {
   /** A generation's first index, and the backup's age in it. */
   public record Beginning(IndexFile file, Duration age) {}
 
@@ -49,22 +55,58 @@ public record Coverage(
     // A later index's age only keeps the generation before it for longer.
     List<Beginning> generations =
         timeline.beginnings().stream()
-            .map(file ->
-                new Beginning(
-                    file,
-                    firstAge.apply(files.subList(files.indexOf(file), files.size())).orElse(age)))
+            .map(file -> new Beginning(file, firstAge.apply(fromTakeover(file, files)).orElse(age)))
             .toList();
     return Optional.of(
-        new Coverage(generations, files.getLast(), age, read.apply(files.getLast()).orElse(null)));
+        new Coverage(
+            generations,
+            files.getLast(),
+            age,
+            read.apply(files.getLast()).orElse(null),
+            lapseEnd(files, read)));
+  }
+
+  /**
+   * Returns the indexes after the last of any earlier generation, which a new leader may go on
+   * with.
+   */
+  private static List<IndexFile> fromTakeover(IndexFile beginning, List<IndexFile> files) {
+    return files.reversed().stream()
+        .takeWhile(file -> file.generation() >= beginning.generation())
+        .toList()
+        .reversed();
+  }
+
+  private static Instant lapseEnd(
+      List<IndexFile> files, Function<IndexFile, Optional<Index>> read) {
+    Instant earliest = Instant.MAX;
+    for (int place = files.size() - 1; place > 0; place--) {
+      IndexFile before = files.get(place - 1);
+      IndexFile file = files.get(place);
+      earliest = Comparators.min(earliest, file.earliest());
+      if (!Timeline.areNear(before.latest(), file.earliest())
+          && lapses(read.apply(before).orElse(null), read.apply(file).orElse(null))) {
+        return earliest;
+      }
+    }
+    return Instant.MIN;
+  }
+
+  private static boolean lapses(@Nullable Index before, @Nullable Index next) {
+    return before == null
+        || next == null
+        || before.points().getLast().lapsesBefore(next.points().getFirst());
   }
 
   /** Returns the first time after the last gap. */
   public Instant earliest() {
-    return beginnings().stream()
-        .filter(file -> file.run() == newestFile.run())
-        .findFirst()
-        .orElseThrow()
-        .earliest();
+    return Comparators.max(
+        lapseEnd,
+        beginnings().stream()
+            .filter(file -> file.run() == newestFile.run())
+            .findFirst()
+            .orElseThrow()
+            .earliest());
   }
 
   /** Returns whether it holds any time since the catalog gave this number. */
@@ -89,7 +131,11 @@ public record Coverage(
     if (generations.isEmpty() || generations.getLast().file().generation() < file.generation()) {
       generations.add(new Beginning(file, index.age()));
     }
-    return new Coverage(List.copyOf(generations), file, index.age(), index);
+    Instant lapseEnd =
+        before == null || lapses(before.newest, index)
+            ? file.earliest()
+            : Comparators.min(before.lapseEnd, file.earliest());
+    return new Coverage(List.copyOf(generations), file, index.age(), index, lapseEnd);
   }
 
   /** Leaves out the generations whose successor already reaches back far enough. */
@@ -101,6 +147,10 @@ public record Coverage(
       first++;
     }
     return new Coverage(
-        List.copyOf(generations.subList(first, generations.size())), newestFile, age, newest);
+        List.copyOf(generations.subList(first, generations.size())),
+        newestFile,
+        age,
+        newest,
+        lapseEnd);
   }
 }

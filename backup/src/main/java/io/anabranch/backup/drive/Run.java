@@ -87,15 +87,12 @@ final class Run {
    * before. Returns why the run has ended, if a log does not lead through them all.
    */
   Optional<String> saveLog(List<MomentQueue.Entry> moments) {
-    Optional<String> gap =
-        replicas
-            .scheduler()
-            .await(replicas.onEachShard(shard -> saveUnseen(shard, moments)))
-            .stream()
-            .flatMap(Optional::stream)
-            .findFirst();
-    ended = gap.isPresent();
-    return gap;
+    return replicas
+        .scheduler()
+        .await(replicas.onEachShard(shard -> saveUnseen(shard, moments)))
+        .stream()
+        .flatMap(Optional::stream)
+        .findFirst();
   }
 
   private Optional<String> saveUnseen(int shard, List<MomentQueue.Entry> moments) {
@@ -174,10 +171,21 @@ final class Run {
             number,
             saved.get(shard).position(),
             previous == null ? null : previous.bases().get(shard));
-    return persist(
-        shard,
-        () ->
-            ((BackupRequests.BaseSent) baseSenders.carryOut(shard, order, this::isWanted)).base());
+    Generation.Base base =
+        persist(
+            shard,
+            () ->
+                ((BackupRequests.BaseSent) baseSenders.carryOut(shard, order, this::isWanted))
+                    .base());
+    // The sender would only repeat its report, so a base that lacks a piece fails its generation.
+    Optional<SqlException> loss =
+        persist(shard, () -> Archive.damageIn(() -> Archive.of(backup).requirePieces(shard, base)));
+    if (loss.isPresent()) {
+      baseProblems.put(shard, String.valueOf(loss.get().getMessage()));
+      replicas.scheduler().sleep(AFTER_FAILED_BASE);
+      throw loss.get();
+    }
+    return base;
   }
 
   private <T> T persist(int shard, Supplier<T> step) {
@@ -204,6 +212,11 @@ final class Run {
       generation = Futures.join(sent).generation();
     }
     return Optional.ofNullable(generation);
+  }
+
+  /** Gives up any base that is being sent. */
+  void end() {
+    ended = true;
   }
 
   private boolean isWanted() {

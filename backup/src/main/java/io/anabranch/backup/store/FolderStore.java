@@ -2,11 +2,13 @@ package io.anabranch.backup.store;
 
 import io.anabranch.base.DurableFiles;
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,7 +40,7 @@ record FolderStore(Path root) implements ObjectStore {
     // A name with a dot in front is a write that has not finished.
     try (DirectoryStream<Path> children = Files.newDirectoryStream(root.resolve(prefix), "[!.]*")) {
       for (Path child : children) {
-        if (Files.isDirectory(child)) {
+        if (isFolder(child)) {
           list(prefix + child.getFileName() + "/", names);
         } else {
           names.accept(prefix + child.getFileName());
@@ -46,7 +48,23 @@ record FolderStore(Path root) implements ObjectStore {
       }
     } catch (NoSuchFileException _) {
       // Nothing has that prefix.
+    } catch (DirectoryIteratorException e) {
+      throw e.getCause();
     }
+  }
+
+  /** {@link Files#isDirectory} would take a failure for a no. */
+  private static boolean isFolder(Path listed) throws IOException {
+    try {
+      return Files.readAttributes(listed, BasicFileAttributes.class).isDirectory();
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public boolean vanishesSilently() {
+    return true;
   }
 
   @Override

@@ -24,4 +24,9 @@ public interface ObjectStore {
   default void deleteDrafts() throws IOException {}
 
   boolean isEmpty() throws IOException;
+
+  /** Returns whether it may look empty while it is away, as a bare mount point does. */
+  default boolean vanishesSilently() {
+    return false;
+  }
 }

@@ -85,13 +85,14 @@ public final class S3Store implements ObjectStore {
     call(() -> client.deleteObject(delete -> delete.bucket(bucket).key(root + name)));
   }
 
+  /**
+   * A page may have no key though later ones do. A key that ends in a slash only marks a folder.
+   */
   @Override
   public boolean isEmpty() throws IOException {
     return call(() ->
-        client
-            .listObjectsV2(list -> list.bucket(bucket).prefix(root).maxKeys(1))
-            .contents()
-            .isEmpty());
+        client.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(root)).contents().stream()
+            .allMatch(object -> object.key().endsWith("/")));
   }
 
   private static <T> T call(Supplier<T> request) throws IOException {

@@ -3,6 +3,7 @@ package io.anabranch.backup.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.anabranch.backup.drive.Coverage;
 import io.anabranch.backup.store.Location;
 import io.anabranch.base.Bytes;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 class TimelineTest {
   @TempDir Path folder;
   private long indexes;
+  private long position;
 
   @Test
   void aClockThatJumpsEitherWayHidesNoOtherMoment() {
@@ -50,6 +52,29 @@ class TimelineTest {
   }
 
   @Test
+  void aLongSpellWithoutMomentsIsAGapIfItHadWrites() {
+    add(1, 10, 11);
+    add(1, 50, 51);
+    position++;
+    add(1, 90, 91);
+    assertThat(at(49).time()).isEqualTo(Instant.ofEpochSecond(11));
+    assertThat(at(55).time()).isEqualTo(Instant.ofEpochSecond(51));
+    assertThatThrownBy(() -> at(89)).hasMessageContaining("has a gap from 1970-01-01T00:00:51Z");
+    assertThat(Coverage.read(archive()).orElseThrow().earliest())
+        .isEqualTo(Instant.ofEpochSecond(90));
+  }
+
+  @Test
+  void aTimeThatAClockShowedTwiceMeansTheFirst() {
+    add(1, 10, 14);
+    add(1, 18, 22);
+    add(1, 11, 15);
+    add(1, 19, 23);
+    assertThat(at(12).time()).isEqualTo(Instant.ofEpochSecond(10));
+    assertThat(at(15).time()).isEqualTo(Instant.ofEpochSecond(14));
+  }
+
+  @Test
   void aLostIndexIsNotPassedOver() throws IOException {
     add(1, 10, 20);
     Files.delete(folder.resolve(add(1, 30, 40).name()));
@@ -70,7 +95,8 @@ class TimelineTest {
             List.of(),
             Arrays.stream(seconds)
                 .mapToObj(time ->
-                    new Index.Point(time, Instant.ofEpochSecond(time), List.of(), 0, none, none))
+                    new Index.Point(
+                        time, Instant.ofEpochSecond(time), List.of(position), 0, none, none))
                 .toList());
     IndexFile file = IndexFile.of(run, ++indexes, run, index);
     archive().put(file, index, file);

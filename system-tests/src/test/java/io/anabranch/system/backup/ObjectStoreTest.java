@@ -37,6 +37,12 @@ class ObjectStoreTest {
   private static void check(ObjectStore store) throws IOException {
     assertThat(store.isEmpty()).isTrue();
     assertThat(store.get("a/0/0")).isEmpty();
+    for (String emptied : List.of("1/old", "2/old", "3/old")) {
+      store.put(emptied, new byte[] {1});
+      store.delete(emptied);
+    }
+    store.put("theirs/file", new byte[] {1});
+    assertThat(store.isEmpty()).isFalse();
     List<String> names = IntStream.range(0, OBJECTS).mapToObj(n -> "a/" + n % 3 + "/" + n).toList();
     for (String name : names) {
       store.put(name, Bytes.utf8(name).array());

@@ -25,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,6 +127,30 @@ class ArchiverTest extends ShardsFixture {
         .singleElement()
         .asString()
         .contains(indexes.getLast().name());
+  }
+
+  @Test
+  void aStoreThatLosesItsLastFilesGetsANewBase() throws IOException {
+    drive();
+    IndexFile lost = archiver.coverage().orElseThrow().newestFile();
+    Files.move(store.resolve("moments"), folder.resolve("lost-moments"));
+    Files.move(store.resolve("records"), folder.resolve("lost-records"));
+    shards.until(
+        () -> archiver.coverage().filter(held -> held.newestFile().run() > lost.run()).isPresent());
+    assertThat(host.gaps).singleElement().asString().contains("is missing");
+    Archive.of(backup).requireRestorable(archiver.coverage().orElseThrow().newestFile());
+  }
+
+  @Test
+  void aSecondWriterStaysOut() {
+    drive();
+    var replicas = new Replicas(shards.catalog, shards.scheduler, shards::replicas);
+    var second = new Archiver(backup, 0, replicas, host, new ReentrantLock());
+    second.start();
+    shards.until(() ->
+        Stream.of(second, archiver)
+            .anyMatch(one -> one.problem().orElse("").contains("another cluster writes")));
+    assertThat(host.gaps).isEmpty();
   }
 
   @Test
