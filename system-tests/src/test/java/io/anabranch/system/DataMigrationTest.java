@@ -331,12 +331,7 @@ class DataMigrationTest {
 
   @Test
   void rowsAfterTheRequestCountOnceAHistoryIsUpdatedInPlace() throws SQLException {
-    on(
-        PRODUCTION,
-        "CREATE TABLE @_at (id int PRIMARY KEY, step int)",
-        "INSERT INTO @_at VALUES (1, 1)");
-    rebase();
-    cluster.ok("branch", "wait", name);
+    withHistory("id int PRIMARY KEY, step int", "1, 1");
     run(ADD, "UPDATE @_at SET step = 2");
     cluster.ok("merge", "request", name, "--history-table", name + "_at");
     apply();
@@ -414,6 +409,36 @@ class DataMigrationTest {
 
     assertThat(cluster.query(PRODUCTION, "SELECT model FROM django_content_type"))
         .containsExactly(name);
+  }
+
+  @Test
+  void aHistoryWithoutAKeyIsRecordedOnce() throws SQLException {
+    withHistory("version text NOT NULL, at date", "'1'");
+    run(ADD, "INSERT INTO @_at VALUES ('2')");
+    cluster.ok("merge", "request", name, "--history-table", name + "_at");
+    apply();
+
+    cluster.ok("record-migrations", name, "--table", name + "_at");
+    cluster.ok("record-migrations", name, "--table", name + "_at");
+
+    assertThat(cluster.query(PRODUCTION, "SELECT version FROM " + name + "_at ORDER BY 1")).containsExactly("1", "2");
+  }
+
+  @Test
+  void aVersionThatProductionRolledBackItselfIsNotPassedOver() throws SQLException {
+    withHistory("version bigint PRIMARY KEY, dirty boolean", "2");
+    run(ADD, "TRUNCATE @_at", "INSERT INTO @_at VALUES (3)");
+    on(PRODUCTION, "TRUNCATE @_at", "INSERT INTO @_at VALUES (1)");
+    cluster.ok("merge", "request", name, "--history-table", name + "_at");
+    apply();
+
+    assertThat(cluster.run("record-migrations", name, "--table", name + "_at").json().toString()).contains("rolled back version 2");
+  }
+
+  private void withHistory(String columns, String row) throws SQLException {
+    on(PRODUCTION, "CREATE TABLE @_at (" + columns + ")", "INSERT INTO @_at VALUES (" + row + ")");
+    api.await(api.rebaseBranch(name), _ -> {});
+    cluster.ok("branch", "wait", name);
   }
 
   private void assertLeavesRows(String... command) {

@@ -136,7 +136,7 @@ public final class HiddenKeys {
     return table.primaryKey().columns().stream().anyMatch(id -> table.column(id).isCounted());
   }
 
-  private static boolean isInsert(Bytes note) {
+  public static boolean isInsert(Bytes note) {
     return note.equals(INSERTED) || note.equals(INSERTED_SERIAL);
   }
 

@@ -1,5 +1,9 @@
 package io.anabranch.branching.branch;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import java.util.function.Predicate;
+import java.util.Optional;
 import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
 import io.anabranch.branching.read.PlacedReader;
@@ -23,10 +27,13 @@ import org.jspecify.annotations.Nullable;
  * snapshot.
  */
 final class OverlaidReader implements TableReader {
-  private final Table table;
+  private static final int FEW_HIDDEN_KEYS = 64;
+
+ private final Table table;
   private final PlacedReader own;
   private final boolean hasOwnRows;
-  private final boolean hidesRows;
+  private final long hiddenKeys;
+ private final Supplier<Boolean> hasMisfits = Suppliers.memoize(this::findMisfits);
   private final TreeReader hidden;
   private final BaseTable base;
   private final PlacedReader baseRows;
@@ -36,7 +43,7 @@ final class OverlaidReader implements TableReader {
     own = PlacedReader.of(overlay.rows(), table, store);
     hasOwnRows = store.tree(overlay.rows().placement(table).rows(), null).count() > 0;
     hidden = store.tree(overlay.hidden(table), null);
-    hidesRows = hidden.count() > 0;
+    hiddenKeys = hidden.count();
     this.base = base;
     this.trees = trees;
     this.table = overlay.rows().schema().table(table);
@@ -81,7 +88,7 @@ final class OverlaidReader implements TableReader {
   @Override
   public RowCursor scan(KeyRange range, boolean reverse) {
     RowCursor rows = baseRows.scan(range, reverse);
-    if (hidesRows) {
+    if (hiddenKeys > 0) {
       JoinedCursor joined = new JoinedCursor(hidden.scan(range, reverse), rows, reverse);
       rows = new MappedCursor(joined, _ -> joined.left() == null ? joined.right() : null);
     }
@@ -96,13 +103,18 @@ final class OverlaidReader implements TableReader {
             : base.withIndex(index, trees)
                 .orElseThrow(StatementRequests::indexUnfinished)
                 .ownReader(table, trees);
-    if (!hasOwnRows) {
-      return indexed.scanIndex(index, range, reverse, key -> !isHidden(key));
+    Predicate<Bytes> shows = hasOwnRows ? this::showsProductionAt : key -> !isHidden(key);
+    Optional<RowCursor> unindexed = indexed.scanUnindexed(index, range, reverse, shows);
+    RowCursor rows = indexed.scanIndex(index, range, reverse, shows);
+    if (unindexed.isPresent()) {
+      rows = new JoinedCursor(unindexed.get(), rows, reverse);
     }
-    return new JoinedCursor(
-        own.scanIndex(index, range, reverse),
-        indexed.scanIndex(index, range, reverse, this::showsProductionAt),
-        reverse);
+    return hasOwnRows ? new JoinedCursor(own.scanIndex(index, range, reverse), rows, reverse) : rows;
+  }
+
+  @Override
+  public boolean seeksSlowly() {
+    return hiddenKeys > FEW_HIDDEN_KEYS || hasMisfits.get();
   }
 
   /** Returns whether a production row with this key would show. */
@@ -111,6 +123,8 @@ final class OverlaidReader implements TableReader {
   }
 
   private boolean isHidden(Bytes key) {
-    return hidesRows && hidden.get(key) != null;
+    return hiddenKeys > 0 && hidden.get(key) != null;
   }
+
+private boolean findMisfits() { return base.misfits(table, trees).any(); }
 }

@@ -1,5 +1,8 @@
 package io.anabranch.branching.feed;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.Optional;
 import com.google.common.collect.Multimaps;
 import io.anabranch.base.LargeWork;
 import io.anabranch.branching.branch.Branch;
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * during one term; replicas agree because its verdicts are logged.
  */
 final class FeedCosts {
+ private static final Logger LOG = LoggerFactory.getLogger(FeedCosts.class);
+
   /** Reading and decoding a change costs the mirror about so many writes. */
   private static final int WRITES_FOR_THE_LOG = 2;
 
@@ -97,10 +102,11 @@ final class FeedCosts {
       BiConsumer<DatabaseId, Overdraft.Cause> overdrawn) {
     long now = host.scheduler().nanos();
     long most = users.stream().mapToLong(id -> account(id).balance(now)).max().orElseThrow();
-    var cost = new TreeCost(group.root(), group.layout(), group.trees(), free + most);
-    var _ =
-        LARGE_ROWS.run(
-            () -> rows.stream().allMatch(row -> cost.add(row.key(), row.before(), row.after())));
+    TreeCost cost = costOf(group, rows, free + most).orElse(null);
+    if (cost == null) {
+      users.forEach(id -> overdrawn.accept(id, Overdraft.Cause.EXPRESSIONS));
+      return;
+    }
     for (DatabaseId id : users) {
       if (!account(id).pay(Math.max(0, cost.total() - free), now)) {
         overdrawn.accept(
@@ -109,6 +115,18 @@ final class FeedCosts {
                 ? Overdraft.Cause.EXPRESSIONS
                 : Overdraft.Cause.WRITES);
       }
+    }
+  }
+
+  /** Gives nothing for trees that cannot be computed, as when a pattern recurses too deeply. */
+  private static Optional<TreeCost> costOf(AddedTrees.Group group, List<RowChange> rows, long limit) {
+    try {
+      var cost = new TreeCost(group.root(), group.layout(), group.trees(), limit);
+      var _ = LARGE_ROWS.run(() -> rows.stream().allMatch(row -> cost.add(row.key(), row.before(), row.after())));
+      return Optional.of(cost);
+    } catch (RuntimeException | StackOverflowError e) {
+      LOG.debug("The trees over {} cannot be computed: {}", group.root(), e.toString());
+      return Optional.empty();
     }
   }
 

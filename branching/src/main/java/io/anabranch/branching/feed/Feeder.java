@@ -76,7 +76,7 @@ public final class Feeder {
   private final Pacing pacing;
   private final Queue<Consumer<FeedRequests.Pinned>> meetingsWanted = new ConcurrentLinkedQueue<>();
   private volatile boolean stopped;
-  private volatile @Nullable RuntimeException problem;
+  private volatile @Nullable Throwable problem;
   private volatile boolean diverged;
   private volatile boolean torn;
   private @Nullable Trial trial;
@@ -135,8 +135,8 @@ public final class Feeder {
   }
 
   public @Nullable String problem() {
-    RuntimeException present = problem;
-    return diverged ? divergence() : present == null ? null : String.valueOf(present.getMessage());
+    Throwable present = problem;
+    return diverged ? divergence() : present == null ? null : Objects.requireNonNullElse(present.getMessage(), present.toString());
   }
 
   /** Throws if waiting will not bring a seed. */
@@ -179,8 +179,7 @@ public final class Feeder {
         step();
         problem = null;
         pacing.succeeded();
-      } catch (RuntimeException e) {
-        if (problem == null && !stopped) {
+      } catch (RuntimeException | StackOverflowError e) { if (problem == null && !stopped) {
           LOG.warn("The feed of shard {} is interrupted: {}", host.shard().shard(), e.toString());
         }
         problem = e;

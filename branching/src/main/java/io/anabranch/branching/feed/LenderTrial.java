@@ -1,5 +1,6 @@
 package io.anabranch.branching.feed;
 
+import com.google.common.math.LongMath;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Scheduler;
 import io.anabranch.branching.log.FeedRequests;
@@ -36,12 +37,14 @@ final class LenderTrial {
   private static final double MOST_SECONDS_LOST = 10;
 
   private static final int MOST_IDLE_WINDOWS = 30;
+ private static final int PATIENCE_PER_CHANGE = 8;
 
   private final Scheduler scheduler;
   private final ProductionLink production;
   private final SeedCopier copier;
   private FeedRequests.@Nullable Checkpoint lastWinner;
   private long lastGeneration;
+ private int changes;
   private double speedOfLastWinner = Double.POSITIVE_INFINITY;
 
   LenderTrial(Scheduler scheduler, ProductionLink production, SeedCopier copier) {
@@ -54,17 +57,21 @@ final class LenderTrial {
   Optional<FeedRequests.Checkpoint> watch(MirrorState.Seed seed, BooleanSupplier leading) {
     long total = seed.checkpoint().manifest().totalBytes();
     if (!seed.checkpoint().equals(lastWinner) && seed.generation() != lastGeneration) {
-      speedOfLastWinner = Double.POSITIVE_INFINITY;
-    }
-    lastGeneration = seed.generation();
+      speedOfLastWinner = Double.POSITIVE_INFINITY; changes = 0; } lastGeneration = seed.generation();
     BooleanSupplier copying = () -> leading.getAsBoolean() && copier.isCopying(seed.generation());
-    scheduler.sleep(RUN_UP);
+    // A slow disk here looks like a slow lender, so each lender gets longer than the last.
+    long runUps = LongMath.saturatedPow(PATIENCE_PER_CHANGE, Math.max(0, changes - 1));
+    do {
+      scheduler.sleep(RUN_UP);
+    } while (--runUps > 0 && copying.getAsBoolean());
     int idleWindows = 0;
     while (copying.getAsBoolean() && copier.bytesCopied() < total) {
       Optional<FeedRequests.Checkpoint> present = copier.awaitedCheckpoint();
-      Speedometer alone = new Speedometer(copier.bytesCopied());
+      boolean fetching = copier.isFetching();
+ Speedometer alone = new Speedometer(copier.bytesCopied());
       scheduler.sleep(WINDOW);
-      if (present.isEmpty() || !present.equals(copier.awaitedCheckpoint())) {
+      // While it flushes or stages, the copy asks its lender for nothing.
+ if (!fetching || !copier.isFetching() || present.isEmpty() || !present.equals(copier.awaitedCheckpoint())) {
         continue;
       }
       double speed = alone.read(copier.bytesCopied());
@@ -83,7 +90,7 @@ final class LenderTrial {
         speedOfLastWinner = speed;
         Optional<FeedRequests.Checkpoint> rival = production.leaseRival(lender);
         if (rival.isPresent() && (sparesLeader || wins(rival.get(), total, speed))) {
-          lastWinner = rival.get();
+          lastWinner = rival.get(); changes++;
           return rival;
         }
         rival.ifPresent(production::release);

@@ -1,5 +1,6 @@
 package io.anabranch.branching.mirror;
 
+import io.anabranch.base.LargeWork;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDraft;
 import io.anabranch.branching.branch.ChangeContext;
@@ -26,7 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One command that changes which trees a branch shard wants. {@link #finish} ends it. */
 final class Reshaping {
-  private final MirrorData data;
+  /** About what planning and encoding every branch anew takes, until the batch is written. */
+ private static final long HEAP_PER_TREE = 2_000;
+
+ private final MirrorData data;
   private final BiPredicate<DatabaseId, TableId> committing;
   private final Batch batch;
   private final ChangeContext context;
@@ -106,7 +110,9 @@ final class Reshaping {
     }
   }
 
+  /** All shards of a node get such a command at once, from production or at a start. */
   void editAll(Consumer<BranchDraft> change) {
+    LargeWork.expect(HEAP_PER_TREE * data.store().forest().trees().size());
     List.copyOf(data.entries()).forEach(entry -> edit(entry, change));
   }
 

@@ -1,5 +1,8 @@
 package io.anabranch.branching.read;
 
+import io.anabranch.model.row.KeyCodec;
+import io.anabranch.model.row.RowLimits;
+import java.util.Optional;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -68,11 +71,7 @@ public final class PlacedReader implements TableReader {
 
   /** Scans an index for the rows whose keys pass a test. */
   public RowCursor scanIndex(IndexId id, KeyRange range, boolean reverse, Predicate<Bytes> shows) {
-    Index index =
-        table.indexes().stream()
-            .filter(candidate -> candidate.id().equals(id))
-            .findFirst()
-            .orElseThrow();
+    Index index = table.findIndex(id).orElseThrow();
     EntryEncoder encoder = new EntryEncoder(table.layout(), index.parts(), null);
     return new MappedCursor(
         trees.open(placement.index(id)).scan(range, reverse),
@@ -93,6 +92,17 @@ public final class PlacedReader implements TableReader {
           }
           return project(row);
         });
+  }
+
+  /** Scans for the rows that an index lacks, unless none of them can be in the range. */
+  public Optional<RowCursor> scanUnindexed(IndexId id, KeyRange range, boolean reverse, Predicate<Bytes> shows) {
+    Index index = table.findIndex(id).orElseThrow();
+    TreeReader entries = trees.open(placement.index(id));
+    if (entries.misfitCount() == 0
+        || (range.from().length() < RowLimits.ENTRY_BYTES / 2 && KeyCodec.forIndex(index.parts()).fixesAll(range))) {
+      return Optional.empty();
+    }
+    return Optional.of(UnindexedRows.of(table, index, entries, key -> shows.test(key) ? get(key) : null, range, reverse));
   }
 
   /** Returns null for a row that cannot be converted. It is set aside, and a guard lists it. */

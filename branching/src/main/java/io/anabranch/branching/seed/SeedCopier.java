@@ -403,6 +403,12 @@ public final class SeedCopier implements AutoCloseable {
     return present == null ? 0 : present.bytesCopied();
   }
 
+  /** Returns whether it is waiting for a file's bytes. Any thread. */
+  public boolean isFetching() {
+    SeedCopy present = copy;
+    return present != null && present.isFetching();
+  }
+
   /** Returns why the files are not arriving, if that is so. */
   public @Nullable String failure() {
     RuntimeException cause = copy == null ? null : copy.failure();

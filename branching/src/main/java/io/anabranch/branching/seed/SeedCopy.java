@@ -147,7 +147,11 @@ final class SeedCopy {
     return Math.max(0, seed.checkpoint().manifest().totalBytes() - bytesLeft());
   }
 
-  private long bytesLeft() {
+  boolean isFetching() {
+ return !fetch.isDone();
+ }
+
+ private long bytesLeft() {
     return (staged ? 0 : first.head().bytesLeft()) + later.bytesLeft(later.loan());
   }
 

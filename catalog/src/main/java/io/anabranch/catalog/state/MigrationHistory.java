@@ -1,5 +1,6 @@
 package io.anabranch.catalog.state;
 
+import com.google.common.collect.Sets;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Recordings;
@@ -76,9 +77,17 @@ public final class MigrationHistory {
             .orElse(null),
         rowsIn(others.stream().filter(merge -> merge.migrations().isApart(branch.id()))),
         lostTables(own, histories),
-        rolledBackSince(state, branch),
+        Sets.union(rolledBackSince(state, branch), builtOn(own, histories)),
         left,
         unordered);
+  }
+
+  /** Production was at each of these versions, so it has rolled back any that is above its own. */
+  private static Set<Long> builtOn(List<Merge> own, Map<String, OwnHistory> histories) {
+    Set<Long> versions = new TreeSet<>();
+    histories.values().forEach(history -> versions.addAll(history.replaced()));
+    marksIn(own).stream().map(Mark::rolledBack).filter(Objects::nonNull).forEach(versions::remove);
+    return versions;
   }
 
   /** A branch that is made between a rollback's merge and its recording has the old version too. */

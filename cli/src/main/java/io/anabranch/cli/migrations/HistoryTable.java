@@ -121,10 +121,19 @@ record HistoryTable(
           key.add(query.enquoteIdentifier(rows.getString("COLUMN_NAME"), true));
         }
       }
+      if (key.isEmpty()) {
+        key.addAll(serial.isEmpty() ? namingColumns(columns) : serial);
+      }
       String prefix = schema.equals("public") ? "" : query.enquoteIdentifier(schema, true) + ".";
       return new HistoryTable(
           prefix, query.enquoteIdentifier(table, true), columns, key, serial, times);
     }
+  }
+
+  /** Returns what tells apart the rows of a table without a key. */
+  private static List<String> namingColumns(List<String> columns) {
+    List<String> names = columns.stream().filter(column -> MigrationTables.namesMigration(column.replace("\"", ""))).toList();
+    return names.isEmpty() ? columns : names;
   }
 
   /** Reads the rows in the order of their key, which is the order in which they were numbered. */
@@ -366,7 +375,7 @@ record HistoryTable(
   }
 
   private String delete(Row row) {
-    return "DELETE FROM " + prefix + name + " WHERE " + equalities(row, key, " AND ");
+    return "DELETE FROM " + prefix + name + " WHERE " + matching(row);
   }
 
   /** A branch's serial values come from the far end of their type, and are left behind. */
@@ -381,12 +390,12 @@ record HistoryTable(
         columns.stream().filter(column -> !present.get(column).equals(wanted.get(column))).toList();
     return "UPDATE %s SET %s WHERE %s"
         .formatted(
-            prefix + name, equalities(wanted, changed, ", "), equalities(present, key, " AND "));
+            prefix + name, changed.stream().map(column -> column + " = " + wanted.get(column)).collect(joining(", ")), matching(present));
   }
 
-  private static String equalities(Row row, List<String> columns, String separator) {
-    return columns.stream()
-        .map(column -> column + " = " + row.get(column))
-        .collect(joining(separator));
+  private String matching(Row row) {
+    return key.stream()
+        .map(column -> column + (row.get(column).equals("NULL") ? " IS " : " = ") + row.get(column))
+        .collect(joining(" AND "));
   }
 }

@@ -135,6 +135,29 @@ public final class EntryEncoder {
     return true;
   }
 
+  /**
+   * Returns where a row that {@link #encode} refuses would stand: at any length, and with NULL for a
+   * later part that fails. It is null if not even the first part is known.
+   */
+  public @Nullable Bytes placeOfMisfit(Bytes key, Bytes row) {
+    frame.row(row.array(), 0, row.length());
+    var out = new Buffer();
+    int known = 0;
+    try {
+      if (predicate == null || predicate.test(frame)) {
+        for (; known < values.length; known++) {
+          putComputed(known, out);
+        }
+      }
+    } catch (SqlException _) {
+      for (int i = known; i < values.length; i++) {
+        codec.part(i).put(null, out);
+      }
+    }
+    out.put(key.array());
+    return known == 0 ? null : out.toBytes();
+  }
+
   private void requireRoom(int bytes) {
     if (bytes > mostBytes) {
       throw new SqlException(

@@ -130,6 +130,19 @@ public final class KeyCodec {
     return at - from;
   }
 
+  /** Returns whether a range is that of one value for every part. */
+  public boolean fixesAll(KeyRange range) {
+    byte[] key = range.from().array();
+    int at = 0;
+    for (KeyPart part : parts) {
+      if (!part.endsWithin(key, at)) {
+        return false;
+      }
+      at = part.end(key, at);
+    }
+    return range.equals(startingWith(range.from()));
+  }
+
   /** Returns whether any of the parts that start at an offset is NULL. */
   public boolean hasNull(byte[] key, int from) {
     for (KeyPart part : parts) {

@@ -1,5 +1,6 @@
 package io.anabranch.model.row;
 
+import java.util.stream.IntStream;
 import com.google.common.primitives.Longs;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.type.ArrayValue;
@@ -208,6 +209,14 @@ final class KeyPart {
       end++;
     }
     return end + 1;
+  }
+
+  /** Returns whether the bytes from an offset on hold all of a value. */
+  boolean endsWithin(byte[] key, int from) {
+    return from < key.length
+        && (isLong || isNull(key, from)
+            ? end(key, from) <= key.length
+            : IntStream.range(from + 1, key.length).anyMatch(i -> at(key, i) == END));
   }
 
   /** Returns a value equal to the one that was put. Only what equality ignores can be lost. */

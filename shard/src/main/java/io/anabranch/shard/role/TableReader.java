@@ -28,4 +28,9 @@ public interface TableReader {
   default boolean isFed(Bytes key) {
     return false;
   }
+
+  /** Returns whether a scan may pass many rows that it does not show, before it gives its first. */
+  default boolean seeksSlowly() {
+    return false;
+  }
 }

@@ -84,4 +84,10 @@ public final class StagedTable implements TableReader {
     Bytes row = write == null ? null : write.after();
     return row != null && entry.key().equals(rules.get().entry(index, key, row)) ? row : null;
   }
+
+  /** A large delete that is draining hides every one of its rows. */
+  @Override
+  public boolean seeksSlowly() {
+    return true;
+  }
 }

@@ -52,8 +52,8 @@ public final class CommittedRows {
       credit = Math.min(MAX_CREDIT, credit + 1);
       return null;
     }
-    // A seek through a large delete that is draining would pass every one of its rows.
-    if (credit < SEEK_COST || table instanceof StagedTable) {
+    
+    if (credit < SEEK_COST || table.seeksSlowly()) {
       return table.get(key);
     }
     credit -= SEEK_COST;
@@ -69,7 +69,7 @@ public final class CommittedRows {
     KeyRange entries = value.entries();
     if (!value.index().equals(gapIndex) || !encloses(indexGap, entries)) {
       KeyRange searched =
-          table instanceof StagedTable ? entries : new KeyRange(entries.from(), null);
+          table.seeksSlowly() ? entries : new KeyRange(entries.from(), null);
       try (RowCursor found = table.scanIndex(value.index(), searched, false)) {
         indexGap = found.next() ? new KeyRange(entries.from(), found.key()) : searched;
         gapIndex = value.index();

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class CommittedRowsTest {
   private final NavigableMap<Bytes, Bytes> table = new TreeMap<>();
-  private int reads;
+  private int reads; private boolean hides;
   private final TableReader reader = new MapReader();
   private final CommittedRows rows = new CommittedRows(reader);
 
@@ -40,11 +40,22 @@ class CommittedRowsTest {
     assertThat(rows.get(key(2))).isEqualTo(key(2));
   }
 
+  @Test
+  void aTableThatHidesManyRowsIsNotSoughtThrough() {
+    hides = true;
+    rows.expectManyNewKeys();
+    IntStream.range(0, 100).forEach(n -> assertThat(rows.get(key(n))).isNull());
+    assertThat(reads).isEqualTo(100);
+  }
+
   private static Bytes key(int number) {
     return Bytes.utf8("%05d".formatted(number));
   }
 
   private final class MapReader implements TableReader {
+ @Override
+ public boolean seeksSlowly() { return hides; }
+
     @Override
     public Bytes get(Bytes key) {
       reads++;

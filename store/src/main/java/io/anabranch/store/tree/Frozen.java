@@ -21,6 +21,11 @@ public record Frozen(Space live, Space images, Tally tally) {
   private static final Bytes ABSENT = Bytes.wrap(new byte[] {0});
   private static final Bytes PRESENT = Bytes.wrap(new byte[] {1});
 
+  /** Most spaces are empty, and a start would otherwise decode a tally for each. */
+  public Frozen {
+    tally = tally.equals(Tally.ZERO) ? Tally.ZERO : tally;
+  }
+
   /** Returns what is stored of a key's earlier value, or of its absence. */
   public static Bytes image(@Nullable Bytes value) {
     return value == null ? ABSENT : Keys.join(PRESENT, value);

@@ -1,0 +1,13 @@
+# A renamed Django model lost its generic relations
+
+Found by independent model-run testing of 70dcf0bd. After `RenameModel` every command exited 0, and in production `bill.notes.all()` was empty.
+
+**Cause.** `RenameModel` updates the model's row of `django_content_type`. That table and `auth_permission` were exempt from every guard, since Django fills them by itself. It only inserts what is missing.
+
+**Fix.** Only inserts are exempt. In a migration session an update is an edit and a delete fails; on the ordinary URL both stop the request. The content type's update may pick its row by key, so it swaps in together with the table's new name.
+
+**A first try failed.** An edit reports `UPDATE 0`, on which Django's `save()` raises "did not affect any rows". The gateway now counts the matching rows of this one small table first.
+
+**What stays.** A permission that a data migration inserts cannot be told from those that `migrate` inserts, and stays on the branch.
+
+**Tests.** `DataMigrationTest.aMigrationRenamesAContentTypeInProductionAndCannotDeleteOne`, and the script of this name.
