@@ -6,4 +6,6 @@ Found by independent model-run testing of 70dcf0bd. With the `schema_migrations`
 
 **Fix.** Such a table is keyed by its serial columns, or else by those that name a migration, or else by all. A NULL among them is matched with `IS`.
 
+**A first try only passed the script.** It recorded the row and then exited 3: the branch showed its own row beside production's copy, which is a misfit under a unique index. Misfits now refuse a recording only if one of production's rows is missing. The branch goes on showing such a row twice.
+
 **Tests.** `DataMigrationTest.aHistoryWithoutAKeyIsRecordedOnce`, and the script of this name.

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param unsharedRows those of the others' rows whose merges the branch had no edit in common with
  * @param lostTables the tables whose own rows a reset or a later write discarded, though their
  *     edits were merged
- * @param rolledBack the versions of golang-migrate that it must not pass over: those that other branches have rolled back since it was created, and those that it went on from
+ * @param rolledBack the versions of golang-migrate that it must not pass over: those that other
+ *     branches have rolled back since it was created, and those that it went on from
  * @param leftBehind where the rows of migrations that it has yet to record did not reach production
  * @param unordered groups of tables that it wrote in an unknown order, and that no request named as
  *     a history

@@ -1,20 +1,21 @@
 package io.anabranch.branching;
 
-import org.junit.jupiter.api.io.TempDir;
+import static io.anabranch.branching.ShardPair.PRODUCTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.branching.branch.Hold;
+import io.anabranch.branching.mirror.LostRows;
+import io.anabranch.branching.mirror.MirrorData;
+import io.anabranch.branching.support.MetaKey;
+import io.anabranch.protocol.DatabaseId;
+import io.anabranch.shard.state.TreeDigests;
+import io.anabranch.store.TreeId;
+import java.nio.file.Path;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import io.anabranch.branching.mirror.LostRows;
-import io.anabranch.branching.support.MetaKey;
-import io.anabranch.store.TreeId;
-import io.anabranch.shard.state.TreeDigests;
-import io.anabranch.branching.branch.Hold;
-import io.anabranch.branching.mirror.MirrorData;
-import io.anabranch.protocol.DatabaseId;
-import java.util.Set;
-import java.nio.file.Path;
-import static io.anabranch.branching.ShardPair.PRODUCTION;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What a replica makes of the branches in its store. */
 final class StoredBranchesTest {
@@ -56,7 +57,9 @@ final class StoredBranchesTest {
     assertThat(shard.get(() -> digests.note(1, trees, shard.store(), shard.role))).isTrue();
 
     shard.run(shard.role::stopLeading);
-    shard.step(batch -> MetaKey.named("lost", LostRows.class).write(batch, new LostRows(1L, Set.of(), false, Set.of())));
+    shard.step(batch ->
+        MetaKey.named("lost", LostRows.class)
+            .write(batch, new LostRows(1L, Set.of(), false, Set.of())));
     shard.run(shard.role::load);
     assertThat(shard.get(() -> digests.note(2, trees, shard.store(), shard.role))).isFalse();
 

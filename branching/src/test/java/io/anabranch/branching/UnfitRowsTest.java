@@ -1,24 +1,26 @@
 package io.anabranch.branching;
 
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
+import static io.anabranch.branching.ShardPair.PRODUCTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.anabranch.base.version.Release;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.protocol.DatabaseId;
 import java.nio.file.Path;
-import static io.anabranch.branching.ShardPair.PRODUCTION;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A row of production's that a branch cannot index or translate is listed, and harms no other. */
 final class UnfitRowsTest {
-   private ShardPair pair;
+  private ShardPair pair;
   private DatabaseId branch;
 
   @BeforeEach
   void start(@TempDir Path folder) {
-    new VersionGate(Release.VERSIONS, VersionGate.Level.of(Release.VERSIONS.newest()), _ -> {}).install();
+    new VersionGate(Release.VERSIONS, VersionGate.Level.of(Release.VERSIONS.newest()), _ -> {})
+        .install();
     pair = new ShardPair(folder);
     pair.ddl(PRODUCTION, "CREATE TABLE t (k int PRIMARY KEY, n int, v text)");
     pair.put(PRODUCTION, "1,7,10", "3,8,5");
@@ -26,7 +28,8 @@ final class UnfitRowsTest {
   }
 
   @AfterEach
-  void stop() { pair.close();
+  void stop() {
+    pair.close();
     VersionGate.unsaved(Release.VERSIONS).install();
   }
 
@@ -50,12 +53,16 @@ final class UnfitRowsTest {
     pair.ddl(branch, "CREATE INDEX i ON t (n, v)");
     feed("2,7," + "0".repeat(200_000));
 
-    assertThat(pair.rowsByIndex(branch, "i")).map(row -> row.charAt(0)).containsExactly('2', '1', '3');
+    assertThat(pair.rowsByIndex(branch, "i"))
+        .map(row -> row.charAt(0))
+        .containsExactly('2', '1', '3');
   }
 
   @Test
   void aRowThatCopiesWouldMakeTooLargeIsAMisfit() {
-    pair.ddl(branch, "ALTER TABLE t ADD a text USING v, ADD b text USING v, ADD c text USING v, ADD d text USING v, ADD e text USING v");
+    pair.ddl(
+        branch,
+        "ALTER TABLE t ADD a text USING v, ADD b text USING v, ADD c text USING v, ADD d text USING v, ADD e text USING v");
     feed("1,7," + "x".repeat(7 << 20));
 
     assertThat(pair.rows(branch)).containsExactly("3,8,5,5,5,5,5,5");

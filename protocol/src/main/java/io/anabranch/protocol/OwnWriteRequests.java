@@ -57,13 +57,14 @@ public final class OwnWriteRequests {
    * @param removed by the keys that it deleted, which are names only where a tool chooses its keys
    * @param replaced the versions of production's that it replaced, where a version is a number
    */
- public record OwnHistory(Set<Long> listed, Set<Long> removed, Set<Long> replaced) {
+  public record OwnHistory(Set<Long> listed, Set<Long> removed, Set<Long> replaced) {
     public static final OwnHistory NONE = new OwnHistory(Set.of(), Set.of(), Set.of());
 
     public OwnHistory and(OwnHistory other) {
       return new OwnHistory(
           Set.copyOf(Sets.union(listed, other.listed)),
-          Set.copyOf(Sets.union(removed, other.removed)), Set.copyOf(Sets.union(replaced, other.replaced)));
+          Set.copyOf(Sets.union(removed, other.removed)),
+          Set.copyOf(Sets.union(replaced, other.replaced)));
     }
 
     /** A tool that keeps only its present version removes one as it lists the next. */

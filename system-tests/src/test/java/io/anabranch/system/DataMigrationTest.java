@@ -413,7 +413,7 @@ class DataMigrationTest {
 
   @Test
   void aHistoryWithoutAKeyIsRecordedOnce() throws SQLException {
-    withHistory("version text NOT NULL, at date", "'1'");
+    withHistory("version text NOT NULL UNIQUE, at date", "'1'");
     run(ADD, "INSERT INTO @_at VALUES ('2')");
     cluster.ok("merge", "request", name, "--history-table", name + "_at");
     apply();
@@ -421,7 +421,8 @@ class DataMigrationTest {
     cluster.ok("record-migrations", name, "--table", name + "_at");
     cluster.ok("record-migrations", name, "--table", name + "_at");
 
-    assertThat(cluster.query(PRODUCTION, "SELECT version FROM " + name + "_at ORDER BY 1")).containsExactly("1", "2");
+    assertThat(cluster.query(PRODUCTION, "SELECT version FROM " + name + "_at ORDER BY 1"))
+        .containsExactly("1", "2");
   }
 
   @Test
@@ -432,7 +433,8 @@ class DataMigrationTest {
     cluster.ok("merge", "request", name, "--history-table", name + "_at");
     apply();
 
-    assertThat(cluster.run("record-migrations", name, "--table", name + "_at").json().toString()).contains("rolled back version 2");
+    assertThat(cluster.run("record-migrations", name, "--table", name + "_at").json().toString())
+        .contains("rolled back version 2");
   }
 
   private void withHistory(String columns, String row) throws SQLException {

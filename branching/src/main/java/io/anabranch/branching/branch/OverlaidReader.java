@@ -1,9 +1,6 @@
 package io.anabranch.branching.branch;
 
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import java.util.function.Predicate;
-import java.util.Optional;
 import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
 import io.anabranch.branching.read.PlacedReader;
@@ -20,6 +17,9 @@ import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeReader;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class OverlaidReader implements TableReader {
   private static final int FEW_HIDDEN_KEYS = 64;
 
- private final Table table;
+  private final Table table;
   private final PlacedReader own;
   private final boolean hasOwnRows;
   private final long hiddenKeys;
- private final Supplier<Boolean> hasMisfits = Suppliers.memoize(this::findMisfits);
+  private final Supplier<Boolean> hasMisfits = Suppliers.memoize(this::findMisfits);
   private final TreeReader hidden;
   private final BaseTable base;
   private final PlacedReader baseRows;
@@ -109,7 +109,9 @@ final class OverlaidReader implements TableReader {
     if (unindexed.isPresent()) {
       rows = new JoinedCursor(unindexed.get(), rows, reverse);
     }
-    return hasOwnRows ? new JoinedCursor(own.scanIndex(index, range, reverse), rows, reverse) : rows;
+    return hasOwnRows
+        ? new JoinedCursor(own.scanIndex(index, range, reverse), rows, reverse)
+        : rows;
   }
 
   @Override
@@ -126,5 +128,7 @@ final class OverlaidReader implements TableReader {
     return hiddenKeys > 0 && hidden.get(key) != null;
   }
 
-private boolean findMisfits() { return base.misfits(table, trees).any(); }
+  private boolean findMisfits() {
+    return base.misfits(table, trees).any();
+  }
 }

@@ -1,8 +1,5 @@
 package io.anabranch.branching.feed;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.Optional;
 import com.google.common.collect.Multimaps;
 import io.anabranch.base.LargeWork;
 import io.anabranch.branching.branch.Branch;
@@ -19,8 +16,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Charges each branch for the trees that it adds, before the changes are logged and off the loop.
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * during one term; replicas agree because its verdicts are logged.
  */
 final class FeedCosts {
- private static final Logger LOG = LoggerFactory.getLogger(FeedCosts.class);
+  private static final Logger LOG = LoggerFactory.getLogger(FeedCosts.class);
 
   /** Reading and decoding a change costs the mirror about so many writes. */
   private static final int WRITES_FOR_THE_LOG = 2;
@@ -119,10 +119,13 @@ final class FeedCosts {
   }
 
   /** Gives nothing for trees that cannot be computed, as when a pattern recurses too deeply. */
-  private static Optional<TreeCost> costOf(AddedTrees.Group group, List<RowChange> rows, long limit) {
+  private static Optional<TreeCost> costOf(
+      AddedTrees.Group group, List<RowChange> rows, long limit) {
     try {
       var cost = new TreeCost(group.root(), group.layout(), group.trees(), limit);
-      var _ = LARGE_ROWS.run(() -> rows.stream().allMatch(row -> cost.add(row.key(), row.before(), row.after())));
+      var _ =
+          LARGE_ROWS.run(
+              () -> rows.stream().allMatch(row -> cost.add(row.key(), row.before(), row.after())));
       return Optional.of(cost);
     } catch (RuntimeException | StackOverflowError e) {
       LOG.debug("The trees over {} cannot be computed: {}", group.root(), e.toString());

@@ -136,7 +136,11 @@ public final class Feeder {
 
   public @Nullable String problem() {
     Throwable present = problem;
-    return diverged ? divergence() : present == null ? null : Objects.requireNonNullElse(present.getMessage(), present.toString());
+    return diverged
+        ? divergence()
+        : present == null
+            ? null
+            : Objects.requireNonNullElse(present.getMessage(), present.toString());
   }
 
   /** Throws if waiting will not bring a seed. */
@@ -179,7 +183,8 @@ public final class Feeder {
         step();
         problem = null;
         pacing.succeeded();
-      } catch (RuntimeException | StackOverflowError e) { if (problem == null && !stopped) {
+      } catch (RuntimeException | StackOverflowError e) {
+        if (problem == null && !stopped) {
           LOG.warn("The feed of shard {} is interrupted: {}", host.shard().shard(), e.toString());
         }
         problem = e;

@@ -37,14 +37,14 @@ final class LenderTrial {
   private static final double MOST_SECONDS_LOST = 10;
 
   private static final int MOST_IDLE_WINDOWS = 30;
- private static final int PATIENCE_PER_CHANGE = 8;
+  private static final int PATIENCE_PER_CHANGE = 8;
 
   private final Scheduler scheduler;
   private final ProductionLink production;
   private final SeedCopier copier;
   private FeedRequests.@Nullable Checkpoint lastWinner;
   private long lastGeneration;
- private int changes;
+  private int changes;
   private double speedOfLastWinner = Double.POSITIVE_INFINITY;
 
   LenderTrial(Scheduler scheduler, ProductionLink production, SeedCopier copier) {
@@ -57,7 +57,10 @@ final class LenderTrial {
   Optional<FeedRequests.Checkpoint> watch(MirrorState.Seed seed, BooleanSupplier leading) {
     long total = seed.checkpoint().manifest().totalBytes();
     if (!seed.checkpoint().equals(lastWinner) && seed.generation() != lastGeneration) {
-      speedOfLastWinner = Double.POSITIVE_INFINITY; changes = 0; } lastGeneration = seed.generation();
+      speedOfLastWinner = Double.POSITIVE_INFINITY;
+      changes = 0;
+    }
+    lastGeneration = seed.generation();
     BooleanSupplier copying = () -> leading.getAsBoolean() && copier.isCopying(seed.generation());
     // A slow disk here looks like a slow lender, so each lender gets longer than the last.
     long runUps = LongMath.saturatedPow(PATIENCE_PER_CHANGE, Math.max(0, changes - 1));
@@ -68,10 +71,13 @@ final class LenderTrial {
     while (copying.getAsBoolean() && copier.bytesCopied() < total) {
       Optional<FeedRequests.Checkpoint> present = copier.awaitedCheckpoint();
       boolean fetching = copier.isFetching();
- Speedometer alone = new Speedometer(copier.bytesCopied());
+      Speedometer alone = new Speedometer(copier.bytesCopied());
       scheduler.sleep(WINDOW);
       // While it flushes or stages, the copy asks its lender for nothing.
- if (!fetching || !copier.isFetching() || present.isEmpty() || !present.equals(copier.awaitedCheckpoint())) {
+      if (!fetching
+          || !copier.isFetching()
+          || present.isEmpty()
+          || !present.equals(copier.awaitedCheckpoint())) {
         continue;
       }
       double speed = alone.read(copier.bytesCopied());
@@ -90,7 +96,8 @@ final class LenderTrial {
         speedOfLastWinner = speed;
         Optional<FeedRequests.Checkpoint> rival = production.leaseRival(lender);
         if (rival.isPresent() && (sparesLeader || wins(rival.get(), total, speed))) {
-          lastWinner = rival.get(); changes++;
+          lastWinner = rival.get();
+          changes++;
           return rival;
         }
         rival.ifPresent(production::release);

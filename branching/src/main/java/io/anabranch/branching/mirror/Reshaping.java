@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** One command that changes which trees a branch shard wants. {@link #finish} ends it. */
 final class Reshaping {
   /** About what planning and encoding every branch anew takes, until the batch is written. */
- private static final long HEAP_PER_TREE = 2_000;
+  private static final long HEAP_PER_TREE = 2_000;
 
- private final MirrorData data;
+  private final MirrorData data;
   private final BiPredicate<DatabaseId, TableId> committing;
   private final Batch batch;
   private final ChangeContext context;

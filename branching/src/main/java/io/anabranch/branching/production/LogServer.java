@@ -77,8 +77,12 @@ final class LogServer {
     }
     return host.confirmLeadership()
         .thenCompose(_ -> waiters.until(logged, Duration.ofMillis(read.waitMillis())))
-        // A replica whose store failed meanwhile may have gone back, and must not report lost writes.
-        .thenCompose(_ -> data.get().position() < read.from() - 1 ? host.confirmLeadership() : CompletableFuture.completedFuture(null))
+        // A replica whose store failed meanwhile may have gone back, and must not report lost
+        // writes.
+        .thenCompose(_ ->
+            data.get().position() < read.from() - 1
+                ? host.confirmLeadership()
+                : CompletableFuture.completedFuture(null))
         .thenCompose(_ -> page(read));
   }
 

@@ -1,8 +1,5 @@
 package io.anabranch.branching.read;
 
-import io.anabranch.model.row.KeyCodec;
-import io.anabranch.model.row.RowLimits;
-import java.util.Optional;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -12,9 +9,11 @@ import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.row.EntryEncoder;
+import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.MappedCursor;
 import io.anabranch.model.row.RowCursor;
+import io.anabranch.model.row.RowLimits;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
@@ -23,6 +22,7 @@ import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeReader;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -95,14 +95,18 @@ public final class PlacedReader implements TableReader {
   }
 
   /** Scans for the rows that an index lacks, unless none of them can be in the range. */
-  public Optional<RowCursor> scanUnindexed(IndexId id, KeyRange range, boolean reverse, Predicate<Bytes> shows) {
+  public Optional<RowCursor> scanUnindexed(
+      IndexId id, KeyRange range, boolean reverse, Predicate<Bytes> shows) {
     Index index = table.findIndex(id).orElseThrow();
     TreeReader entries = trees.open(placement.index(id));
     if (entries.misfitCount() == 0
-        || (range.from().length() < RowLimits.ENTRY_BYTES / 2 && KeyCodec.forIndex(index.parts()).fixesAll(range))) {
+        || (range.from().length() < RowLimits.ENTRY_BYTES / 2
+            && KeyCodec.forIndex(index.parts()).fixesAll(range))) {
       return Optional.empty();
     }
-    return Optional.of(UnindexedRows.of(table, index, entries, key -> shows.test(key) ? get(key) : null, range, reverse));
+    return Optional.of(
+        UnindexedRows.of(
+            table, index, entries, key -> shows.test(key) ? get(key) : null, range, reverse));
   }
 
   /** Returns null for a row that cannot be converted. It is set aside, and a guard lists it. */

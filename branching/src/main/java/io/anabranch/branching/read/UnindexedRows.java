@@ -1,22 +1,25 @@
 package io.anabranch.branching.read;
 
+import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.row.EntryEncoder;
-import io.anabranch.store.TreeMisfit;
-import io.anabranch.store.TreeReader;
-import io.anabranch.model.schema.Table;
-import io.anabranch.model.schema.Index;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
-import io.anabranch.base.Bytes;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Table;
+import io.anabranch.store.TreeMisfit;
+import io.anabranch.store.TreeReader;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
-/** The visible rows that an index lacks because they are its misfits, in the order of its entries. */
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The visible rows that an index lacks because they are its misfits, in the order of its entries.
+ */
 final class UnindexedRows implements RowCursor {
   private static final int MOST_MISFITS = 20_000;
   private static final long MOST_BYTES = 16 << 20;
@@ -31,7 +34,8 @@ final class UnindexedRows implements RowCursor {
   private long bytes;
   private Map.@Nullable Entry<Bytes, Bytes> present;
 
-  private UnindexedRows(Index index, Function<Bytes, @Nullable Bytes> rows, KeyRange range, boolean reverse) {
+  private UnindexedRows(
+      Index index, Function<Bytes, @Nullable Bytes> rows, KeyRange range, boolean reverse) {
     this.index = index;
     this.rows = rows;
     this.range = range;
@@ -39,7 +43,13 @@ final class UnindexedRows implements RowCursor {
   }
 
   /** Finds those in a range, among the rows that a function gives by key. */
-  static UnindexedRows of(Table table, Index index, TreeReader entries, Function<Bytes, @Nullable Bytes> rows, KeyRange range, boolean reverse) {
+  static UnindexedRows of(
+      Table table,
+      Index index,
+      TreeReader entries,
+      Function<Bytes, @Nullable Bytes> rows,
+      KeyRange range,
+      boolean reverse) {
     var found = new UnindexedRows(index, rows, range, reverse);
     var encoder = new EntryEncoder(table.layout(), index.parts(), index.predicate());
     entries.misfits(misfit -> found.add(misfit, encoder));
@@ -51,7 +61,9 @@ final class UnindexedRows implements RowCursor {
     Bytes row = misfit.state() == SqlState.UNIQUE_VIOLATION ? null : rows.apply(misfit.key());
     Bytes entry = row == null ? null : encoder.placeOfMisfit(misfit.key(), row);
     anyPlaced |= entry != null;
-    if (entry != null && entry.compareTo(range.from()) >= 0 && (range.to() == null || entry.compareTo(range.to()) < 0)) {
+    if (entry != null
+        && entry.compareTo(range.from()) >= 0
+        && (range.to() == null || entry.compareTo(range.to()) < 0)) {
       keysByEntry.put(entry, misfit.key());
       bytes += entry.length();
     }

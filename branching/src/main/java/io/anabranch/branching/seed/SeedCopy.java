@@ -148,10 +148,10 @@ final class SeedCopy {
   }
 
   boolean isFetching() {
- return !fetch.isDone();
- }
+    return !fetch.isDone();
+  }
 
- private long bytesLeft() {
+  private long bytesLeft() {
     return (staged ? 0 : first.head().bytesLeft()) + later.bytesLeft(later.loan());
   }
 

@@ -42,8 +42,10 @@ public final class OwnHistories {
     boolean keyed = isKeyedByName(table);
     List<Column> names = namingColumns(table);
     Set<Long> listed = new HashSet<>();
-    Set<Long> removed = new HashSet<>(); Set<Long> replaced = new HashSet<>();
- boolean versioned = keyed && table.column(table.primaryKey().columns().getFirst()).name().equals("version");
+    Set<Long> removed = new HashSet<>();
+    Set<Long> replaced = new HashSet<>();
+    boolean versioned =
+        keyed && table.column(table.primaryKey().columns().getFirst()).name().equals("version");
     try (RowCursor keys = HiddenKeys.scan(overlay, table, store)) {
       for (int read = 0; read < MOST_KEYS && keys.next(); read++) {
         Bytes row = rows.get(keys.key());
@@ -59,7 +61,11 @@ public final class OwnHistories {
           name.putUnencodedChars(Arrays.deepToString(values));
         }
         (row == null ? removed : listed).add(name.hash().asLong());
- if (versioned && !HiddenKeys.isInsert(keys.value()) && codec.decodeKey(keys.key()).getFirst() instanceof Long version) { replaced.add(version); }
+        if (versioned
+            && !HiddenKeys.isInsert(keys.value())
+            && codec.decodeKey(keys.key()).getFirst() instanceof Long version) {
+          replaced.add(version);
+        }
       }
     }
     return new OwnHistory(listed, removed, replaced);

@@ -82,7 +82,7 @@ public final class HistoryCopy {
     for (var entry : tables.entrySet()) {
       HistoryTable table = entry.getValue();
       List<HistoryTable.Row> rows = Objects.requireNonNull(recorded.get(entry.getKey()));
-      List<HistoryTable.Row> seen = table.read(branch);
+      List<HistoryTable.Row> seen = table.read(branch, rows);
       steps.addAll(
           table.steps(rows, isFed(entry.getKey(), diff) ? seen : table.asIfFed(rows, seen)));
       skipped.add(table.skipped(rows, seen));
@@ -144,13 +144,12 @@ public final class HistoryCopy {
     List<HistoryTable.Row> lockRows = knexLock == null ? List.of() : knexLock.read(production);
     Map<String, List<HistoryTable.Row>> recorded = readProductionAndCatchUp();
     if (knexLock != null) {
-      execute(branch, knexLock.doubles(lockRows, knexLock.read(branch)));
+      execute(branch, knexLock.doubles(lockRows, knexLock.read(branch, lockRows)));
     }
     for (var entry : tables.entrySet()) {
       HistoryTable table = entry.getValue();
-      execute(
-          branch,
-          table.doubles(Objects.requireNonNull(recorded.get(entry.getKey())), table.read(branch)));
+      List<HistoryTable.Row> rows = Objects.requireNonNull(recorded.get(entry.getKey()));
+      execute(branch, table.doubles(rows, table.read(branch, rows)));
     }
     production.commit();
   }

@@ -132,13 +132,20 @@ record HistoryTable(
 
   /** Returns what tells apart the rows of a table without a key. */
   private static List<String> namingColumns(List<String> columns) {
-    List<String> names = columns.stream().filter(column -> MigrationTables.namesMigration(column.replace("\"", ""))).toList();
+    List<String> names =
+        columns.stream()
+            .filter(column -> MigrationTables.namesMigration(column.replace("\"", "")))
+            .toList();
     return names.isEmpty() ? columns : names;
   }
 
   /** Reads the rows in the order of their key, which is the order in which they were numbered. */
   List<Row> read(Connection database) throws SQLException {
+    return read(database, List.of());
+  }
 
+  /** Reads a branch's rows, each once, and throws if one of production's may be set aside there. */
+  List<Row> read(Connection database, List<Row> production) throws SQLException {
     List<Row> found = new ArrayList<>();
     try (Statement query = database.createStatement();
         ResultSet rows =
@@ -158,7 +165,7 @@ record HistoryTable(
         found.add(new Row(values));
       }
       // The only warning of such a query is for misfits, which would pass for deleted rows.
-      if (query.getWarnings() != null) {
+      if (query.getWarnings() != null && !keys(found).containsAll(keys(production))) {
         throw new ApiException(
             Problem.Kind.REFUSED,
             "rows of production's "
@@ -175,7 +182,7 @@ record HistoryTable(
               + MOST_ROWS
               + " rows, too many for a history of migrations");
     }
-    return found;
+    return found.stream().distinct().toList();
   }
 
   boolean mayHoldOtherData() {
@@ -390,7 +397,11 @@ record HistoryTable(
         columns.stream().filter(column -> !present.get(column).equals(wanted.get(column))).toList();
     return "UPDATE %s SET %s WHERE %s"
         .formatted(
-            prefix + name, changed.stream().map(column -> column + " = " + wanted.get(column)).collect(joining(", ")), matching(present));
+            prefix + name,
+            changed.stream()
+                .map(column -> column + " = " + wanted.get(column))
+                .collect(joining(", ")),
+            matching(present));
   }
 
   private String matching(Row row) {

@@ -112,14 +112,14 @@ public record Counter(
       return 0;
     }
     // The bigint start is below 2^53, so that JavaScript clients read the values exactly.
-    long branchStart =
+    long lastSixteenth = end - (end - range.start()) / 16 - 1;
+    long usual =
         end == Short.MAX_VALUE
             ? 30_000L
             : end == Integer.MAX_VALUE
                 ? 2_000_000_000L
-                : end == Long.MAX_VALUE
-                    ? 8_000_000_000_000_000L
-                    : end - (end - range.start()) / 16 - 1;
+                : end == Long.MAX_VALUE ? 8_000_000_000_000_000L : lastSixteenth;
+    long branchStart = range.start() < usual - usual / 16 ? usual : lastSixteenth;
     return Math.max(0, (branchStart - range.start()) / range.increment() + 1);
   }
 

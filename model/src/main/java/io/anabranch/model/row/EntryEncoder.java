@@ -136,8 +136,8 @@ public final class EntryEncoder {
   }
 
   /**
-   * Returns where a row that {@link #encode} refuses would stand: at any length, and with NULL for a
-   * later part that fails. It is null if not even the first part is known.
+   * Returns where a row that {@link #encode} refuses would stand: at any length, and with NULL for
+   * a later part that fails. It is null if not even the first part is known.
    */
   public @Nullable Bytes placeOfMisfit(Bytes key, Bytes row) {
     frame.row(row.array(), 0, row.length());
@@ -153,6 +153,8 @@ public final class EntryEncoder {
       for (int i = known; i < values.length; i++) {
         codec.part(i).put(null, out);
       }
+    } finally {
+      frame.view().release();
     }
     out.put(key.array());
     return known == 0 ? null : out.toBytes();

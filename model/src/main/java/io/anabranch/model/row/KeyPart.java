@@ -1,6 +1,5 @@
 package io.anabranch.model.row;
 
-import java.util.stream.IntStream;
 import com.google.common.primitives.Longs;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.type.ArrayValue;
@@ -17,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -226,7 +226,7 @@ final class RowWork {
     if (index == null || !arguments.keys().isEmpty()) {
       return true;
     }
-    Bytes entry = rules.entry(index, key, row);
+    Bytes entry = rules.placeIn(index, key, row);
     return entry != null
         && arguments.ranges().stream().anyMatch(range -> CommittedRows.contains(range, entry));
   }

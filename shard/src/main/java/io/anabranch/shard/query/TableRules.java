@@ -302,6 +302,12 @@ public final class TableRules {
     return entry == null ? null : entry.bytes();
   }
 
+  /** Returns where a scan of an index gives the row, also if that is one of its misfits. */
+  public @Nullable Bytes placeIn(IndexId index, Bytes key, Bytes row) {
+    Bytes entry = entry(index, key, row);
+    return entry != null ? entry : encoder(index).entries().placeOfMisfit(key, row);
+  }
+
   public int shardOf(Bytes row, int shardCount) {
     return Sharding.shardOf(
         table.columns().get(shardKeyField).type(),

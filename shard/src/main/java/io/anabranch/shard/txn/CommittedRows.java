@@ -6,7 +6,6 @@ import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.shard.query.TableRules.UniqueValue;
 import io.anabranch.shard.role.TableReader;
-import io.anabranch.shard.staging.StagedTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +51,7 @@ public final class CommittedRows {
       credit = Math.min(MAX_CREDIT, credit + 1);
       return null;
     }
-    
+
     if (credit < SEEK_COST || table.seeksSlowly()) {
       return table.get(key);
     }
@@ -68,8 +67,7 @@ public final class CommittedRows {
   boolean has(UniqueValue value) {
     KeyRange entries = value.entries();
     if (!value.index().equals(gapIndex) || !encloses(indexGap, entries)) {
-      KeyRange searched =
-          table.seeksSlowly() ? entries : new KeyRange(entries.from(), null);
+      KeyRange searched = table.seeksSlowly() ? entries : new KeyRange(entries.from(), null);
       try (RowCursor found = table.scanIndex(value.index(), searched, false)) {
         indexGap = found.next() ? new KeyRange(entries.from(), found.key()) : searched;
         gapIndex = value.index();

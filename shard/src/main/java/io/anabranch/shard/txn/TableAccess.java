@@ -319,7 +319,7 @@ public final class TableAccess {
   void writeAgain(Bytes key, @Nullable Bytes after, @Nullable Bytes source) {
     Bytes before = current(key);
     claimUniqueValues(key, before, after);
-    put(key, before, after, source);
+    put(key, replaced(key, before, source), after, source);
   }
 
   /** A bulk load gives its new rows no source. */
@@ -352,7 +352,12 @@ public final class TableAccess {
             ImmutableSet.copyOf(rules.uniqueValues(after)))) {
       transactions.locks().acquire(transaction, lockOf(value), firstStep);
     }
-    put(key, before, after, source);
+    put(key, replaced(key, before, source), after, source);
+  }
+
+  /** An insert replaces no row that the feed has brought since, so undoing it deletes none. */
+  private @Nullable Bytes replaced(Bytes key, @Nullable Bytes present, @Nullable Bytes source) {
+    return present != null && Bytes.EMPTY.equals(source) && isFed(key) ? null : present;
   }
 
   /**

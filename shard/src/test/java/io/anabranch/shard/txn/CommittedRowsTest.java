@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 
 class CommittedRowsTest {
   private final NavigableMap<Bytes, Bytes> table = new TreeMap<>();
-  private int reads; private boolean hides;
+  private int reads;
+  private boolean hides;
   private final TableReader reader = new MapReader();
   private final CommittedRows rows = new CommittedRows(reader);
 
@@ -53,8 +54,10 @@ class CommittedRowsTest {
   }
 
   private final class MapReader implements TableReader {
- @Override
- public boolean seeksSlowly() { return hides; }
+    @Override
+    public boolean seeksSlowly() {
+      return hides;
+    }
 
     @Override
     public Bytes get(Bytes key) {
