@@ -97,6 +97,7 @@ public final class Buffers {
     }
   }
 
+  @SuppressWarnings("UndefinedEquals") // A turn is found by its identity.
   private synchronized void giveUp(CompletableFuture<Void> turn) {
     if (!waiting.remove(turn)) {
       adjust(-1, 0);

@@ -9,6 +9,7 @@ import io.anabranch.model.expr.TimeTemplate.Digits;
 import io.anabranch.model.type.DateTimes;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -36,12 +37,12 @@ final class TemplateReader {
         Iterators.peekingIterator(TimeTemplate.items(template, escapes).iterator());
     reader.skipSpaces();
     while (items.hasNext() && reader.at < text.length()) {
-      MatchResult item = items.next();
+      MatchResult item = Objects.requireNonNull(items.next());
       if (TimeTemplate.isPattern(item)) {
         boolean abutting =
             items.hasNext()
-                && (items.peek().group("digits") != null
-                    || items.peek().group().matches("(?s)\"?\\d.*"));
+                && (Objects.requireNonNull(items.peek()).group("digits") != null
+                    || Objects.requireNonNull(items.peek()).group().matches("(?s)\"?\\d.*"));
         reader.readNumber(item, abutting && item.group("bare") == null);
       } else {
         TimeTemplate.literal(item)

@@ -195,7 +195,7 @@ final class TimeTemplate {
         Iterators.peekingIterator(ITEM_WITHOUT_ESCAPES.matcher(template).results().iterator());
     int at = 0;
     while (items.hasNext() && at < text.length()) {
-      MatchResult item = items.next();
+      MatchResult item = Objects.requireNonNull(items.next());
       if (!isPattern(item)) {
         for (int left = literal(item).length();
             left > 0 && at < text.length() && !Character.isDigit(text.charAt(at));
@@ -205,7 +205,8 @@ final class TimeTemplate {
         continue;
       }
       Digits digits = readable(item);
-      boolean abutting = items.hasNext() && items.peek().group("digits") != null;
+      boolean abutting =
+          items.hasNext() && Objects.requireNonNull(items.peek()).group("digits") != null;
       Matcher number =
           NUMBER
               .matcher(text)
