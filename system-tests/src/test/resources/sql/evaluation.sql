@@ -67,3 +67,13 @@ DELETE FROM eaccounts
 DELETE FROM eholds
 DELETE FROM eaccounts
 SELECT (SELECT count(*) FROM ebills), (SELECT count(*) FROM eparts), (SELECT count(*) FROM enotes)
+
+-- Valid forms that are easily taken for mistakes
+SELECT lower(name), count(*) FROM esteps GROUP BY lower(name::text)
+CREATE TABLE elog (payload json, at date)
+INSERT INTO elog VALUES ('{}', NULL), ('[]', '2020-01-01')
+SELECT payload::text, at FROM elog
+BEGIN
+CREATE TABLE enew (id int PRIMARY KEY, name text)
+INSERT INTO enew SELECT id + count(*), name FROM enew GROUP BY id
+ROLLBACK

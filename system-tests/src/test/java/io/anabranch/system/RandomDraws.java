@@ -50,7 +50,7 @@ final class RandomDraws {
           .formatted(draw(), draw());
     }
     String inner = "(" + relation(depth - 1) + ")";
-    return switch (random.nextInt(9)) {
+    return switch (random.nextInt(10)) {
       case 0, 1 -> "SELECT k, %s AS a, %s AS b FROM %s s".formatted(value(), value(), inner);
       case 2 -> "SELECT * FROM %s s WHERE %s".formatted(inner, condition());
       case 3 ->
@@ -63,8 +63,11 @@ final class RandomDraws {
       case 6 ->
           "SELECT min(k) AS k, a, %s AS b FROM %s s GROUP BY a".formatted(pick("a", draw()), inner);
       case 7 -> "WITH w AS %s SELECT * FROM w UNION ALL SELECT k, b, a FROM w".formatted(inner);
-      default ->
-          "WITH w AS %s SELECT * FROM w WHERE %s IN (SELECT a FROM w)"
+      case 8 ->
+          "SELECT k, x.a, s.b FROM %s s %s JOIN LATERAL (SELECT s.k AS unread, %s AS a) x ON true"
+              .formatted(inner, pick("INNER", "LEFT"), draw());
+      
+      default -> "WITH w AS %s SELECT * FROM w WHERE %s IN (SELECT a FROM w)"
               .formatted(inner, pick("a", "b", draw()));
     };
   }

@@ -162,8 +162,8 @@ final class Planning implements Database {
   }
 
   @Override
-  public Optional<Listing> newTable(RelationName name) {
-    return findNewTable(name).map(NewTablePlanner::scan);
+  public Optional<NewTable> newTable(RelationName name) {
+    return findNewTable(name).map(table -> new NewTable(table, NewTablePlanner.scan(table)));
   }
 
   @Override

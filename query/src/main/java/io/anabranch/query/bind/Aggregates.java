@@ -172,11 +172,11 @@ record Aggregates(Names names, Binder binder) {
     if (call.orderBy().size() != 1 || call.arguments().size() != (mode ? 0 : 1)) {
       throw SetFunctions.wrongArgumentCount(call);
     }
-    var fraction =
-        new Formula(
-            mode
-                ? Exprs.NULL
-                : binder.bindAs(call.arguments().getFirst(), Type.DOUBLE, call.name()));
+    Expr written = mode ? Exprs.NULL : binder.bindOpen(call.arguments().getFirst());
+    if (written.type().isArray()) {
+      throw SqlException.unsupported("an array of percentiles");
+    }
+    var fraction = new Formula(binder.convert(written, Type.DOUBLE, call.name()));
     if (!names.slots().reads(List.of(fraction.expr())).isEmpty()) {
       throw SqlException.unsupported("a percentile that depends on a column");
     }

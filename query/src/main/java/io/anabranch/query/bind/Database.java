@@ -45,7 +45,10 @@ public interface Database {
   Optional<Listing> catalog(RelationName name);
 
   /** Finds a table that the open transaction creates. */
-  Optional<Listing> newTable(RelationName name);
+  Optional<NewTable> newTable(RelationName name);
+
+  /** A table that the transaction creates, and the rows that it has so far. */
+  record NewTable(Table table, Listing rows) {}
 
   Optional<Routine> function(String name);
 

@@ -263,8 +263,7 @@ public final class FromClause {
         .or(() ->
             database
                 .newTable(name)
-                .map(rows ->
-                    item(rows.bound("New table " + name.name(), List.of(), slots), alias, false)))
+                .map(created -> created(created, alias)))
         .or(() -> database.view(name).map(view -> view(view, alias)))
         .orElseGet(() -> stored(database.table(name), alias));
   }
@@ -275,6 +274,13 @@ public final class FromClause {
     Node rows = binding.view(view.query()).node();
     Names.Range range = range(new StoredRow(view.shape(), rows.columns()), alias, items++);
     return new Item(rows, List.of(range), range.attributes());
+  }
+
+  private Item created(Database.NewTable created, String alias) {
+    Table table = created.table();
+    Item item = item(created.rows().bound("New table " + table.name(), List.of(), slots), alias, false);
+    List<Expr.Parameter> key = new StoredRow(table, item.node().columns()).key();
+    return new Item(item.node(), List.of(new Names.Range(alias, item.visible(), key)), item.visible());
   }
 
   private Item stored(Table table, String alias) {

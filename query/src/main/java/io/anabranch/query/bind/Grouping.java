@@ -39,8 +39,9 @@ final class Grouping implements Scope {
   private final Map<Term, Supplier<Expr>> keyTerms = new HashMap<>();
 
   private final Map<Expr, Expr.Parameter> keys = new LinkedHashMap<>();
-  private final Set<Integer> groupedOutputs = new HashSet<>();
-  private final Map<Term, Expr> boundCalls = new HashMap<>();
+  private final Map<Expr, Expr.Parameter> keysHoweverCast = new HashMap<>();
+ private final Set<Integer> groupedOutputs = new HashSet<>();
+ private final Map<Term, Expr> boundCalls = new HashMap<>();
   private final List<AggregateCall> calls = new ArrayList<>();
 
   /**
@@ -110,6 +111,9 @@ final class Grouping implements Scope {
   /** Rewrites an expression to read a group's keys in place of a row's columns. */
   Expr overGroups(Expr expr) {
     Expr.Parameter key = keys.get(expr);
+    if (key == null && !(expr instanceof Expr.Parameter) && !keys.isEmpty()) {
+      key = keysHoweverCast.get(implicit(expr));
+    }
     if (key != null) {
       return key;
     }
@@ -199,7 +203,16 @@ final class Grouping implements Scope {
             key instanceof Expr.Parameter column && rangeOfColumn.containsKey(column)
                 ? column
                 : slots.register(key.type()));
+    keysHoweverCast.putIfAbsent(implicit(key), keys.get(key));
     return key;
+  }
+
+  /** A cast to a type without a length is the same whether or not it is written. */
+  private static Expr implicit(Expr expr) {
+    return Exprs.rewrite(expr, part ->
+        part instanceof Expr.Cast cast && cast.type().equals(cast.type().unlimited())
+            ? new Expr.Cast(cast.type(), cast.operand(), false, cast.revision())
+            : part);
   }
 
   /** Keys are told apart by their values, so one that draws is made to differ from its like. */

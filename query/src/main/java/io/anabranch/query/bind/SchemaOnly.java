@@ -45,7 +45,7 @@ record SchemaOnly(Schema schema) implements Database {
   }
 
   @Override
-  public Optional<Listing> newTable(RelationName name) {
+  public Optional<NewTable> newTable(RelationName name) {
     return Optional.empty();
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.query.bind;
 
+import io.anabranch.base.SqlException;
 import com.google.common.base.Equivalence;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -61,6 +62,9 @@ final class SelectScope implements Scope {
   @Override
   public @Nullable Expr intercept(Term term, Binder binder) {
     if (term instanceof Term.Window window) {
+      if (window.contains(SetFunctions::returnsRows)) {
+        throw SqlException.unsupported("a set-returning function in a window");
+      }
       return supplied.computeIfAbsent(mention(window), _ -> windows.bind(window));
     }
     Expr known =

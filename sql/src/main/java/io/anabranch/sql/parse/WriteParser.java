@@ -61,7 +61,11 @@ final class WriteParser {
       return new Write.Values(List.of(List.of()));
     }
     if (in.accept("values")) {
-      return new Write.Values(queries.rows());
+      var values = new Write.Values(queries.rows());
+      if (in.atAny("union", "intersect", "except", "order", "limit", "offset", "fetch")) {
+        throw SqlException.unsupported("an INSERT of a longer query that starts with VALUES, without parentheses around it,");
+      }
+      return values;
     }
     Query query = queries.query();
     return query.from() instanceof Query.FromValues values && query.equals(Query.allOf(values))

@@ -1,0 +1,106 @@
+package io.anabranch.model.expr;
+
+import io.anabranch.model.type.Zone;
+import io.anabranch.model.type.TextFormat;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.List;
+import java.time.Duration;
+import io.anabranch.base.SqlState;
+import io.anabranch.base.SqlException;
+import io.anabranch.model.schema.Layout;
+import io.anabranch.model.type.Type;
+import io.anabranch.model.RandomValues;
+import com.google.common.collect.Lists;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+/**
+ * Gives every function and cast long values, of the shapes that make a careless search or
+ * conversion quadratic. Each must end soon, or count its steps so that a cancel reaches it.
+ */
+class LongArgumentsTest {
+  private static final int LENGTH = 100_000;
+  private static final int MOST_CALLS = 64;
+
+  /** Linear work takes milliseconds of a thread's own processor time, and quadratic far more. */
+  private static final Duration MOST_TIME = Duration.ofSeconds(5);
+
+  private static final Layout NO_ROW = new Layout(List.of(), List.of());
+  private static final List<Expr.Constant> LONG =
+      List.of(
+          Exprs.constant(Type.TEXT, "a".repeat(2 * LENGTH)),
+          Exprs.constant(Type.TEXT, "a".repeat(LENGTH) + "b"),
+          Exprs.constant(Type.TEXT, "1" + "0".repeat(LENGTH)),
+          Exprs.constant(Type.TEXT, " ".repeat(LENGTH) + "-"),
+          read(Type.BYTEA, "a".repeat(LENGTH)),
+          read(Type.NUMERIC, "1e131071"),
+          read(Type.NUMERIC, "1e-16383"),
+          read(Type.JSONB, "[" + "1e131071,".repeat(5) + "1]"),
+          read(Type.JSONB, "[" + "\"a\",".repeat(LENGTH / 4) + "1]"),
+          read(Type.JSON, "[" + "\"a\",".repeat(LENGTH / 4) + "1]"),
+          read(Type.TEXT.array(), "{" + "a,".repeat(LENGTH / 4) + "a}"),
+          read(Type.TEXT.array(), "{" + "b,".repeat(LENGTH / 4) + "b}"));
+
+  private final RandomValues random = new RandomValues(1);
+  private final Map<String, Duration> slow = new TreeMap<>();
+
+  @Test
+  void functions() {
+    for (Signature signature : Functions.all()) {
+      List<List<Expr.Constant>> calls = Lists.cartesianProduct(Lists.transform(signature.parameters(), this::valuesOf));
+      for (int i = 0; i < calls.size(); i += Math.ceilDiv(calls.size(), MOST_CALLS)) {
+        time(signature.name() + signature.parameters() + i, calls.get(i), arguments -> Typing.function(signature.name(), arguments));
+      }
+    }
+    assertThat(slow).isEmpty();
+  }
+
+  @Test
+  void casts() {
+    for (Type to : RandomValues.TYPES) {
+      for (Expr.Constant value : LONG) {
+        time("value " + LONG.indexOf(value) + " to " + to, List.of(value), arguments -> Typing.cast(arguments.getFirst(), to));
+      }
+    }
+    assertThat(slow).isEmpty();
+  }
+
+  private List<Expr.Constant> valuesOf(Type.Kind kind) {
+    List<Expr.Constant> fitting = LONG.stream().filter(value -> kind == Library.ANY || value.type().kind() == kind).toList();
+    if (!fitting.isEmpty()) {
+      return fitting;
+    }
+    Type type = Type.of(kind);
+    return List.of(Exprs.constant(type, type.isInteger() ? (Object) 2L : random.value(type)));
+  }
+
+  private void time(String what, List<Expr.Constant> values, Function<List<Expr>, Expr> call) {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    List<Expr> parameters = IntStream.range(0, values.size()).<Expr>mapToObj(i -> new Expr.Parameter(values.get(i).type(), i)).toList();
+    Frame cancelled =
+        new Frame(NO_ROW, values.stream().map(Exprs::value).toList(), Environment.DEFAULT)
+            .counting(Steps.checkedBy(LongArgumentsTest::cancel, _ -> {}));
+    long before = threads.getCurrentThreadCpuTime();
+    try {
+      Evaluator.compile(call.apply(parameters), NO_ROW).evaluate(cancelled);
+    } catch (SqlException _) {
+      // A quick error is as good as a result.
+    }
+    Duration taken = Duration.ofNanos(threads.getCurrentThreadCpuTime() - before);
+    if (taken.compareTo(MOST_TIME) > 0) {
+      slow.put(what, taken);
+    }
+  }
+
+  private static Expr.Constant read(Type type, String text) {
+    return Exprs.constant(type, TextFormat.parse(type, text, Zone.UTC));
+  }
+
+  private static void cancel() {
+    throw new SqlException(SqlState.QUERY_CANCELED, "cancelled");
+  }
+}
