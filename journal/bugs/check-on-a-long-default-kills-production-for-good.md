@@ -13,3 +13,4 @@
 **Wrong guess.** The first version also charged each default's first copy. That would have refused a lone default of 5 MB, which works.
 
 **Not cured.** A change that 0.4.0 has already put in a shard's log is applied as before. Folding the constants there would change what an entry does on nodes that had room for it.
+The way back is by hand, and was tried on a node that 0.4.0 had left so: start it with 8GB, drop the column, and go back to 768MB. It kept its rows.
