@@ -9,3 +9,5 @@
 **Fix.** The binder wraps an item that draws, locks or has an effect in a node that names its outer variables. No rewrite takes them away. Keeping the unread result instead would have raised errors that PostgreSQL does not, which the test also covers.
 
 **Test.** `evaluation.sql`, which `SqlMatchesPostgresTest` runs here and on PostgreSQL, also through views.
+
+**What failed.** Adding this form among `RandomDraws`' others changed what its seed makes, and one new query differed with no lateral item in it. It had two results that read alike and draw, and sorted by one. PostgreSQL's counts fit one draw for both, and ours two, which was left so. The form now has queries of its own, after the unchanged ones.

@@ -40,6 +40,17 @@ final class RandomDraws {
     };
   }
 
+  /** Its items mention the outer row only in a result that nothing reads. */
+  String nextLateral() {
+    String rows = relation(0);
+    for (int items = random.nextInt(1, 4); items > 0; items--) {
+      rows =
+          "SELECT k, x.a, s.%s AS b FROM (%s) s %s JOIN LATERAL (SELECT s.k AS unread, %s AS a) x ON true"
+              .formatted(pick("a", "b"), rows, pick("INNER", "LEFT"), draw());
+    }
+    return COUNTS + "(" + rows + ") s";
+  }
+
   private String relation(int depth) {
     if (depth == 0) {
       return pick(
@@ -50,7 +61,7 @@ final class RandomDraws {
           .formatted(draw(), draw());
     }
     String inner = "(" + relation(depth - 1) + ")";
-    return switch (random.nextInt(10)) {
+    return switch (random.nextInt(9)) {
       case 0, 1 -> "SELECT k, %s AS a, %s AS b FROM %s s".formatted(value(), value(), inner);
       case 2 -> "SELECT * FROM %s s WHERE %s".formatted(inner, condition());
       case 3 ->
@@ -63,11 +74,8 @@ final class RandomDraws {
       case 6 ->
           "SELECT min(k) AS k, a, %s AS b FROM %s s GROUP BY a".formatted(pick("a", draw()), inner);
       case 7 -> "WITH w AS %s SELECT * FROM w UNION ALL SELECT k, b, a FROM w".formatted(inner);
-      case 8 ->
-          "SELECT k, x.a, s.b FROM %s s %s JOIN LATERAL (SELECT s.k AS unread, %s AS a) x ON true"
-              .formatted(inner, pick("INNER", "LEFT"), draw());
-      
-      default -> "WITH w AS %s SELECT * FROM w WHERE %s IN (SELECT a FROM w)"
+      default ->
+          "WITH w AS %s SELECT * FROM w WHERE %s IN (SELECT a FROM w)"
               .formatted(inner, pick("a", "b", draw()));
     };
   }

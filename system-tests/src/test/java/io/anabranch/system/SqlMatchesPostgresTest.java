@@ -86,9 +86,9 @@ class SqlMatchesPostgresTest {
         "CASE nextval('s') WHEN 1 THEN 'a' WHEN 2 THEN 'b' END",
         "CASE (SELECT n FROM generate_series(1, 2) n ORDER BY random() LIMIT 1) WHEN 1 THEN 'a' WHEN 2 THEN 'b' END",
         "(WITH a AS (WITH b AS (SELECT 1) DELETE FROM t RETURNING 1) TABLE a)",
- "percentile_cont(ARRAY[0.5, 0.9]) WITHIN GROUP (ORDER BY 1.0)",
- "row_number() OVER (ORDER BY unnest(ARRAY[2, 1]))",
- "overlay('hello' PLACING 'XY' FROM 2)",
+        "percentile_cont(ARRAY[0.5, 0.9]) WITHIN GROUP (ORDER BY 1.0)",
+        "row_number() OVER (ORDER BY unnest(ARRAY[2, 1]))",
+        "overlay('hello' PLACING 'XY' FROM 2)",
         "'NaN'::numeric",
         "'now'::timestamp",
         "'aa' ~ '(a)\\1'",
@@ -210,6 +210,7 @@ class SqlMatchesPostgresTest {
                 RandomDraws.SET_UP.stream(),
                 Stream.generate(random::next).limit(600).flatMap(List::stream))
             .toList());
+    compare(Stream.generate(random::nextLateral).limit(50).toList());
   }
 
   @ParameterizedTest

@@ -1,23 +1,25 @@
 package io.anabranch.model.expr;
 
-import io.anabranch.model.type.Zone;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import io.anabranch.model.RandomValues;
+import io.anabranch.model.schema.Layout;
 import io.anabranch.model.type.TextFormat;
+import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Zone;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.stream.IntStream;
-import java.util.function.Function;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
 import java.time.Duration;
-import io.anabranch.base.SqlState;
-import io.anabranch.base.SqlException;
-import io.anabranch.model.schema.Layout;
-import io.anabranch.model.type.Type;
-import io.anabranch.model.RandomValues;
-import com.google.common.collect.Lists;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /**
  * Gives every function and cast long values, of the shapes that make a careless search or
  * conversion quadratic. Each must end soon, or count its steps so that a cancel reaches it.
@@ -51,9 +53,13 @@ class LongArgumentsTest {
   @Test
   void functions() {
     for (Signature signature : Functions.all()) {
-      List<List<Expr.Constant>> calls = Lists.cartesianProduct(Lists.transform(signature.parameters(), this::valuesOf));
+      List<List<Expr.Constant>> calls =
+          Lists.cartesianProduct(Lists.transform(signature.parameters(), this::valuesOf));
       for (int i = 0; i < calls.size(); i += Math.ceilDiv(calls.size(), MOST_CALLS)) {
-        time(signature.name() + signature.parameters() + i, calls.get(i), arguments -> Typing.function(signature.name(), arguments));
+        time(
+            signature.name() + signature.parameters() + i,
+            calls.get(i),
+            arguments -> Typing.function(signature.name(), arguments));
       }
     }
     assertThat(slow).isEmpty();
@@ -63,14 +69,18 @@ class LongArgumentsTest {
   void casts() {
     for (Type to : RandomValues.TYPES) {
       for (Expr.Constant value : LONG) {
-        time("value " + LONG.indexOf(value) + " to " + to, List.of(value), arguments -> Typing.cast(arguments.getFirst(), to));
+        time(
+            "value " + LONG.indexOf(value) + " to " + to,
+            List.of(value),
+            arguments -> Typing.cast(arguments.getFirst(), to));
       }
     }
     assertThat(slow).isEmpty();
   }
 
   private List<Expr.Constant> valuesOf(Type.Kind kind) {
-    List<Expr.Constant> fitting = LONG.stream().filter(value -> kind == Library.ANY || value.type().kind() == kind).toList();
+    List<Expr.Constant> fitting =
+        LONG.stream().filter(value -> kind == Library.ANY || value.type().kind() == kind).toList();
     if (!fitting.isEmpty()) {
       return fitting;
     }
@@ -80,7 +90,10 @@ class LongArgumentsTest {
 
   private void time(String what, List<Expr.Constant> values, Function<List<Expr>, Expr> call) {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    List<Expr> parameters = IntStream.range(0, values.size()).<Expr>mapToObj(i -> new Expr.Parameter(values.get(i).type(), i)).toList();
+    List<Expr> parameters =
+        IntStream.range(0, values.size())
+            .<Expr>mapToObj(i -> new Expr.Parameter(values.get(i).type(), i))
+            .toList();
     Frame cancelled =
         new Frame(NO_ROW, values.stream().map(Exprs::value).toList(), Environment.DEFAULT)
             .counting(Steps.checkedBy(LongArgumentsTest::cancel, _ -> {}));

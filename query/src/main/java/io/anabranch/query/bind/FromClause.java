@@ -260,10 +260,7 @@ public final class FromClause {
                   return item(
                       catalog.bound("Catalog " + name.name(), List.of(), slots), alias, true);
                 }))
-        .or(() ->
-            database
-                .newTable(name)
-                .map(created -> created(created, alias)))
+        .or(() -> database.newTable(name).map(created -> created(created, alias)))
         .or(() -> database.view(name).map(view -> view(view, alias)))
         .orElseGet(() -> stored(database.table(name), alias));
   }
@@ -278,9 +275,11 @@ public final class FromClause {
 
   private Item created(Database.NewTable created, String alias) {
     Table table = created.table();
-    Item item = item(created.rows().bound("New table " + table.name(), List.of(), slots), alias, false);
+    Item item =
+        item(created.rows().bound("New table " + table.name(), List.of(), slots), alias, false);
     List<Expr.Parameter> key = new StoredRow(table, item.node().columns()).key();
-    return new Item(item.node(), List.of(new Names.Range(alias, item.visible(), key)), item.visible());
+    return new Item(
+        item.node(), List.of(new Names.Range(alias, item.visible(), key)), item.visible());
   }
 
   private Item stored(Table table, String alias) {

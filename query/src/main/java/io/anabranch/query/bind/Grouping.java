@@ -40,8 +40,8 @@ final class Grouping implements Scope {
 
   private final Map<Expr, Expr.Parameter> keys = new LinkedHashMap<>();
   private final Map<Expr, Expr.Parameter> keysHoweverCast = new HashMap<>();
- private final Set<Integer> groupedOutputs = new HashSet<>();
- private final Map<Term, Expr> boundCalls = new HashMap<>();
+  private final Set<Integer> groupedOutputs = new HashSet<>();
+  private final Map<Term, Expr> boundCalls = new HashMap<>();
   private final List<AggregateCall> calls = new ArrayList<>();
 
   /**
@@ -209,10 +209,12 @@ final class Grouping implements Scope {
 
   /** A cast to a type without a length is the same whether or not it is written. */
   private static Expr implicit(Expr expr) {
-    return Exprs.rewrite(expr, part ->
-        part instanceof Expr.Cast cast && cast.type().equals(cast.type().unlimited())
-            ? new Expr.Cast(cast.type(), cast.operand(), false, cast.revision())
-            : part);
+    return Exprs.rewrite(
+        expr,
+        part ->
+            part instanceof Expr.Cast cast && cast.type().equals(cast.type().unlimited())
+                ? new Expr.Cast(cast.type(), cast.operand(), false, cast.revision())
+                : part);
   }
 
   /** Keys are told apart by their values, so one that draws is made to differ from its like. */

@@ -1,9 +1,9 @@
 package io.anabranch.query.bind;
 
-import io.anabranch.base.SqlException;
 import com.google.common.base.Equivalence;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.run.JoinKind;

@@ -67,7 +67,11 @@ final class ShardKeys {
   private Optional<Column> keyOrFirstColumn() {
     return table
         .shardKeyColumn()
-        .or(() -> table.columns.stream().filter(column -> column.generated() == null && !column.type().scalar().equals(Type.JSON)).findFirst());
+        .or(() ->
+            table.columns.stream()
+                .filter(column ->
+                    column.generated() == null && !column.type().scalar().equals(Type.JSON))
+                .findFirst());
   }
 
   /** Fails unless each row is sure to be on the shard of its parent. */

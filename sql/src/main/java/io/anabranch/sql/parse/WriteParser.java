@@ -63,7 +63,8 @@ final class WriteParser {
     if (in.accept("values")) {
       var values = new Write.Values(queries.rows());
       if (in.atAny("union", "intersect", "except", "order", "limit", "offset", "fetch")) {
-        throw SqlException.unsupported("an INSERT of a longer query that starts with VALUES, without parentheses around it,");
+        throw SqlException.unsupported(
+            "an INSERT of a longer query that starts with VALUES, without parentheses around it,");
       }
       return values;
     }
