@@ -46,9 +46,10 @@ final class Handover {
   }
 
   /** Hands over if any peer can take over. Runs the task once it has started, or has not. */
-  void request(Runnable started) {
-    warn(Reason.REQUEST, started);
-  }
+  void request(Runnable started) { warn(Reason.REQUEST, Ticks.HANDOVER, started); }
+
+  /** Does the same, and leaves time for a successor whose log is slow. */
+  void giveWay() { warn(Reason.REQUEST, Ticks.HANDOVER_TO_A_SLOW_PEER, () -> {}); }
 
   boolean possible() {
     return pipelines.stream().anyMatch(Pipeline::flowing);
@@ -80,10 +81,10 @@ final class Handover {
         replica.applier.leaving(false);
       }
     } else if (reason != null && warnings == 0) {
-      warn(reason, () -> {});
+      warn(reason, Ticks.HANDOVER, () -> {});
     } else if (reason != null && reason.cause == HandoverCause.TROUBLE) {
       // A leader in trouble may never answer its warning, so it has had until this tick.
-      start(reason);
+ start(reason, Ticks.HANDOVER);
     }
     advance();
   }
@@ -111,21 +112,20 @@ final class Handover {
   }
 
   /** Starts once the state machine is ready. */
-  private void warn(Reason reason, Runnable then) {
+  private void warn(Reason reason, int ticks, Runnable then) {
     warnings++;
     policy.asked();
     replica.applier.beforeHandOver(
         reason.cause,
         consents -> {
           warnings--;
-          if (consents) {
-            start(reason);
+          if (consents) { start(reason, ticks);
           }
           then.run();
         });
   }
 
-  private void start(Reason reason) {
+  private void start(Reason reason, int ticks) {
     if (successor != null || leadership.ended()) {
       return;
     }
@@ -144,7 +144,7 @@ final class Handover {
       suspectsLoad = policy.suspectsLoad(reason);
       replica.applier.leaving(true);
       invited = false;
-      ticksLeft = Ticks.HANDOVER;
+      ticksLeft = ticks;
       backlogTicksLeft = reason == Reason.SLOWNESS ? Ticks.BACKLOG_OF_A_SLOW_LEADER : 0;
       // Brings its commit index up to date, so that it has little to apply once elected.
       leadership.ship();

@@ -121,7 +121,7 @@ final class Readiness {
             if (known.containsKey(key)
                 && Trees.failure(term.shard().store(), shadows.trees).isPresent()
                 && shadows.peers.maySuffice(quorum())) {
-              var _ = term.shard().raft().handOver();
+              term.shard().raft().giveWay();
             }
           });
     }
