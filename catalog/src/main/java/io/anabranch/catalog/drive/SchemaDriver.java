@@ -1,5 +1,7 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.base.version.VersionGate;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
@@ -297,6 +299,18 @@ final class SchemaDriver implements SwitchDriver.Owner {
       List<SqlNotice> notices,
       Predicate<TableId> mustBeEmpty) {}
 
+  /** The statements may add up to no change, so this does not wait for a swap. */
+  private void remember(Set<ColumnId> onceChecked) {
+    if (!onceChecked.isEmpty() && VersionGate.allows(6)) {
+      term.update(draft -> {
+        Branch branch = draft.state().branch(database);
+        if (!branch.definition().columnsOnceChecked().equals(onceChecked)) {
+          draft.put(branch.with(branch.definition().withOnceChecked(onceChecked)));
+        }
+      });
+    }
+  }
+
   private Edited edit(Task.RunDdl ddl) {
     Failpoints.reach("catalog.ddl.binding");
     List<List<Parsed>> parsed = ddl.statements().stream().map(Parser::parse).toList();
@@ -309,11 +323,10 @@ final class SchemaDriver implements SwitchDriver.Owner {
                 .onShards(leader.production().count()),
             ViewDefinitions::bind);
     if (!database.equals(DatabaseId.PRODUCTION)) {
-      SchemaChange unmerged = term.state().branch(database).definition().edits();
+      Branch.Definition branch = term.state().branch(database).definition();
+      editor.editAfter(branch.edits(), branch.columnsOnceChecked());
       if (Boolean.TRUE.equals(ddl.migration())) {
-        editor.migrateAfter(unmerged);
-      } else {
-        editor.editAfter(unmerged);
+        editor.migrateAfter(branch.edits());
       }
     }
     if (ddl.loads()) {
@@ -330,6 +343,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     }
     SchemaChange change = editor.change();
     leader.schemaLimit().require(schema, change);
+ remember(editor.onceChecked());
     return ddl.loads() && database.equals(DatabaseId.PRODUCTION)
         ? new Edited(
             schema.version(),

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.state;
 
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.DatabaseId;
@@ -57,24 +58,25 @@ public record Branch(
    * @param editors who wrote the edits, none of whom may approve them
    * @param resetHistory the tables whose own rows a reset discarded while the edits stayed; null if
    *     there are none
+   * @param onceChecked production's columns under checks that it added and dropped again, or null
    */
-  public record Definition(
+ public record Definition(
       long baseVersion,
       SchemaChange edits,
       long version,
       long revision,
       Set<String> editors,
-      @Nullable List<String> resetHistory) {
+      @Nullable List<String> resetHistory, @Nullable Set<ColumnId> onceChecked) {
     public static Definition unedited(long productionVersion) {
       return new Definition(
-          productionVersion, SchemaChange.NONE, productionVersion, 0, Set.of(), null);
+          productionVersion, SchemaChange.NONE, productionVersion, 0, Set.of(), null, null);
     }
 
     public Definition edited(SchemaChange allEdits, String editor) {
       Set<String> allEditors = new TreeSet<>(editors);
       allEditors.add(editor);
       return new Definition(
-          baseVersion, allEdits, version + 1, revision + 1, allEditors, resetHistory);
+          baseVersion, allEdits, version + 1, revision + 1, allEditors, resetHistory, onceChecked);
     }
 
     public Definition rebased(SwitchPlan.Anchor anchor) {
@@ -84,13 +86,20 @@ public record Branch(
           version + 1,
           revision,
           anchor.edits().isEmpty() ? Set.of() : editors,
-          anchor.edits().isEmpty() ? null : resetHistory);
+          anchor.edits().isEmpty() ? null : resetHistory, anchor.edits().isEmpty() && !edits.isEmpty() ? null : onceChecked);
     }
 
     public Definition withResetHistory(List<String> tables) {
       Set<String> all = new TreeSet<>(tables);
       all.addAll(historyThatWasReset());
-      return new Definition(baseVersion, edits, version, revision, editors, List.copyOf(all));
+      return new Definition(baseVersion, edits, version, revision, editors, List.copyOf(all), onceChecked); }
+
+    public Definition withOnceChecked(Set<ColumnId> columns) {
+      return new Definition(baseVersion, edits, version, revision, editors, resetHistory, columns);
+    }
+
+    public Set<ColumnId> columnsOnceChecked() {
+      return onceChecked == null ? Set.of() : onceChecked;
     }
 
     public List<String> historyThatWasReset() {

@@ -1,5 +1,6 @@
 package io.anabranch.sql.edit;
 
+import io.anabranch.model.schema.Check;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -23,11 +24,14 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Refuses a branch's DDL that destroys values of production's together with a new constraint on
- * them. A merge tests only the last schema, so it would destroy rows at which PostgreSQL stops.
- * Unlike {@link MigrationWatch}, it lets any edit be taken back that destroys nothing.
+ * Refuses a branch's DDL that destroys values of production's on which the branch has put a
+ * constraint. A merge tests only the last schema, so it would destroy rows at which PostgreSQL
+ * stops. Unlike {@link MigrationWatch}, it lets any edit be taken back that destroys nothing.
+ *
+ * @param onceChecked production's columns under checks that the branch has taken back; it adds to
+ *     them
  */
-record LossWatch(SchemaDraft schema, SchemaChange unmerged) {
+record LossWatch(SchemaDraft schema, SchemaChange unmerged, Set<ColumnId> onceChecked) {
   private record Watched(TableDraft draft, MigrationStage committed, MigrationStage before) {}
 
   /** A constraint that no row of production's has had to meet yet. */
@@ -50,6 +54,12 @@ record LossWatch(SchemaDraft schema, SchemaChange unmerged) {
           schema.tables().contains(table.draft())
               ? table.committed().then(table.draft()).values()
               : Map.of());
+      List<Check> left = table.draft().checks;
+      newChecks(table.before())
+          .filter(check -> left.stream().noneMatch(kept -> kept.id() == check.id()))
+          .flatMap(check -> Exprs.columns(check.condition()).stream())
+          .filter(column -> table.before().production().findColumn(column).isPresent())
+          .forEach(onceChecked::add);
     }
   }
 
@@ -63,7 +73,7 @@ record LossWatch(SchemaDraft schema, SchemaChange unmerged) {
     return names.stream().flatMap(name -> schema.ownerOf(name).stream()).toList();
   }
 
-  private static void requireNoLoss(MigrationStage before, Map<ColumnId, Expr> after) {
+  private void requireNoLoss(MigrationStage before, Map<ColumnId, Expr> after) {
     Set<ColumnId> dropped = new HashSet<>();
     Set<ColumnId> destroyed = new HashSet<>();
     for (Column column : before.production().visibleColumns()) {
@@ -83,14 +93,18 @@ record LossWatch(SchemaDraft schema, SchemaChange unmerged) {
     if (!destroyed.isEmpty()) {
       refuseAnyOn(destroyed, checks(before));
       refuseAnyOn(dropped, others(before));
+      refuseAnyOn(destroyed, Stream.of(new Untested("a check that the branch has dropped", onceChecked)));
     }
   }
 
-  private static Stream<Untested> checks(MigrationStage stage) {
+  private static Stream<Check> newChecks(MigrationStage stage) {
     return stage.table().validChecks().stream()
         .filter(check ->
-            stage.production().validChecks().stream().noneMatch(old -> old.id() == check.id()))
-        .map(check ->
+            stage.production().validChecks().stream().noneMatch(old -> old.id() == check.id()));
+  }
+
+  private static Stream<Untested> checks(MigrationStage stage) {
+    return newChecks(stage).map(check ->
             new Untested("check \"%s\"".formatted(check.name()), Exprs.columns(check.condition())));
   }
 
@@ -124,7 +138,7 @@ record LossWatch(SchemaDraft schema, SchemaChange unmerged) {
               "a statement that destroys values before the merge has tested them with %s is not supported"
                   .formatted(constraint.name()),
               "A row that production writes later could break the constraint, and lose its values all the same.",
-              "Merge the statements so far first. If the constraint need not hold, drop it first.");
+              "Merge the statements so far first. If the constraint need not hold, leave it out on a new branch.");
         });
   }
 }

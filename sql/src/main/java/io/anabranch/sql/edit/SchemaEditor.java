@@ -1,5 +1,8 @@
 package io.anabranch.sql.edit;
 
+import com.google.common.collect.ImmutableSet;
+import java.util.LinkedHashSet;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
@@ -33,7 +36,8 @@ public final class SchemaEditor {
   private final Loading loading;
   private final ViewBinder viewBinder;
   private final ConstantBudget constants = new ConstantBudget();
-  private BiConsumer<Ddl, Runnable> watch = (_, edit) -> edit.run();
+  private final Set<ColumnId> onceChecked = new LinkedHashSet<>();
+ private BiConsumer<Ddl, Runnable> watch = (_, edit) -> edit.run();
 
   /** Starts a series of statements, which are given one by one. */
   public SchemaEditor(Schema base, EditContext context, ViewBinder viewBinder) {
@@ -74,14 +78,30 @@ public final class SchemaEditor {
     return schema.takeNotices();
   }
 
-  /** Takes the statements for a migration's, on a branch that has these edits already. */
-  public void migrateAfter(SchemaChange unmerged) {
-    watch = new MigrationWatch(schema, unmerged)::run;
+  /**
+   * Takes the statements for those of a branch that has these edits already.
+   *
+   * @param onceChecked what {@link #onceChecked} gave for its last statements
+   */
+  public void editAfter(SchemaChange unmerged, Set<ColumnId> onceChecked) {
+    this.onceChecked.addAll(onceChecked);
+    addWatch(new LossWatch(schema, unmerged, this.onceChecked)::run);
   }
 
-  /** Takes the statements for those of any other session on such a branch. */
-  public void editAfter(SchemaChange unmerged) {
-    watch = new LossWatch(schema, unmerged)::run;
+  /** Takes the statements for a migration's, on a branch that has these edits already. */
+  public void migrateAfter(SchemaChange unmerged) {
+    addWatch(new MigrationWatch(schema, unmerged)::run);
+  }
+
+  /** The last to be added is the first to judge a statement. */
+  private void addWatch(BiConsumer<Ddl, Runnable> inner) {
+    BiConsumer<Ddl, Runnable> outer = watch;
+    watch = (statement, edit) -> outer.accept(statement, () -> inner.accept(statement, edit));
+  }
+
+  /** Returns production's columns under the checks that a branch has added and dropped again. */
+  public Set<ColumnId> onceChecked() {
+    return ImmutableSet.copyOf(onceChecked);
   }
 
   /** Takes the statements for a dump's. It may replace tables that are said to be empty. */

@@ -1,5 +1,6 @@
 package io.anabranch.sql.edit;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,12 +57,8 @@ class LossWatchTest {
   private SchemaChange run(String first, String second) {
     SchemaChange unmerged = SchemaEditor.apply(base, "ALTER TABLE t " + first, context).change();
     var editor = new SchemaEditor(unmerged.applyTo(base), context, ViewBinder.NONE);
-    editor.editAfter(unmerged);
-    editor.run(
-        Ddl.of(Parser.parse(second).getFirst()).orElseThrow(),
-        "UTC",
-        false,
-        TablePlacement.SHARDED);
+    editor.editAfter(unmerged, Set.of());
+    Parser.parse(second).forEach(parsed -> editor.run(Ddl.of(parsed).orElseThrow(), "UTC", false, TablePlacement.SHARDED));
     return editor.change();
   }
 }

@@ -230,7 +230,7 @@ class RandomMisfitsTest {
 
   private void mergeAnother() throws SQLException {
     control.create("other");
-    TrackedSchema other = productionSchema.branch();
+    TrackedSchema other = productionSchema.fork();
     try (var session = new Session(cluster, "other")) {
       for (int edits = 1 + random.below(3); edits > 0; edits--) {
         String sql = random.edit(other.schema());
@@ -330,7 +330,7 @@ class RandomMisfitsTest {
   private void anchorAt(SchemaChange edits) {
     productionSchema = productionSchema.fork();
     base = productionSchema.schema();
-    branchSchema = productionSchema.branch();
+    branchSchema = productionSchema.fork();
     branchSchema.apply(edits);
     live = new BranchView(base);
     live.followBranch(edits);

@@ -1,5 +1,8 @@
 package io.anabranch.system.edits;
 
+import io.anabranch.model.schema.ColumnId;
+import java.util.HashSet;
+import java.util.Set;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
@@ -21,6 +24,7 @@ final class TrackedSchema {
   private volatile Schema schema;
   private SchemaChange change = SchemaChange.NONE;
   private boolean ofBranch;
+ private Set<ColumnId> onceChecked = new HashSet<>();
 
   TrackedSchema() {
     this(Schema.EMPTY, new EditContext(new AtomicLong()::incrementAndGet, Instant.EPOCH, 1));
@@ -35,10 +39,11 @@ final class TrackedSchema {
     return new TrackedSchema(schema, context);
   }
 
-  /** Returns a fork that also refuses what only a real branch does. */
+  /** Returns a fork that also knows what only a real branch refuses. */
   TrackedSchema branch() {
     TrackedSchema fork = fork();
     fork.ofBranch = true;
+ fork.onceChecked = onceChecked;
     return fork;
   }
 
@@ -51,14 +56,16 @@ final class TrackedSchema {
   }
 
   SchemaChange plan(String sql) {
+    return SchemaEditor.apply(schema, sql, context, ViewDefinitions::bind).change();
+  }
+
+  private void tryOnBranch(String sql) {
     var editor = new SchemaEditor(schema, context, ViewDefinitions::bind);
-    if (ofBranch) {
-      editor.editAfter(change);
-    }
+    editor.editAfter(change, onceChecked);
     for (Parsed parsed : Parser.parse(sql)) {
       editor.run(Ddl.of(parsed).orElseThrow(), context.timeZone(), false, context.placement());
     }
-    return editor.change();
+    onceChecked.addAll(editor.onceChecked());
   }
 
   void apply(String sql) {
@@ -75,8 +82,8 @@ final class TrackedSchema {
    * design.
    */
   boolean departsFromPostgres(String sql) {
-    try {
-      return plan(sql).tables().stream()
+    try { if (ofBranch) { tryOnBranch(sql); }
+ return plan(sql).tables().stream()
           .anyMatch(table ->
               table instanceof TableChange.Altered altered && retypesAnInput(altered, sql));
     } catch (
