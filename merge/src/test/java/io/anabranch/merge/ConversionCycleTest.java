@@ -1,5 +1,6 @@
 package io.anabranch.merge;
 
+import io.anabranch.model.type.Type;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -166,7 +167,18 @@ class ConversionCycleTest {
   }
 
   @Test
-  void aLongRecodingKeepsItsOldValues() {
+  void aFaultInAnExpressionMakesAMisfit() {
+    var cycle = new Cycle(change("uuid", "ALTER TABLE t ALTER v TYPE boolean USING v IS NULL"));
+    RowMapping rows = cycle.visible.rows();
+    // No such cast exists, and its code says so with a fault.
+    Expr faulty = new Expr.Cast(Type.BOOLEAN, cycle.visible.before().column("v").reference(), true);
+    var mapping = new RowMapping(rows.from(), rows.to(), List.of(rows.values().getFirst(), faulty));
+    assertThatThrownBy(() -> translate(mapping, cycle.oldRow(requireNonNull(SAMPLES.get("uuid")))))
+        .isInstanceOf(SqlException.class)
+        .hasMessageContaining("cannot be computed");
+  }
+
+  @Test void aLongRecodingKeepsItsOldValues() {
     String cases =
         IntStream.range(0, 700)
             .mapToObj(n -> "WHEN " + n + " THEN " + (n + 1000))

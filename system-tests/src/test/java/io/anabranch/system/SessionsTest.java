@@ -1,5 +1,7 @@
 package io.anabranch.system;
 
+import org.postgresql.jdbc.PreferQueryMode;
+import org.postgresql.core.BaseConnection;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -123,7 +125,25 @@ class SessionsTest {
   }
 
   @Test
-  void aUserSeesAndStopsOnlyTheirOwnSessions() throws Exception {
+  void aSessionShowsItsOwnLiteralsInAStatementOfAKnownShape() throws Exception {
+    try (Connection first = simpleSession();
+        Connection second = simpleSession()) {
+      String pid = run(second, "SELECT pg_backend_pid()");
+      first.createStatement().execute("CREATE TABLE secrets (id int PRIMARY KEY, secret text)");
+      first.createStatement().execute("UPDATE secrets SET secret = 'theirs' WHERE id = 1");
+      String own = "UPDATE secrets SET secret = 'mine' WHERE id = 2";
+      second.createStatement().execute(own);
+      expect("SELECT query FROM pg_stat_activity WHERE pid = " + pid, own);
+    }
+  }
+
+  private static Connection simpleSession() throws SQLException {
+    Connection connection = cluster.connect(PRODUCTION);
+    connection.unwrap(BaseConnection.class).getQueryExecutor().setPreferQueryMode(PreferQueryMode.SIMPLE);
+    return connection;
+  }
+
+  @Test void aUserSeesAndStopsOnlyTheirOwnSessions() throws Exception {
     try (Connection own = TestCluster.connect(application);
         Connection asking = TestCluster.connect(application);
         Connection other = cluster.connect(PRODUCTION)) {

@@ -1,5 +1,6 @@
 package io.anabranch.shard.leader;
 
+import java.util.function.LongSupplier;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.LargeWork;
 import io.anabranch.base.Scheduler;
@@ -33,14 +34,14 @@ final class GrowthSample {
   /** Counted by steps, so that it also ends a row half way. Later rows are taken not to grow. */
   private static final long BUDGET_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final Scheduler scheduler;
+  private final LongSupplier nanos;
   private final long startNanos;
   private final Steps steps = Steps.boundedForEachRow(this::requireBudget, _ -> {});
   private long nanosPerStep;
 
-  GrowthSample(Scheduler scheduler) {
-    this.scheduler = scheduler;
-    this.startNanos = scheduler.nanos();
+  GrowthSample(LongSupplier nanos) {
+    this.nanos = nanos;
+    this.startNanos = nanos.getAsLong();
   }
 
   /** A mapping of another layout than its table has now is passed over. */
@@ -78,7 +79,7 @@ final class GrowthSample {
     try (RowCursor rows = table.scan(KeyRange.ALL, fromTheEnd)) {
       while (count < ROWS_OF_AN_END
           && before.size() + after.size() < BYTES_OF_AN_END
-          && (count == 0 || scheduler.nanos() - startNanos < PATIENCE_NANOS)
+          && (count == 0 || nanos.getAsLong() - startNanos < PATIENCE_NANOS)
           && rows.next()) {
         Bytes row = rows.value();
         LargeWork.expect(row.length());

@@ -39,7 +39,7 @@ final class RowGrowth {
                 shard
                     .scheduler()
                     .offload(() -> {
-                      var sample = new GrowthSample(shard.scheduler());
+                      var sample = new GrowthSample(shard.scheduler()::nanos);
                       return sizes.stream()
                           .map(size -> sample.of(size, copies, database, snapshot))
                           .toList();
