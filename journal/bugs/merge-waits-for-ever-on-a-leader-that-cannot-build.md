@@ -4,6 +4,8 @@ Found by independent model-run testing of 70dcf0bd. Its followers had built, but
 
 **Cause.** Raft hands over for unfinished work only to a peer that is as quick.
 
-**Fix.** A leader whose build is still failed after 10 s asks for a handover itself, which goes to the best peer however slow, and may take 2 s. The first try used the ordinary handover, and the script still failed: that gives up before a follower with syncs of 400 ms has the last entry.
+**Fix, in part.** A leader whose build is still failed after 10 s asks for a handover itself, which goes to the best peer however slow. After four tries the merge is refused, with the build's error.
 
-**Tests.** The script.
+**What failed.** Followers with syncs of 400 ms still do not take over, so that merge is refused and does not go on. A handover gives up before they have the last entry. Giving it 2 s got the lead to one of them, and the old leader had it back 0.4 s later, each time. That only held writes, and was taken out.
+
+**Tests.** `merge-ends-on-a-leader-that-cannot-build.py`.

@@ -1,5 +1,6 @@
 package io.anabranch.merge;
 
+import io.anabranch.model.change.Meanings;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.anabranch.model.change.SchemaChange;
@@ -24,16 +25,59 @@ import java.util.stream.Stream;
  * on the branch, and run no foreign key's action.
  */
 record NewConstraints(Schema base, Schema production, Schema branch, Conflicts conflicts) {
+  /** A branch's VALIDATE means nothing for a constraint that has only taken the name. */
+  void findUnvalidated() {
+    for (Table table : production.tables()) {
+      for (String name : notValid(table)) {
+        Long old = idsByName(base, table.id()).get(name);
+        if (old != null
+            && !old.equals(idsByName(production, table.id()).get(name))
+            && old.equals(idsByName(branch, table.id()).get(name))
+            && notValid(base.table(table.id())).contains(name)
+            && !notValid(branch.table(table.id())).contains(name)) {
+          conflicts.add(
+              subject(table, name),
+              new Clash("Production has replaced %s, which the branch validates.".formatted(name), Clash.START_AGAIN));
+        }
+      }
+    }
+  }
+
+  private static List<String> notValid(Table table) {
+    return Stream.concat(
+            table.checks().stream().filter(check -> !check.isValid()).map(Check::name),
+            table.foreignKeys().stream().filter(key -> !key.valid()).map(ForeignKey::name))
+        .toList();
+  }
+
   void findIn(SchemaChange forProduction) {
     for (TableChange change : forProduction.tables()) {
       if (change instanceof TableChange.Altered altered) {
         Set<ColumnId> updated =
             Set.copyOf(Maps.filterValues(altered.rows().valuesById(), Updates::anyIn).keySet());
         if (!updated.isEmpty()) {
-          findOn(altered.before(), updated);
+          findOn(altered.before(), updated); } } }
+    if (conflicts.count() == 0) {
+      findNewChildren(forProduction);
+    }
+  }
+
+  private void findNewChildren(SchemaChange forProduction) {
+    for (Table child : production.tables()) {
+      for (ForeignKey key : child.foreignKeys()) {
+        if (Meanings.renumbersParents(forProduction.tables(), key) && !wasKnown(child.id(), key.name())) {
+          conflicts.add(
+              subject(child, key.name()),
+              new Clash(
+                  "Production has added %s, and the branch rewrites the values that it references.".formatted(key.name()),
+                  Clash.START_AGAIN));
         }
       }
     }
+  }
+
+  private static Conflicts.Subject subject(Table table, String constraint) {
+    return new Conflicts.Subject("table " + table.name(), Conflicts.ABSENT, "CONSTRAINT " + constraint, Conflicts.ABSENT);
   }
 
   private void findOn(Table table, Set<ColumnId> updated) {
@@ -58,11 +102,7 @@ record NewConstraints(Schema base, Schema production, Schema branch, Conflicts c
     for (String name : Stream.concat(own, referencing).distinct().toList()) {
       conflicts.attempt(
           () ->
-              new Conflicts.Subject(
-                  "table " + table.name(),
-                  Conflicts.ABSENT,
-                  "CONSTRAINT " + name,
-                  Conflicts.ABSENT),
+              subject(table, name),
           () -> {
             throw new Clash(
                 "Production has added %s, which an UPDATE of the branch was not tested with."
@@ -77,7 +117,9 @@ record NewConstraints(Schema base, Schema production, Schema branch, Conflicts c
    */
   private boolean wasKnown(TableId table, String name) {
     Collection<Long> old = idsByName(base, table).values();
-    Long twin = idsByName(branch, table).get(name);
+    TableId onBranch =
+        branch.findTable(table).or(() -> branch.findTable(production.table(table).name())).map(Table::id).orElse(table);
+    Long twin = idsByName(branch, onBranch).get(name);
     return old.contains(idsByName(production, table).get(name))
         || (twin != null && !old.contains(twin));
   }

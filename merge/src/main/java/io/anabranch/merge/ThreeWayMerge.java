@@ -87,7 +87,9 @@ public final class ThreeWayMerge {
       definitions.requireSameMeanings(
           merged, ofTables, SchemaChange.join(tables.forBranch.values()));
       types.requireNoneDropped(merged);
-      new NewConstraints(base, ours, theirs, conflicts).findIn(ofTables);
+      var constraints = new NewConstraints(base, ours, theirs, conflicts);
+ constraints.findIn(ofTables);
+ constraints.findUnvalidated();
     }
     new NameClashes(base, ours, theirs, conflicts).findIn(merged);
     Map<Long, String> comments = CommentMerge.merge(base, ours, theirs, merged, conflicts);

@@ -167,7 +167,29 @@ class MergeCasesTest {
   }
 
   @Test
-  void showsAllThreeSidesOfAConflict() {
+  void aRenumberedParentConflictsWithANewChild() {
+    String child = "CREATE TABLE pets (id bigint PRIMARY KEY, years int, FOREIGN KEY (id, years) REFERENCES people (id, years))";
+    assertThat(conflictsAfter("people: ADD UNIQUE (id, years)", child, "people: ALTER years TYPE int USING years + 1"))
+        .containsExactly("table pets");
+  }
+
+  @Test
+  void aValidationConflictsWithAReplacement() {
+    String add = "people: ADD CONSTRAINT c CHECK (years > 0) NOT VALID";
+    assertThat(conflictsAfter(add, "people: DROP CONSTRAINT c; " + add, "people: VALIDATE CONSTRAINT c"))
+        .containsExactly("table people");
+  }
+
+  private List<String> conflictsAfter(String shared, String production, String branch) {
+    Schema start = SchemaEditor.apply(base, spelledOut(shared), context).change().applyTo(base);
+    return ThreeWayMerge.merge(
+            start,
+            SchemaEditor.apply(start, spelledOut(production), context).change(),
+            SchemaEditor.apply(start, spelledOut(branch), context).change())
+        .conflicts().stream().map(MergeResult.Conflict::object).toList();
+  }
+
+  @Test void showsAllThreeSidesOfAConflict() {
     MergeResult.Conflict conflict =
         merge("items: ALTER cents TYPE bigint", "items: ALTER cents TYPE bigint USING cents * 100")
             .conflicts()

@@ -46,10 +46,9 @@ final class Handover {
   }
 
   /** Hands over if any peer can take over. Runs the task once it has started, or has not. */
-  void request(Runnable started) { warn(Reason.REQUEST, Ticks.HANDOVER, started); }
-
-  /** Does the same, and leaves time for a successor whose log is slow. */
-  void giveWay() { warn(Reason.REQUEST, Ticks.HANDOVER_TO_A_SLOW_PEER, () -> {}); }
+  void request(Runnable started) {
+    warn(Reason.REQUEST, started);
+  }
 
   boolean possible() {
     return pipelines.stream().anyMatch(Pipeline::flowing);
@@ -81,10 +80,10 @@ final class Handover {
         replica.applier.leaving(false);
       }
     } else if (reason != null && warnings == 0) {
-      warn(reason, Ticks.HANDOVER, () -> {});
+      warn(reason, () -> {});
     } else if (reason != null && reason.cause == HandoverCause.TROUBLE) {
       // A leader in trouble may never answer its warning, so it has had until this tick.
- start(reason, Ticks.HANDOVER);
+      start(reason);
     }
     advance();
   }
@@ -112,20 +111,21 @@ final class Handover {
   }
 
   /** Starts once the state machine is ready. */
-  private void warn(Reason reason, int ticks, Runnable then) {
+  private void warn(Reason reason, Runnable then) {
     warnings++;
     policy.asked();
     replica.applier.beforeHandOver(
         reason.cause,
         consents -> {
           warnings--;
-          if (consents) { start(reason, ticks);
+          if (consents) {
+            start(reason);
           }
           then.run();
         });
   }
 
-  private void start(Reason reason, int ticks) {
+  private void start(Reason reason) {
     if (successor != null || leadership.ended()) {
       return;
     }
@@ -144,7 +144,7 @@ final class Handover {
       suspectsLoad = policy.suspectsLoad(reason);
       replica.applier.leaving(true);
       invited = false;
-      ticksLeft = ticks;
+      ticksLeft = Ticks.HANDOVER;
       backlogTicksLeft = reason == Reason.SLOWNESS ? Ticks.BACKLOG_OF_A_SLOW_LEADER : 0;
       // Brings its commit index up to date, so that it has little to apply once elected.
       leadership.ship();

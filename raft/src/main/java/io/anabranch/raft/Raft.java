@@ -256,11 +256,6 @@ public final class Raft<R> implements RaftGroup<R> {
   }
 
   @Override
-  public void giveWay() {
-    strand.execute(replica::giveWay, () -> {});
-  }
-
-  @Override
   public CompletableFuture<Void> handOver() {
     var done = new CompletableFuture<Void>();
     strand.execute(() -> replica.handOver(done), () -> done.complete(null));

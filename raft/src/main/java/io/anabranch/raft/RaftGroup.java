@@ -81,9 +81,6 @@ public interface RaftGroup<R> extends AutoCloseable {
    */
   CompletableFuture<Void> handOver();
 
-/** Starts such a handover, for a leader that cannot do its work, however slow its peers are. */
-void giveWay();
-
   /**
    * Says that this replica would lead slowly until the future completes. Until then it leads only
    * when no other is as well placed, and a leader that is closing waits for it if it has to.

@@ -429,12 +429,6 @@ final class Replica {
         : Optional.empty();
   }
 
-  void giveWay() {
-    if (leadership != null) {
-      leadership.handover().giveWay();
-    }
-  }
-
   void handOver(CompletableFuture<Void> done) {
     if (leadership != null && leadership.handover().possible()) {
       awaitingSuccessor.add(done);

@@ -39,9 +39,6 @@ final class Ticks {
   /** Proposals wait during a handover, so it must end well inside the 300 ms promised to writes. */
   static final int HANDOVER = 4;
 
-/** Where every peer is so slow, each write already waits for one. */
-static final int HANDOVER_TO_A_SLOW_PEER = 2 * SECOND;
-
   /** How much longer a leader that leaves for its slowness may take to apply what it committed. */
   static final int BACKLOG_OF_A_SLOW_LEADER = 5 * SECOND;
 

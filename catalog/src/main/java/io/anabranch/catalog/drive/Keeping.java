@@ -101,7 +101,9 @@ final class Keeping {
   static void swapped(Draft draft, SchemaChange stored) {
     overlapping(draft.state(), stored)
         .forEach(window -> draft.put(window.without(tablesOf(stored))));
-    draft.changeProduction(StoredChanges.visible(stored));
+    SchemaChange visible = StoredChanges.visible(stored);
+ StrayedKeys.note(draft, visible);
+ draft.changeProduction(visible);
   }
 
   /** Starts the time in which a merge that has swapped can be reverted. */
@@ -198,7 +200,8 @@ final class Keeping {
                 .map(EnumType::id));
     Set<Long> changed = change.types().stream().map(TypeChange::id).collect(Collectors.toSet());
     return !Collections.disjoint(tablesOf(change), tablesOf(earlier))
-        || needed.anyMatch(changed::contains);
+        || needed.anyMatch(changed::contains)
+ || StrayedKeys.leftBehind(change, earlier).findAny().isPresent();
   }
 
   /** Returns the merges whose kept values a change would destroy. */

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.state;
 
+import java.util.List;
 import io.anabranch.model.change.KeptMerge;
 import io.anabranch.model.schema.TableId;
 import java.time.Duration;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param age how long leaders have seen it open
  * @param superseded whether a later change took one of its tables. The others still wait to be
  *     freed
+ * @param strayed the foreign keys whose children the revert would give other parents, once for each
+ *     later change that made it so; null for none
  */
 public record RevertWindow(
     long mergeId,
@@ -24,10 +27,10 @@ public record RevertWindow(
     @Nullable KeptMerge planned,
     @Nullable Instant opened,
     Duration age,
-    boolean superseded) {
+    boolean superseded, @Nullable List<Long> strayed) {
 
   public static RevertWindow wanted(long mergeId, Duration length) {
-    return new RevertWindow(mergeId, length, null, null, Duration.ZERO, false);
+    return new RevertWindow(mergeId, length, null, null, Duration.ZERO, false, null);
   }
 
   public KeptMerge kept() {
@@ -48,22 +51,30 @@ public record RevertWindow(
   }
 
   public RevertWindow withLength(Duration next) {
-    return new RevertWindow(mergeId, next, planned, opened, age, superseded);
+    return new RevertWindow(mergeId, next, planned, opened, age, superseded, strayed);
   }
 
   public RevertWindow with(KeptMerge plan) {
-    return new RevertWindow(mergeId, length, plan, opened, age, superseded);
+    return new RevertWindow(mergeId, length, plan, opened, age, superseded, strayed);
   }
 
   public RevertWindow openedAt(Instant swap) {
-    return new RevertWindow(mergeId, length, planned, swap, age, superseded);
+    return new RevertWindow(mergeId, length, planned, swap, age, superseded, strayed);
   }
 
   public RevertWindow withAge(Duration next) {
-    return new RevertWindow(mergeId, length, planned, opened, next, superseded);
+    return new RevertWindow(mergeId, length, planned, opened, next, superseded, strayed);
   }
 
   public RevertWindow without(Set<TableId> tables) {
-    return new RevertWindow(mergeId, length, kept().without(tables), opened, age, true);
+    return new RevertWindow(mergeId, length, kept().without(tables), opened, age, true, strayed);
+  }
+
+  public List<Long> strayedKeys() {
+    return strayed == null ? List.of() : strayed;
+  }
+
+  public RevertWindow withStrayedKeys(List<Long> keys) {
+    return new RevertWindow(mergeId, length, planned, opened, age, superseded, keys.isEmpty() ? null : keys);
   }
 }

@@ -1,5 +1,6 @@
 package io.anabranch.model.change;
 
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Updates;
 import io.anabranch.model.schema.Column;
@@ -53,6 +54,19 @@ public final class Meanings {
                     new Broken(
                         "view " + view.name(),
                         "reads column " + column + ", which would be converted")));
+  }
+
+  /** Returns whether a change gives a key's parents other values, so that a child may name another. */
+  public static boolean renumbersParents(List<? extends TableChange> tables, ForeignKey key) {
+    return tables.stream()
+        .anyMatch(table ->
+            table.id().equals(key.parent())
+                && table instanceof TableChange.Altered parent
+                && parent.rows().valuesById().entrySet().stream()
+                    .anyMatch(column ->
+                        key.referenced().contains(column.getKey())
+                            && parent.before().findColumn(column.getKey()).isPresent()
+                            && Conversions.undo(column.getValue(), column.getKey()).isEmpty()));
   }
 
   private static boolean isOnlyUpdated(Expr value, ColumnId column) {

@@ -147,8 +147,10 @@ class TranslatorTest {
 
   @Test
   void refusesAMappingThatReplicasWouldComputeDifferently() {
-    assertThatThrownBy(() -> new Translator(mapping(ID, Typing.function("now", List.of()))))
-        .hasMessageContaining("must be pinned");
+    var translator = new Translator(mapping(ID, Typing.function("now", List.of())));
+    assertThatThrownBy(() -> translator.translate(ROWS.encode(List.of(1L, 1L))))
+        .isInstanceOf(SqlException.class)
+        .hasMessageContaining("was not recorded");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.anabranch.system.edits;
 
+import org.assertj.core.api.Assertions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.api.ApiClient;
@@ -166,6 +167,11 @@ public final class Control {
       assertThat(e.problem().misfits()).as(this::story).isNotEmpty();
       return e.problem().misfits();
     }
+  }
+
+  String refusalOfRevert(String branch) {
+    return Assertions.catchThrowableOfType(ApiException.class, () -> finish(api.revertMerge(branch, Messages.Revert.PLAIN)))
+        .problem().message();
   }
 
   void finishMerge(String branch) {

@@ -74,7 +74,17 @@ class DefinitionsTest {
   }
 
   @Test
-  void aCheckThatWasDroppedAgainStillSavesItsValues() throws SQLException {
+  void aRevertGivesNoLaterChildAnotherParent() throws SQLException {
+    t.run(PRODUCTION, "CREATE TABLE @ (id int PRIMARY KEY, n int, UNIQUE (id, n))");
+    String branch = t.branch("renumber", "ALTER TABLE @ ALTER n TYPE int USING n + 1");
+    t.merge(branch);
+    t.run(PRODUCTION, "CREATE TABLE @_child (id int PRIMARY KEY, n int, FOREIGN KEY (id, n) REFERENCES @ (id, n))");
+    assertThat(t.control.refusalOfRevert(branch)).contains("name other rows");
+    t.run(PRODUCTION, "DROP TABLE @_child");
+    assertThat(t.control.revert(branch, List.of(), false)).isEmpty();
+  }
+
+  @Test void aCheckThatWasDroppedAgainStillSavesItsValues() throws SQLException {
     t.run(PRODUCTION, CREATE);
     String branch =
         t.branch("sure", "ALTER TABLE @ ADD CONSTRAINT unused CHECK (v IS NULL)", "ALTER TABLE @ DROP CONSTRAINT unused");

@@ -13,6 +13,7 @@ import psycopg2
 from disks import Disks
 from lib import CONTROL, Bug, Cluster, rows, run, until
 
+ENDED = ("ready",) if CONTROL else ("ready", "refused")
 FAILED_BUILDS_AND_SLOW_PEERS = r"""
 int fdatasync(int fd) {
   char link[40], path[900] = {0}, slow[1200];
@@ -67,12 +68,13 @@ def main():
 
     def state_after(seconds):
         end = time.time() + seconds
-        while (status := cluster.must("merge", "status", "b"))["state"] != "ready" and time.time() < end:
+        while (status := cluster.must("merge", "status", "b"))["state"] not in ENDED and time.time() < end:
             time.sleep(3)
         return status
 
     status = state_after(75)
-    if status["state"] != "ready":
+    print(status["state"], status.get("problem"))
+    if status["state"] not in ENDED:
         print("bad disk:", leader, "leader:", cluster.leader(), "slowest shard:", status.get("slowest_shard"))
         disks.mend("slow")
         print("with quick followers and the same bad disk:", state_after(40)["state"])
