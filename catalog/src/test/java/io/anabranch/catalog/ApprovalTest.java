@@ -68,7 +68,8 @@ class ApprovalTest extends CatalogFixture {
     assertThat(catalog.merge("second", false).state()).isEqualTo(State.MERGED);
   }
 
-  @Test void aDiffThatGrowsInTheQueueIsRefusedAtItsTurn() {
+  @Test
+  void aDiffThatGrowsInTheQueueIsRefusedAtItsTurn() {
     catalog.createBranch(admin, "second");
     catalog.ddl("second", "ALTER TABLE t DROP v, ADD a int");
     merged("first", "ALTER TABLE t DROP v");

@@ -195,7 +195,7 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
             ? "Already up to date"
             : recorded.applied() ? "Recorded in production" : "Not run";
     return recorded.statements().stream()
-            .map(statement -> Words.plainSql(statement) + ";\n")
+            .map(statement -> PlainSql.of(statement) + ";\n")
             .collect(Collectors.joining())
         + Words.plain("-- " + outcome + ": " + String.join(", ", recorded.tables()) + ".");
   }

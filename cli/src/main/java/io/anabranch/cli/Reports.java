@@ -309,8 +309,7 @@ final class Reports {
 
   private static String changes(List<Diff.Change> changes, List<String> warnings) {
     return Stream.concat(
-            changes.stream()
-                .map(change -> Words.plainSql(change.sql()).replaceAll(";$", "") + ";\n"),
+            changes.stream().map(change -> PlainSql.of(change.sql()).replaceAll(";$", "") + ";\n"),
             warnings.stream().map(warning -> "-- Warning: " + Words.plain(warning) + "\n"))
         .collect(Collectors.joining());
   }

@@ -2,7 +2,6 @@ package io.anabranch.cli;
 
 import io.anabranch.api.config.ConfigException;
 import io.anabranch.base.TextTable;
-import io.anabranch.sql.parse.StatementText;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Duration;
@@ -19,9 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** Numbers, sizes and times as people read and write them. */
 final class Words {
   private static final Pattern DURATION = Pattern.compile("(\\d{1,6})([smhd])");
-
-  private static final Pattern HIDDEN_IN_SQL =
-      Pattern.compile("[\\p{Cc}\\x{2028}-\\x{202E}\\x{2066}-\\x{2069}&&[^\\t\\n]]");
 
   private Words() {}
 
@@ -113,12 +109,5 @@ final class Words {
 
   static String plainLines(String text) {
     return text.lines().map(Words::plain).collect(Collectors.joining("\n"));
-  }
-
-  /** Does the same for a statement, and keeps its meaning. */
-  static String plainSql(String sql) {
-    String escaped =
-        HIDDEN_IN_SQL.matcher(sql).find() ? StatementText.withEscapes(sql, HIDDEN_IN_SQL) : sql;
-    return HIDDEN_IN_SQL.matcher(escaped.lines().collect(Collectors.joining("\n"))).replaceAll("?");
   }
 }

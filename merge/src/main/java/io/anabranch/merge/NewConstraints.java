@@ -1,8 +1,8 @@
 package io.anabranch.merge;
 
-import io.anabranch.model.change.Meanings;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
+import io.anabranch.model.change.Meanings;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Updates;
@@ -37,7 +37,9 @@ record NewConstraints(Schema base, Schema production, Schema branch, Conflicts c
             && !notValid(branch.table(table.id())).contains(name)) {
           conflicts.add(
               subject(table, name),
-              new Clash("Production has replaced %s, which the branch validates.".formatted(name), Clash.START_AGAIN));
+              new Clash(
+                  "Production has replaced %s, which the branch validates.".formatted(name),
+                  Clash.START_AGAIN));
         }
       }
     }
@@ -56,7 +58,10 @@ record NewConstraints(Schema base, Schema production, Schema branch, Conflicts c
         Set<ColumnId> updated =
             Set.copyOf(Maps.filterValues(altered.rows().valuesById(), Updates::anyIn).keySet());
         if (!updated.isEmpty()) {
-          findOn(altered.before(), updated); } } }
+          findOn(altered.before(), updated);
+        }
+      }
+    }
     if (conflicts.count() == 0) {
       findNewChildren(forProduction);
     }
@@ -65,11 +70,13 @@ record NewConstraints(Schema base, Schema production, Schema branch, Conflicts c
   private void findNewChildren(SchemaChange forProduction) {
     for (Table child : production.tables()) {
       for (ForeignKey key : child.foreignKeys()) {
-        if (Meanings.renumbersParents(forProduction.tables(), key) && !wasKnown(child.id(), key.name())) {
+        if (Meanings.renumbersParents(forProduction.tables(), key)
+            && !wasKnown(child.id(), key.name())) {
           conflicts.add(
               subject(child, key.name()),
               new Clash(
-                  "Production has added %s, and the branch rewrites the values that it references.".formatted(key.name()),
+                  "Production has added %s, and the branch rewrites the values that it references."
+                      .formatted(key.name()),
                   Clash.START_AGAIN));
         }
       }
@@ -77,7 +84,8 @@ record NewConstraints(Schema base, Schema production, Schema branch, Conflicts c
   }
 
   private static Conflicts.Subject subject(Table table, String constraint) {
-    return new Conflicts.Subject("table " + table.name(), Conflicts.ABSENT, "CONSTRAINT " + constraint, Conflicts.ABSENT);
+    return new Conflicts.Subject(
+        "table " + table.name(), Conflicts.ABSENT, "CONSTRAINT " + constraint, Conflicts.ABSENT);
   }
 
   private void findOn(Table table, Set<ColumnId> updated) {
@@ -101,8 +109,7 @@ record NewConstraints(Schema base, Schema production, Schema branch, Conflicts c
             .map(ForeignKey::name);
     for (String name : Stream.concat(own, referencing).distinct().toList()) {
       conflicts.attempt(
-          () ->
-              subject(table, name),
+          () -> subject(table, name),
           () -> {
             throw new Clash(
                 "Production has added %s, which an UPDATE of the branch was not tested with."
@@ -118,7 +125,11 @@ record NewConstraints(Schema base, Schema production, Schema branch, Conflicts c
   private boolean wasKnown(TableId table, String name) {
     Collection<Long> old = idsByName(base, table).values();
     TableId onBranch =
-        branch.findTable(table).or(() -> branch.findTable(production.table(table).name())).map(Table::id).orElse(table);
+        branch
+            .findTable(table)
+            .or(() -> branch.findTable(production.table(table).name()))
+            .map(Table::id)
+            .orElse(table);
     Long twin = idsByName(branch, onBranch).get(name);
     return old.contains(idsByName(production, table).get(name))
         || (twin != null && !old.contains(twin));

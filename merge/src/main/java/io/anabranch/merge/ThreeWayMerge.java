@@ -88,8 +88,8 @@ public final class ThreeWayMerge {
           merged, ofTables, SchemaChange.join(tables.forBranch.values()));
       types.requireNoneDropped(merged);
       var constraints = new NewConstraints(base, ours, theirs, conflicts);
- constraints.findIn(ofTables);
- constraints.findUnvalidated();
+      constraints.findIn(ofTables);
+      constraints.findUnvalidated();
     }
     new NameClashes(base, ours, theirs, conflicts).findIn(merged);
     Map<Long, String> comments = CommentMerge.merge(base, ours, theirs, merged, conflicts);

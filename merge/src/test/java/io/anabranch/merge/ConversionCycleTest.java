@@ -1,6 +1,5 @@
 package io.anabranch.merge;
 
-import io.anabranch.model.type.Type;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +20,7 @@ import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.type.TextFormat;
+import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Zone;
 import io.anabranch.sql.edit.EditContext;
 import io.anabranch.sql.edit.SchemaEditor;
@@ -178,7 +178,8 @@ class ConversionCycleTest {
         .hasMessageContaining("cannot be computed");
   }
 
-  @Test void aLongRecodingKeepsItsOldValues() {
+  @Test
+  void aLongRecodingKeepsItsOldValues() {
     String cases =
         IntStream.range(0, 700)
             .mapToObj(n -> "WHEN " + n + " THEN " + (n + 1000))

@@ -168,15 +168,22 @@ class MergeCasesTest {
 
   @Test
   void aRenumberedParentConflictsWithANewChild() {
-    String child = "CREATE TABLE pets (id bigint PRIMARY KEY, years int, FOREIGN KEY (id, years) REFERENCES people (id, years))";
-    assertThat(conflictsAfter("people: ADD UNIQUE (id, years)", child, "people: ALTER years TYPE int USING years + 1"))
+    String child =
+        "CREATE TABLE pets (id bigint PRIMARY KEY, years int, FOREIGN KEY (id, years) REFERENCES people (id, years))";
+    assertThat(
+            conflictsAfter(
+                "people: ADD UNIQUE (id, years)",
+                child,
+                "people: ALTER years TYPE int USING years + 1"))
         .containsExactly("table pets");
   }
 
   @Test
   void aValidationConflictsWithAReplacement() {
     String add = "people: ADD CONSTRAINT c CHECK (years > 0) NOT VALID";
-    assertThat(conflictsAfter(add, "people: DROP CONSTRAINT c; " + add, "people: VALIDATE CONSTRAINT c"))
+    assertThat(
+            conflictsAfter(
+                add, "people: DROP CONSTRAINT c; " + add, "people: VALIDATE CONSTRAINT c"))
         .containsExactly("table people");
   }
 
@@ -186,10 +193,14 @@ class MergeCasesTest {
             start,
             SchemaEditor.apply(start, spelledOut(production), context).change(),
             SchemaEditor.apply(start, spelledOut(branch), context).change())
-        .conflicts().stream().map(MergeResult.Conflict::object).toList();
+        .conflicts()
+        .stream()
+        .map(MergeResult.Conflict::object)
+        .toList();
   }
 
-  @Test void showsAllThreeSidesOfAConflict() {
+  @Test
+  void showsAllThreeSidesOfAConflict() {
     MergeResult.Conflict conflict =
         merge("items: ALTER cents TYPE bigint", "items: ALTER cents TYPE bigint USING cents * 100")
             .conflicts()

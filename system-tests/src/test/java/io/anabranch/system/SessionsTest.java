@@ -1,7 +1,5 @@
 package io.anabranch.system;
 
-import org.postgresql.jdbc.PreferQueryMode;
-import org.postgresql.core.BaseConnection;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -26,6 +24,8 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /** The administrator uses one gateway, and an application another, which was added later. */
 class SessionsTest {
@@ -139,11 +139,15 @@ class SessionsTest {
 
   private static Connection simpleSession() throws SQLException {
     Connection connection = cluster.connect(PRODUCTION);
-    connection.unwrap(BaseConnection.class).getQueryExecutor().setPreferQueryMode(PreferQueryMode.SIMPLE);
+    connection
+        .unwrap(BaseConnection.class)
+        .getQueryExecutor()
+        .setPreferQueryMode(PreferQueryMode.SIMPLE);
     return connection;
   }
 
-  @Test void aUserSeesAndStopsOnlyTheirOwnSessions() throws Exception {
+  @Test
+  void aUserSeesAndStopsOnlyTheirOwnSessions() throws Exception {
     try (Connection own = TestCluster.connect(application);
         Connection asking = TestCluster.connect(application);
         Connection other = cluster.connect(PRODUCTION)) {

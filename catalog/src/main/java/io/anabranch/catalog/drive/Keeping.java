@@ -102,8 +102,8 @@ final class Keeping {
     overlapping(draft.state(), stored)
         .forEach(window -> draft.put(window.without(tablesOf(stored))));
     SchemaChange visible = StoredChanges.visible(stored);
- StrayedKeys.note(draft, visible);
- draft.changeProduction(visible);
+    StrayedKeys.note(draft, visible);
+    draft.changeProduction(visible);
   }
 
   /** Starts the time in which a merge that has swapped can be reverted. */
@@ -201,7 +201,7 @@ final class Keeping {
     Set<Long> changed = change.types().stream().map(TypeChange::id).collect(Collectors.toSet());
     return !Collections.disjoint(tablesOf(change), tablesOf(earlier))
         || needed.anyMatch(changed::contains)
- || StrayedKeys.leftBehind(change, earlier).findAny().isPresent();
+        || StrayedKeys.leftBehind(change, earlier).findAny().isPresent();
   }
 
   /** Returns the merges whose kept values a change would destroy. */

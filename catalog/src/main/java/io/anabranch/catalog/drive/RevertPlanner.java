@@ -81,7 +81,8 @@ final class RevertPlanner {
             reverted.all(Domain.class).stream().map(Domain::name),
             reverted.tables().stream().map(Table::name),
             reverted.types().stream().map(EnumType::name)));
-    Stream.concat(obstacles(kept, present), StrayedKeys.obstacles(window, reverted)).findFirst()
+    Stream.concat(obstacles(kept, present), StrayedKeys.obstacles(window, reverted))
+        .findFirst()
         .ifPresent(reason -> {
           throw new Stopped(
               Failure.refused(

@@ -1,11 +1,10 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.base.version.VersionGate;
-import io.anabranch.model.schema.ColumnId;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.Bystander;
 import io.anabranch.catalog.state.CatalogState;
@@ -22,6 +21,7 @@ import io.anabranch.merge.MergeResult;
 import io.anabranch.merge.RandomFills;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -343,7 +343,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     }
     SchemaChange change = editor.change();
     leader.schemaLimit().require(schema, change);
- remember(editor.onceChecked());
+    remember(editor.onceChecked());
     return ddl.loads() && database.equals(DatabaseId.PRODUCTION)
         ? new Edited(
             schema.version(),

@@ -1,21 +1,22 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.model.schema.Table;
-import io.anabranch.model.schema.Schema;
-import io.anabranch.model.schema.ForeignKey;
-import io.anabranch.model.change.TableChange;
-import java.util.stream.Stream;
-import io.anabranch.model.change.Meanings;
-import java.util.ArrayList;
-import io.anabranch.model.change.StoredChanges;
-import java.util.List;
-import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.base.version.VersionGate;
-import io.anabranch.model.change.SchemaChange;
 import io.anabranch.catalog.state.Draft;
+import io.anabranch.catalog.state.RevertWindow;
+import io.anabranch.model.change.Meanings;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.change.StoredChanges;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.ForeignKey;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
- * Finds the foreign keys whose children a revert would give other parents, since the two sides would
- * then be numbered as of different times. No search for orphans can tell.
+ * Finds the foreign keys whose children a revert would give other parents, since the two sides
+ * would then be numbered as of different times. No search for orphans can tell.
  */
 final class StrayedKeys {
   private StrayedKeys() {}
@@ -27,7 +28,8 @@ final class StrayedKeys {
     }
     for (RevertWindow window : List.copyOf(draft.state().windows().values())) {
       if (window.isOpen()) {
-        List<Long> keys = after(change, StoredChanges.visible(window.kept().change()), window.strayedKeys());
+        List<Long> keys =
+            after(change, StoredChanges.visible(window.kept().change()), window.strayedKeys());
         if (!keys.equals(window.strayedKeys())) {
           draft.put(window.withStrayedKeys(keys));
         }
@@ -50,8 +52,11 @@ final class StrayedKeys {
 
   /** Returns the keys that a merge dropped, and whose parents a later change renumbers. */
   static Stream<Long> leftBehind(SchemaChange change, SchemaChange merged) {
-    List<? extends TableChange> tables = change.reversal() == null ? change.tables() : change.reversal().merged();
-    return dropped(merged).filter(key -> Meanings.renumbersParents(tables, key)).map(ForeignKey::id);
+    List<? extends TableChange> tables =
+        change.reversal() == null ? change.tables() : change.reversal().merged();
+    return dropped(merged)
+        .filter(key -> Meanings.renumbersParents(tables, key))
+        .map(ForeignKey::id);
   }
 
   static Stream<String> obstacles(RevertWindow window, Schema reverted) {

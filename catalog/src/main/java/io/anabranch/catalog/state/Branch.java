@@ -1,8 +1,8 @@
 package io.anabranch.catalog.state;
 
-import io.anabranch.model.schema.ColumnId;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
 import java.time.Duration;
@@ -60,13 +60,14 @@ public record Branch(
    *     there are none
    * @param onceChecked production's columns under checks that it added and dropped again, or null
    */
- public record Definition(
+  public record Definition(
       long baseVersion,
       SchemaChange edits,
       long version,
       long revision,
       Set<String> editors,
-      @Nullable List<String> resetHistory, @Nullable Set<ColumnId> onceChecked) {
+      @Nullable List<String> resetHistory,
+      @Nullable Set<ColumnId> onceChecked) {
     public static Definition unedited(long productionVersion) {
       return new Definition(
           productionVersion, SchemaChange.NONE, productionVersion, 0, Set.of(), null, null);
@@ -86,13 +87,16 @@ public record Branch(
           version + 1,
           revision,
           anchor.edits().isEmpty() ? Set.of() : editors,
-          anchor.edits().isEmpty() ? null : resetHistory, anchor.edits().isEmpty() && !edits.isEmpty() ? null : onceChecked);
+          anchor.edits().isEmpty() ? null : resetHistory,
+          anchor.edits().isEmpty() && !edits.isEmpty() ? null : onceChecked);
     }
 
     public Definition withResetHistory(List<String> tables) {
       Set<String> all = new TreeSet<>(tables);
       all.addAll(historyThatWasReset());
-      return new Definition(baseVersion, edits, version, revision, editors, List.copyOf(all), onceChecked); }
+      return new Definition(
+          baseVersion, edits, version, revision, editors, List.copyOf(all), onceChecked);
+    }
 
     public Definition withOnceChecked(Set<ColumnId> columns) {
       return new Definition(baseVersion, edits, version, revision, editors, resetHistory, columns);

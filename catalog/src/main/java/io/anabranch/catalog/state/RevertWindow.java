@@ -1,10 +1,10 @@
 package io.anabranch.catalog.state;
 
-import java.util.List;
 import io.anabranch.model.change.KeptMerge;
 import io.anabranch.model.schema.TableId;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,8 @@ public record RevertWindow(
     @Nullable KeptMerge planned,
     @Nullable Instant opened,
     Duration age,
-    boolean superseded, @Nullable List<Long> strayed) {
+    boolean superseded,
+    @Nullable List<Long> strayed) {
 
   public static RevertWindow wanted(long mergeId, Duration length) {
     return new RevertWindow(mergeId, length, null, null, Duration.ZERO, false, null);
@@ -75,6 +76,7 @@ public record RevertWindow(
   }
 
   public RevertWindow withStrayedKeys(List<Long> keys) {
-    return new RevertWindow(mergeId, length, planned, opened, age, superseded, keys.isEmpty() ? null : keys);
+    return new RevertWindow(
+        mergeId, length, planned, opened, age, superseded, keys.isEmpty() ? null : keys);
   }
 }

@@ -1,11 +1,11 @@
 package io.anabranch.model.change;
 
-import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Updates;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Dependencies.Broken;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Sequence;
 import io.anabranch.model.schema.SequenceCalls;
@@ -56,7 +56,9 @@ public final class Meanings {
                         "reads column " + column + ", which would be converted")));
   }
 
-  /** Returns whether a change gives a key's parents other values, so that a child may name another. */
+  /**
+   * Returns whether a change gives a key's parents other values, so that a child may name another.
+   */
   public static boolean renumbersParents(List<? extends TableChange> tables, ForeignKey key) {
     return tables.stream()
         .anyMatch(table ->

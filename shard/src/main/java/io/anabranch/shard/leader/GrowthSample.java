@@ -1,9 +1,7 @@
 package io.anabranch.shard.leader;
 
-import java.util.function.LongSupplier;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.LargeWork;
-import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.RowMapping;
@@ -22,6 +20,7 @@ import io.anabranch.store.Snapshot;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** Converts some rows of each table of one request, on one thread, within one budget. */
 final class GrowthSample {

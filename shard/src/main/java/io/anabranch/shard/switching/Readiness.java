@@ -46,7 +46,7 @@ final class Readiness {
 
   private static final Duration BEFORE_GIVING_WAY = Duration.ofSeconds(10);
   private static final int MOST_HANDOVERS = 4;
- private static final Duration TIE_PAUSE = Duration.ofSeconds(2);
+  private static final Duration TIE_PAUSE = Duration.ofSeconds(2);
 
   /** What is known of one set of trees. The role may replace a switch's trees until it is armed. */
   private static final class Shadows {
@@ -58,7 +58,7 @@ final class Readiness {
     @Nullable CompletableFuture<Void> quorum;
 
     Phase phase = Phase.VERIFYING;
- int handovers;
+    int handovers;
 
     /** Gives what is wrong with the trees' files, if anything. Null until they are complete. */
     @Nullable CompletableFuture<Optional<String>> damage;
@@ -108,8 +108,8 @@ final class Readiness {
 
   /**
    * One bad disk fails nothing, since the lead goes to a replica that can build. Raft moves it only
-   * to one that is as quick, so after a while this leader gives way to any. If none takes
-   * over, the switch fails.
+   * to one that is as quick, so after a while this leader gives way to any. If none takes over, the
+   * switch fails.
    */
   private Phase afterFailure(SwitchKey key, Shadows shadows) {
     if (!shadows.peers.maySuffice(quorum()) || shadows.handovers >= MOST_HANDOVERS) {
@@ -125,7 +125,7 @@ final class Readiness {
                 && Trees.failure(term.shard().store(), shadows.trees).isPresent()
                 && shadows.peers.maySuffice(quorum())) {
               shadows.handovers++;
- var _ = term.shard().raft().handOver();
+              var _ = term.shard().raft().handOver();
             }
           });
     }

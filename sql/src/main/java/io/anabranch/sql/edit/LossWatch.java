@@ -1,6 +1,5 @@
 package io.anabranch.sql.edit;
 
-import io.anabranch.model.schema.Check;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -9,6 +8,7 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
@@ -93,7 +93,8 @@ record LossWatch(SchemaDraft schema, SchemaChange unmerged, Set<ColumnId> onceCh
     if (!destroyed.isEmpty()) {
       refuseAnyOn(destroyed, checks(before));
       refuseAnyOn(dropped, others(before));
-      refuseAnyOn(destroyed, Stream.of(new Untested("a check that the branch has dropped", onceChecked)));
+      refuseAnyOn(
+          destroyed, Stream.of(new Untested("a check that the branch has dropped", onceChecked)));
     }
   }
 
@@ -104,7 +105,8 @@ record LossWatch(SchemaDraft schema, SchemaChange unmerged, Set<ColumnId> onceCh
   }
 
   private static Stream<Untested> checks(MigrationStage stage) {
-    return newChecks(stage).map(check ->
+    return newChecks(stage)
+        .map(check ->
             new Untested("check \"%s\"".formatted(check.name()), Exprs.columns(check.condition())));
   }
 

@@ -1,13 +1,12 @@
 package io.anabranch.sql.edit;
 
 import com.google.common.collect.ImmutableSet;
-import java.util.LinkedHashSet;
-import io.anabranch.model.schema.ColumnId;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.expr.ConstantBudget;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Schema;
@@ -23,6 +22,7 @@ import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.RelationName;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,7 +37,7 @@ public final class SchemaEditor {
   private final ViewBinder viewBinder;
   private final ConstantBudget constants = new ConstantBudget();
   private final Set<ColumnId> onceChecked = new LinkedHashSet<>();
- private BiConsumer<Ddl, Runnable> watch = (_, edit) -> edit.run();
+  private BiConsumer<Ddl, Runnable> watch = (_, edit) -> edit.run();
 
   /** Starts a series of statements, which are given one by one. */
   public SchemaEditor(Schema base, EditContext context, ViewBinder viewBinder) {

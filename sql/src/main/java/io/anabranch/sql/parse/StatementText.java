@@ -6,8 +6,6 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Changes parts of a statement's text, and leaves the rest as it was written. */
@@ -27,28 +25,6 @@ public final class StatementText {
           throw new SqlException(
               SqlState.PROGRAM_LIMIT_EXCEEDED, "the statement is too long with its parameters");
         }
-      }
-    }
-    return text.append(sql, copied, sql.length()).toString();
-  }
-
-  /** Writes each string that holds one of some characters with escapes in their place. */
-  public static String withEscapes(String sql, Pattern unwanted) {
-    var text = new StringBuilder();
-    int copied = 0;
-    for (Token token : tokens(sql)) {
-      if (token.kind() == Token.Kind.STRING
-          && unwanted.matcher(sql).region(token.start(), token.end()).find()) {
-        String escaped =
-            unwanted
-                .matcher(token.value().replace("\\", "\\\\").replace("'", "''"))
-                .replaceAll(found ->
-                    Matcher.quoteReplacement("\\u%04x".formatted((int) found.group().charAt(0))));
-        text.append(sql, copied, token.start())
-            .append(token.start() > 0 && sql.charAt(token.start() - 1) != ' ' ? " E'" : "E'")
-            .append(escaped)
-            .append('\'');
-        copied = token.end();
       }
     }
     return text.append(sql, copied, sql.length()).toString();

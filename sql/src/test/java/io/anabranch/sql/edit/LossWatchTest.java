@@ -1,6 +1,5 @@
 package io.anabranch.sql.edit;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Ddl;
 import java.time.Instant;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -58,7 +58,9 @@ class LossWatchTest {
     SchemaChange unmerged = SchemaEditor.apply(base, "ALTER TABLE t " + first, context).change();
     var editor = new SchemaEditor(unmerged.applyTo(base), context, ViewBinder.NONE);
     editor.editAfter(unmerged, Set.of());
-    Parser.parse(second).forEach(parsed -> editor.run(Ddl.of(parsed).orElseThrow(), "UTC", false, TablePlacement.SHARDED));
+    Parser.parse(second)
+        .forEach(parsed ->
+            editor.run(Ddl.of(parsed).orElseThrow(), "UTC", false, TablePlacement.SHARDED));
     return editor.change();
   }
 }

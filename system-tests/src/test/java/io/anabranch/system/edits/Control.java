@@ -1,6 +1,5 @@
 package io.anabranch.system.edits;
 
-import org.assertj.core.api.Assertions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.api.ApiClient;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.Assertions;
 
 /**
  * Drives branches and merges through the HTTP API, which is many times faster than a process for
@@ -170,8 +170,10 @@ public final class Control {
   }
 
   String refusalOfRevert(String branch) {
-    return Assertions.catchThrowableOfType(ApiException.class, () -> finish(api.revertMerge(branch, Messages.Revert.PLAIN)))
-        .problem().message();
+    return Assertions.catchThrowableOfType(
+            ApiException.class, () -> finish(api.revertMerge(branch, Messages.Revert.PLAIN)))
+        .problem()
+        .message();
   }
 
   void finishMerge(String branch) {

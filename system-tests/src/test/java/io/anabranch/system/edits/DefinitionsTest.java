@@ -59,7 +59,10 @@ class DefinitionsTest {
 
   @Test
   void aSerialThatBecomesAnIdentityCountsFromItsStartAndNeverBack() throws SQLException {
-    t.run(PRODUCTION, "CREATE TABLE @ (id serial PRIMARY KEY, v int)", "SELECT setval('@_id_seq', 1000)");
+    t.run(
+        PRODUCTION,
+        "CREATE TABLE @ (id serial PRIMARY KEY, v int)",
+        "SELECT setval('@_id_seq', 1000)");
     String branch =
         t.branch(
             "identity",
@@ -70,7 +73,8 @@ class DefinitionsTest {
     assertThat(t.read(PRODUCTION, "SELECT id FROM @ ORDER BY id")).containsExactly("2000", "2005");
     assertThat(t.control.revert(branch, List.of(), false)).isEmpty();
     t.run(PRODUCTION, "INSERT INTO @ (v) SELECT generate_series(1, 1500)");
-    assertThat(t.read(PRODUCTION, "SELECT count(*) FROM @ WHERE id > 1000")).containsExactly("1502");
+    assertThat(t.read(PRODUCTION, "SELECT count(*) FROM @ WHERE id > 1000"))
+        .containsExactly("1502");
   }
 
   @Test
@@ -78,20 +82,27 @@ class DefinitionsTest {
     t.run(PRODUCTION, "CREATE TABLE @ (id int PRIMARY KEY, n int, UNIQUE (id, n))");
     String branch = t.branch("renumber", "ALTER TABLE @ ALTER n TYPE int USING n + 1");
     t.merge(branch);
-    t.run(PRODUCTION, "CREATE TABLE @_child (id int PRIMARY KEY, n int, FOREIGN KEY (id, n) REFERENCES @ (id, n))");
+    t.run(
+        PRODUCTION,
+        "CREATE TABLE @_child (id int PRIMARY KEY, n int, FOREIGN KEY (id, n) REFERENCES @ (id, n))");
     assertThat(t.control.refusalOfRevert(branch)).contains("name other rows");
     t.run(PRODUCTION, "DROP TABLE @_child");
     assertThat(t.control.revert(branch, List.of(), false)).isEmpty();
   }
 
-  @Test void aCheckThatWasDroppedAgainStillSavesItsValues() throws SQLException {
+  @Test
+  void aCheckThatWasDroppedAgainStillSavesItsValues() throws SQLException {
     t.run(PRODUCTION, CREATE);
     String branch =
-        t.branch("sure", "ALTER TABLE @ ADD CONSTRAINT unused CHECK (v IS NULL)", "ALTER TABLE @ DROP CONSTRAINT unused");
+        t.branch(
+            "sure",
+            "ALTER TABLE @ ADD CONSTRAINT unused CHECK (v IS NULL)",
+            "ALTER TABLE @ DROP CONSTRAINT unused");
     t.fails(branch, "ALTER TABLE @ DROP v", "0A000", "a check that the branch has dropped");
   }
 
-  @Test void aRevertBringsASequenceBackWhereItStood() throws SQLException {
+  @Test
+  void aRevertBringsASequenceBackWhereItStood() throws SQLException {
     t.run(
         PRODUCTION,
         "CREATE SEQUENCE @_ids; CREATE TABLE @ (k int PRIMARY KEY, n int DEFAULT nextval('@_ids')); ALTER SEQUENCE @_ids OWNED BY @.n",

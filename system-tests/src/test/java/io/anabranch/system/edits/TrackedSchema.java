@@ -1,13 +1,11 @@
 package io.anabranch.system.edits;
 
-import io.anabranch.model.schema.ColumnId;
-import java.util.HashSet;
-import java.util.Set;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.query.bind.ViewDefinitions;
 import io.anabranch.sql.edit.EditContext;
@@ -16,6 +14,8 @@ import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import java.time.Instant;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A schema that follows the statements that a test runs, and their net change since it began. */
@@ -24,7 +24,7 @@ final class TrackedSchema {
   private volatile Schema schema;
   private SchemaChange change = SchemaChange.NONE;
   private boolean ofBranch;
- private Set<ColumnId> onceChecked = new HashSet<>();
+  private Set<ColumnId> onceChecked = new HashSet<>();
 
   TrackedSchema() {
     this(Schema.EMPTY, new EditContext(new AtomicLong()::incrementAndGet, Instant.EPOCH, 1));
@@ -43,7 +43,7 @@ final class TrackedSchema {
   TrackedSchema branch() {
     TrackedSchema fork = fork();
     fork.ofBranch = true;
- fork.onceChecked = onceChecked;
+    fork.onceChecked = onceChecked;
     return fork;
   }
 
@@ -82,8 +82,11 @@ final class TrackedSchema {
    * design.
    */
   boolean departsFromPostgres(String sql) {
-    try { if (ofBranch) { tryOnBranch(sql); }
- return plan(sql).tables().stream()
+    try {
+      if (ofBranch) {
+        tryOnBranch(sql);
+      }
+      return plan(sql).tables().stream()
           .anyMatch(table ->
               table instanceof TableChange.Altered altered && retypesAnInput(altered, sql));
     } catch (
