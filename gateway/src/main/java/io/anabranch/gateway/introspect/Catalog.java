@@ -101,6 +101,9 @@ final class Catalog {
                 SqlPrinter.literal(
                     FullNames.of(table.namespace(), Objects.requireNonNull(sequenceName))));
       }
+      if (SqlPrinter.cancelsDefaultOfDomain(column)) {
+        return "NULL::" + FullNames.of(column.type().unlimited());
+      }
       Expr value = column.generated() != null ? column.generated() : column.defaultValue();
       if (value == null
           || (column.domain() != null && value.equals(column.domain().defaultValue()))) {

@@ -142,7 +142,9 @@ final class ArrayFormats {
     if (dimensions < 0) {
       throw malformed();
     }
-    if (oid != element.oid() && oid != sentOid(element)) {
+    // An enum has another number in each database.
+    boolean ofAnEnum = element.isEnum() && oid >= EnumType.FIRST_OID;
+    if (oid != element.oid() && oid != sentOid(element) && !ofAnEnum) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH, "binary data has the wrong array element type");
     }

@@ -33,6 +33,16 @@ public final class TimeZones {
     return abbreviatedOr(name, ZoneAbbreviation::zone);
   }
 
+  /** Returns the name by which AT TIME ZONE knows a session's zone. */
+  public static String nameForClock(String ofSession) {
+    return switch (ofSession.toUpperCase(Locale.ROOT)) {
+      case "CET", "MET" -> "Europe/Brussels";
+      case "EET" -> "Europe/Athens";
+      case "WET" -> "Europe/Lisbon";
+      default -> ofSession;
+    };
+  }
+
   /** Reads the zone of date_trunc, where an abbreviation that has changed stands for its region. */
   public static Zone ofCalendar(String name) {
     return abbreviatedOr(name, ZoneAbbreviation::region);

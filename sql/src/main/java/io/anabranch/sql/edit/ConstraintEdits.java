@@ -58,6 +58,9 @@ final class ConstraintEdits {
   }
 
   private void addPrimaryKey(Ddl.PrimaryKey key) {
+    if (ToolTables.repeatsImpliedKey(table, key)) {
+      return;
+    }
     if (table.primaryKey != null) {
       throw new SqlException(
           SqlState.INVALID_TABLE_DEFINITION,

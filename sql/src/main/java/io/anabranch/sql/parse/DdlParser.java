@@ -173,8 +173,9 @@ final class DdlParser {
     in.expect("on");
     in.accept("only");
     RelationName table = in.relation();
-    if (in.accept("using") && !in.accept("btree")) {
-      throw SqlException.unsupported("the index method " + in.label());
+    String method = in.accept("using") ? in.label() : "btree";
+    if (!method.equals("btree")) {
+      throw SqlException.unsupported("the index method " + method);
     }
     List<Query.SortKey> parts = in.parenthesizedList(this::indexPart);
     List<String> included = ColumnParser.included(in);

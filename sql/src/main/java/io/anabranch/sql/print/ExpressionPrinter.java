@@ -132,6 +132,18 @@ final class ExpressionPrinter {
     return numeral ? text : SqlPrinter.literal(text) + cast;
   }
 
+  static boolean isWrittenAsCall(Expr.Call call) {
+    return switch (call.function()) {
+      case ArrayTyping.CONSTRUCTOR,
+          ArrayTyping.ELEMENT,
+          ArrayTyping.SLICE,
+          ArrayTyping.ANY,
+          ArrayTyping.ALL ->
+          false;
+      default -> !Retyping.isOperator(call);
+    };
+  }
+
   private String call(Expr.Call call, List<Expr> operands) {
     String name = call.function();
     if (Retyping.isOperator(call)) {

@@ -236,11 +236,19 @@ public final class SqlPrinter {
         + type(column)
         + (column.notNull() ? " NOT NULL" : "")
         + (column.defaultValue() == null
-            ? ""
+            ? (cancelsDefaultOfDomain(column) ? " DEFAULT NULL" : "")
             : " DEFAULT " + defaultValue(column.defaultValue(), table))
         + (column.generated() == null
             ? ""
             : " GENERATED ALWAYS AS (" + assigned(column.generated(), table) + ") STORED");
+  }
+
+  /** Returns whether it has no default, and would get its domain's if none were written. */
+  public static boolean cancelsDefaultOfDomain(Column column) {
+    return column.defaultValue() == null
+        && column.generated() == null
+        && column.domain() != null
+        && column.domain().defaultValue() != null;
   }
 
   /** Returns a column's domain, or else its type. */
@@ -335,7 +343,8 @@ public final class SqlPrinter {
             .map(part -> {
               boolean bare =
                   part.value() instanceof Expr.ColumnRef
-                      || (part.value() instanceof Expr.Call call && !Retyping.isOperator(call));
+                      || (part.value() instanceof Expr.Call call
+                          && ExpressionPrinter.isWrittenAsCall(call));
               String value = expression(part.value(), table);
               String nulls =
                   part.nullsFirst() == part.descending()

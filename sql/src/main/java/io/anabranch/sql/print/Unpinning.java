@@ -7,6 +7,7 @@ import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
 import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.type.Casts;
+import io.anabranch.model.type.TimeZones;
 import io.anabranch.model.type.Type;
 import java.util.List;
 import java.util.stream.Stream;
@@ -41,6 +42,9 @@ final class Unpinning {
     }
     Expr time = operand.type().isTimestamp() ? operand : Typing.cast(operand, Type.TIMESTAMP);
     return Typing.cast(
-        Typing.function("timezone", List.of(Exprs.literal(environment.zoneName()), time)), to);
+        Typing.function(
+            "timezone",
+            List.of(Exprs.literal(TimeZones.nameForClock(environment.zoneName())), time)),
+        to);
   }
 }
