@@ -32,12 +32,14 @@ import io.anabranch.query.run.Sorter;
 import io.anabranch.sql.syntax.Query;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,7 @@ final class JoinedWrite implements Planned.Command {
   private final Table table;
   private final int keyCount;
   private final RowOrder keyOrder;
+  private final boolean mayChangeKey;
 
   /** Gives a row's key, its new values, and the columns of other tables that RETURNING reads. */
   private final Input changes;
@@ -95,7 +98,7 @@ final class JoinedWrite implements Planned.Command {
     this.query = planning.placer().plan(rows);
     this.changes = new Input(query, rows.columns());
     // The shard's answers are matched with the query's rows by their keys, unless those may change.
-    boolean mayChangeKey =
+    this.mayChangeKey =
         !assignments.isEmpty()
             && table.keyColumns().stream()
                 .anyMatch(column ->
@@ -149,7 +152,8 @@ final class JoinedWrite implements Planned.Command {
                     RowLists.concat(
                         row, List.of((long) ShardStep.shardOfKey(execution, table, row)))),
             types,
-            byShard,
+            // A row may need the key that an earlier one gives up, on any shard.
+            mayChangeKey ? keyOrder : byShard,
             Paging.ALL);
     var returned =
         new Sorter(
@@ -160,7 +164,7 @@ final class JoinedWrite implements Planned.Command {
             all,
             batchSlots.size(),
             batchSlots.size(),
-            batch -> write(execution, batch, count))
+            batch -> writeByShard(execution, batch, count))
         .drain(returned::add);
     KeylessUpdates.note(step, execution, updates);
     return new Outcome(verb, count.get(), returned.finish());
@@ -201,6 +205,17 @@ final class JoinedWrite implements Planned.Command {
     }
     return new Operation.Assignment(
         column.id(), new Expr.Case(column.type(), choices, column.reference()));
+  }
+
+  /** A step for several shards would choose a new instant, which any later DDL makes stale. */
+  private RowSource writeByShard(Execution execution, List<List<Object>> batch, AtomicLong count) {
+    return RowSource.interleave(
+        batch.stream()
+            .collect(Collectors.groupingBy(List::getLast, LinkedHashMap::new, Collectors.toList()))
+            .values()
+            .stream()
+            .map(rows -> write(execution, rows, count))
+            .toList());
   }
 
   private RowSource write(Execution execution, List<List<Object>> batch, AtomicLong count) {

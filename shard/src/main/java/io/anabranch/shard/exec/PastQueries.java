@@ -142,7 +142,7 @@ public final class PastQueries {
     if (then.version() > statement.schemaVersion()
         || (transaction != null
             && present.version() > statement.schemaVersion()
-            && !transactions.crossedSwaps().mayGoOn(statement, transaction))) {
+            && !transactions.crossedSwaps().hasItsTableUnchanged(statement))) {
       return CompletableFuture.completedFuture(new Queried(new Reply.Stale(present), at.stamp()));
     }
     if (then.version() < statement.schemaVersion()) {

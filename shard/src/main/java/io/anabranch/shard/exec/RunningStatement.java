@@ -104,7 +104,7 @@ final class RunningStatement extends RunningStep {
     }
     Database database = term.database(statement.database());
     if (database.schema().version() != statement.schemaVersion()
-        && (isNewWork() || !transactions.crossedSwaps().mayGoOn(statement, transaction))) {
+        && !transactions.crossedSwaps().mayGoOn(statement, transaction, whole)) {
       TableId loaded = origin.loads();
       if (loaded == null) {
         stop(new Reply.Stale(database.schema()));
@@ -133,14 +133,6 @@ final class RunningStatement extends RunningStep {
               new AdvisoryWork(transactions.locks(), transaction, statement, advisory.operation()));
       case Compiler.OnTable compiled -> begin(database, compiled);
     }
-  }
-
-  /**
-   * Returns whether it is the only step of its client's statement. Its table may be as it was, and
-   * its values yet come from a sequence that has been restarted.
-   */
-  private boolean isNewWork() {
-    return whole && statement.arguments().begun() == null && transaction.snapshot() == null;
   }
 
   private void begin(Database database, Compiler.OnTable compiled) {

@@ -59,16 +59,19 @@ public final class CrossedSwaps {
   /**
    * Returns whether a statement that was planned on an earlier schema may run as it is. It must be
    * part of work that was under way at the swap, so that new work always learns of the new schema.
+   *
+   * @param whole whether it is the only step of its client's statement. Its table may be as it was,
+   *     and its values yet come from a sequence that has been restarted.
    */
-  public boolean mayGoOn(Statement statement, @Nullable ShardTransaction transaction) {
+  public boolean mayGoOn(Statement statement, ShardTransaction transaction, boolean whole) {
     boolean underWay =
         statement.arguments().begun() != null
-            || (transaction != null
-                && (transaction.snapshot() != null
-                    || transaction.ranOn(statement.schemaVersion())));
-    if (!underWay) {
-      return false;
-    }
+            || transaction.snapshot() != null
+            || (!whole && transaction.ranOn(statement.schemaVersion()));
+    return underWay && hasItsTableUnchanged(statement);
+  }
+
+  public boolean hasItsTableUnchanged(Statement statement) {
     TableId table = Wire.decode(Plan.Definition.class, statement.plan()).operation().table();
     return table != null && isUnchanged(statement.database(), table, statement.schemaVersion());
   }

@@ -73,6 +73,13 @@ class RowLocksTest {
   }
 
   @Test
+  void aJoinedUpdateChangesKeysInTheirOrder() throws Exception {
+    run(first, "UPDATE @ SET id = id - gap FROM (VALUES (1), (1)) g (gap)");
+
+    assertThat(Sql.query(first, "SELECT min(id), max(id) FROM " + table)).containsExactly("0|11");
+  }
+
+  @Test
   void aJoinedWriteTakesTheRowsThatAnotherTransactionRenumbers() throws Exception {
     run(
         first,

@@ -9,6 +9,7 @@ import io.anabranch.model.expr.Environment;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
+import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.Operation.Advisory;
@@ -25,6 +26,21 @@ import org.junit.jupiter.api.Test;
 class SavedTransactionsTest extends ShardsFixture {
   private static final String WIDEN =
       "ALTER TABLE t ALTER v TYPE bigint, ADD twice bigint GENERATED ALWAYS AS (v * 2) STORED";
+
+  @Test
+  void aSnapshotShowsItsOwnWritesAfterOtherDdlAndAHandover() {
+    try (ReadPoint point = session.snapshot().point()) {
+      Transaction transaction = session.begin();
+      transaction.readsAt(point);
+      t.insert(0, 3, 30).count(transaction);
+      shards.alter("CREATE TABLE other (k bigint PRIMARY KEY)");
+      shards.changeLeader(0);
+
+      TestTable.Statement get = t.get(0, 3);
+      assertThat(TestTable.text(transaction.execute(get.plan(), get.shards(), point)))
+          .containsExactly("3|30");
+    }
+  }
 
   @Test
   void aCascadeWhoseAnswerIsLostWithItsLeaderStands() {
