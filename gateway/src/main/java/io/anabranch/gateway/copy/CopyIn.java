@@ -89,7 +89,7 @@ public final class CopyIn {
 
   /** Takes whether it is all of its transaction, which it then commits. */
   public CopyIn(Session session, Copy.In statement, boolean alone) {
-    this.schema = session.refreshSchema();
+    this.schema = session.work().withOwnTypes(session.refreshSchema());
     this.session = session;
     this.options = statement.options();
     if (session.work().newTable(statement.table()).isPresent()) {
@@ -217,7 +217,11 @@ public final class CopyIn {
   }
 
   private void parse(RecordReader record, Object[] values) {
-    if (record.fieldCount() > positions.length) {
+    boolean emptyLine =
+        record instanceof LineReader
+            && record.fieldCount() == 1
+            && (record.isNull(0) || record.start(0) == record.end(0));
+    if (record.fieldCount() > positions.length && !emptyLine) {
       throw RecordReader.malformed("extra data after last expected column");
     }
     for (int field = 0; field < positions.length; field++) {

@@ -1,9 +1,8 @@
 package io.anabranch.gateway.copy;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.gateway.plan.Planner;
 import io.anabranch.gateway.wire.MessageWriter;
-import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.BinaryFormat;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
@@ -59,9 +58,9 @@ public final class CopyOut {
   }
 
   /** Returns the query that reads what a COPY of a table gives. */
-  public static Query query(Copy.TableOut copy, Schema schema) {
+  public static Query query(Copy.TableOut copy, Table table) {
     List<Query.Output> outputs =
-        CopyColumns.of(Planner.table(schema, copy.table()), copy.columns()).stream()
+        CopyColumns.of(table, copy.columns()).stream()
             .map(column -> new Query.Output(new Term.Name(null, column.name()), column.name()))
             .toList();
     return Query.of(outputs, new Query.FromTable(copy.table(), copy.table().name()));
@@ -88,6 +87,7 @@ public final class CopyOut {
       output.begin('d').int16(-1).end();
     }
     output.empty('c');
+    output.flush();
     return count;
   }
 

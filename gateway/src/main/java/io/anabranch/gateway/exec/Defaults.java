@@ -45,7 +45,15 @@ public final class Defaults {
         type,
         execution -> {
           Session session = Exchange.of(execution).session();
-          return session.draws().next(known.computeIfAbsent(session.databaseId(), counter));
+          Counter planned = known.computeIfAbsent(session.databaseId(), counter);
+          // A column's counter changes only with its table, and the shard then refuses the plan.
+          return session
+              .draws()
+              .next(
+                  planned.isSequence()
+                      ? execution.once(
+                          planned, Counter.class, () -> session.draws().newest(planned))
+                      : planned);
         });
   }
 

@@ -218,9 +218,11 @@ final class Conversation implements AutoCloseable {
     String name = message.string();
     String text = message.string();
 
+    List<Integer> oids = new ArrayList<>();
     List<@Nullable Type> declared = new ArrayList<>();
     for (int count = message.int16(); count > 0; count--) {
-      declared.add(SentParameters.declaredType(message.int32()));
+      oids.add(message.int32());
+      declared.add(DeclaredTypes.ofOid(oids.getLast(), session));
     }
     message.expectEnd();
     // Only the session that brings a statement in is charged for its memory.
@@ -234,6 +236,7 @@ final class Conversation implements AutoCloseable {
             runner.requireUsable(shared);
           }
           var statement = new PreparedStatement(shared, declared, parameterTypes(shared, declared));
+          statement.declaredOids = oids;
           // An unnamed statement is mostly run once, with texts, and then needs no types.
           if (!(name.isEmpty() && input.nextIs('B'))) {
             settleTypes(statement);
@@ -332,7 +335,7 @@ final class Conversation implements AutoCloseable {
     List<Type> types =
         statement.describeParameters(parameterTypes(statement.shared, statement.declared));
     output.begin('t').int16(types.size());
-    types.forEach(type -> output.int32(type.oid()));
+    IntStream.range(0, types.size()).map(statement::oidOf).forEach(output::int32);
     output.end();
     describeResult(statement, Formats.TEXT);
   }

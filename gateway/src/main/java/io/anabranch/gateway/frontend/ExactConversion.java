@@ -12,6 +12,7 @@ import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.run.Formula;
 import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Converts values to another type, if they survive the way there and back. */
@@ -25,8 +26,7 @@ record ExactConversion(Evaluator value, Evaluator isExact) {
     Expr exact =
         sameKind || type.isText() || (from.isArray() && type.scalar().isText())
             ? Exprs.TRUE
-            : new Expr.Not(
-                Typing.compare(Expr.Comparison.DISTINCT, cast(converted, from.unlimited()), value));
+            : same(cast(converted, from.unlimited()), value);
     return new ExactConversion(
         Evaluator.compile(converted, Formula.NO_ROW), Evaluator.compile(exact, Formula.NO_ROW));
   }
@@ -40,7 +40,18 @@ record ExactConversion(Evaluator value, Evaluator isExact) {
     return value.evaluate(frame);
   }
 
+  /** A type without equality, such as json, is compared by its text. */
+  private static Expr same(Expr one, Expr other) {
+    return one.type().isComparable()
+        ? new Expr.Not(Typing.compare(Expr.Comparison.DISTINCT, one, other))
+        : same(cast(one, Type.TEXT), cast(other, Type.TEXT));
+  }
+
   private static Expr cast(Expr value, Type type) {
+    if (value.type().equals(Type.INET) && type.isText()) {
+      // The cast would add a mask, which the type itself does not show.
+      return Typing.cast(Typing.function("abbrev", List.of(value)), type);
+    }
     return Typing.cast(
         Casts.allowed(value.type(), type, Casts.Context.EXPLICIT)
             ? value

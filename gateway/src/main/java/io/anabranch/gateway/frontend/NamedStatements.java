@@ -75,11 +75,19 @@ record NamedStatements(Session session, NamedObjects objects) {
             || prepared.shared.statement() instanceof Write);
   }
 
-  private byte @Nullable [] text(Term argument, Type type) {
+  private byte @Nullable [] text(Term argument, Type prepared) {
+    Type type =
+        DeclaredTypes.isOfEnum(prepared)
+            ? DeclaredTypes.in(session.work().visibleSchema(), prepared).orElse(Type.TEXT)
+            : prepared;
     if (argument.contains(Term.Parameter.class::isInstance)) {
       throw SqlException.unsupported("a parameter in EXECUTE");
     }
-    var binder = new Binder(Scope.EMPTY, new Parameters(List.of()), session.schema()::findType);
+    var binder =
+        new Binder(
+            Scope.EMPTY,
+            new Parameters(List.of()),
+            name -> session.work().visibleSchema().findType(name));
     Object value =
         Evaluator.constant(
             Typing.assign(binder.bindOpen(argument), type, "parameter"),
@@ -97,7 +105,6 @@ record NamedStatements(Session session, NamedObjects objects) {
     }
     return !name.array() && CATALOG_TYPES.containsKey(name.name())
         ? CATALOG_TYPES.get(name.name())
-        : SentParameters.declaredType(
-            Binder.type(name, session.work().visibleSchema()::findType).oid());
+        : Binder.type(name, session.work().visibleSchema()::findType).unlimited();
   }
 }

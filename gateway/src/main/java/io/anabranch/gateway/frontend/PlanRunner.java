@@ -205,7 +205,9 @@ final class PlanRunner {
       if (plan.effect() == Planned.Effect.WRITES) {
         work.transaction().endWrite();
       }
-      if (alone && plan.effect() != Planned.Effect.READS) {
+      // An export that is cut short must not have deleted its rows, so its batch commits it.
+      boolean exports = plan.returnsDeleted() && statement.statement() instanceof Copy;
+      if (alone && plan.effect() != Planned.Effect.READS && !exports) {
         work.commitRows();
       }
       rows =

@@ -1,6 +1,7 @@
 package io.anabranch.gateway.frontend;
 
 import io.anabranch.gateway.plan.Planned;
+import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.bind.Positions;
 import io.anabranch.query.bind.ResultColumn;
@@ -22,6 +23,9 @@ final class PreparedStatement {
 
   /** The types that the client named itself, with null for the others. */
   final List<@Nullable Type> declared;
+
+  /** The numbers by which it named them in Parse. */
+  List<Integer> declaredOids = List.of();
 
   final Reshaper reshaper = new Reshaper();
 
@@ -49,6 +53,13 @@ final class PreparedStatement {
   boolean hasUnsettledTypes() {
     return !parametersSettled
         && IntStream.range(0, parameterTypes.size()).anyMatch(this::isInferred);
+  }
+
+  /** Drivers insist on the number that they gave, also of a domain or an array of an enum. */
+  int oidOf(int parameter) {
+    return parameter < declaredOids.size() && declaredOids.get(parameter) >= EnumType.FIRST_OID
+        ? declaredOids.get(parameter)
+        : parameterTypes.get(parameter).oid();
   }
 
   boolean isInferred(int parameter) {

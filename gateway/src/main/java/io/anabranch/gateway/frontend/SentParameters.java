@@ -11,7 +11,6 @@ import io.anabranch.model.expr.Environment;
 import io.anabranch.model.type.ArrayText;
 import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.BinaryFormat;
-import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Texts;
 import io.anabranch.model.type.Type;
@@ -52,18 +51,6 @@ final class SentParameters {
     this.described = statement.areParametersDescribed();
     this.zone = session.settings().zone();
     this.environment = session.work().environment();
-  }
-
-  /**
-   * Returns null if the client leaves the type to be inferred. An enum is inferred too, since the
-   * statement may outlive this version of it.
-   */
-  static @Nullable Type declaredType(int oid) {
-    if (oid == 0 || oid == Type.UNKNOWN.oid() || oid >= EnumType.FIRST_OID) {
-      return null;
-    }
-    return Type.ofOid(oid)
-        .orElseThrow(() -> SqlException.unsupported("a parameter of the type with OID " + oid));
   }
 
   /** Returns whether the client may have gone by a type that it did not name itself. */

@@ -187,11 +187,37 @@ final class SharedStatement {
   }
 
   private Planned make(Schema schema, Map<Integer, Integer> arrayCapacities, Session session) {
+    if (declaredTypes.stream().noneMatch(DeclaredTypes::isOfEnum)) {
+      return make(schema, declaredTypes, arrayCapacities, session);
+    }
+    Schema visible = session.work().withOwnTypes(schema);
+    List<@Nullable Type> types = new ArrayList<>(declaredTypes);
+    types.replaceAll(type -> type == null ? null : DeclaredTypes.in(visible, type).orElse(null));
+    try {
+      return make(schema, types, arrayCapacities, session);
+    } catch (SqlException e) {
+      // A merge may have given the column another type, and a label is a text that it can read.
+      types.replaceAll(type -> DeclaredTypes.isOfEnum(type) ? null : type);
+      return make(schema, types, arrayCapacities, session);
+    }
+  }
+
+  private Planned make(
+      Schema schema,
+      List<@Nullable Type> types,
+      Map<Integer, Integer> arrayCapacities,
+      Session session) {
     Statement toPlan =
         switch (statement()) {
           case SessionStatement.Declare declare -> declare.query();
           case Copy.QueryOut copy -> copy.query();
-          case Copy.TableOut copy -> CopyOut.query(copy, schema);
+          case Copy.TableOut copy ->
+              CopyOut.query(
+                  copy,
+                  session
+                      .work()
+                      .newTable(copy.table())
+                      .orElseGet(() -> Planner.table(schema, copy.table())));
           default -> statement();
         };
     // An edit's plan is never run, and gives only the types of its parameters.
@@ -204,7 +230,7 @@ final class SharedStatement {
         () ->
             Planner.plan(
                 toPlan,
-                declaredTypes,
+                types,
                 arrayCapacities,
                 edits ? session.work().visibleSchema() : session.work().withOwnTypes(schema),
                 newTables,

@@ -107,7 +107,7 @@ public final class Oids {
   }
 
   /** Returns the number of the table or index with an id. */
-  static long ofId(long id) {
+  public static long ofId(long id) {
     return FIRST + id;
   }
 
@@ -120,7 +120,7 @@ public final class Oids {
   }
 
   /** An array of an enum has a number only in the catalogs. The protocol describes it as text[]. */
-  static long of(Type type) {
+  public static long of(Type type) {
     return type.isArray() && type.scalar().isEnum()
         ? ARRAYS_OF_ENUMS + type.scalar().oid()
         : type.oid();

@@ -71,7 +71,11 @@ final class SequenceFunctions {
         .once(
             new Named(call.text(0)),
             Counter.class,
-            () -> find(name(call), call.session().databaseId(), call.catalog().schema()));
+            () ->
+                call.session()
+                    .draws()
+                    .newest(
+                        find(name(call), call.session().databaseId(), call.catalog().schema())));
   }
 
   private static Counter find(RelationName name, DatabaseId database, Schema schema) {

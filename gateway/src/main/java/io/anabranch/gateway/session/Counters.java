@@ -116,10 +116,21 @@ public final class Counters {
     if (afterValue) {
       noteHighest(database, counter, position - counter.stride());
     }
-    // An earlier definition may come back, and must not find its block.
+    dropBlocks(database, counter);
+  }
+
+  /** An earlier definition may come back, and must not find its block. */
+  private void dropBlocks(DatabaseId database, Counter counter) {
     blocks
         .keySet()
         .removeIf(key -> key.counter().id() == counter.id() && key.database().equals(database));
+  }
+
+  private synchronized Block newBlock(Key key) {
+    if (!blocks.containsKey(key)) {
+      dropBlocks(key.database(), key.counter());
+    }
+    return blocks.computeIfAbsent(key, _ -> new Block());
   }
 
   private void noteHighest(DatabaseId database, Counter counter, long position) {
@@ -130,7 +141,8 @@ public final class Counters {
   }
 
   private long nextPosition(Key key, Cancellation cancellation) {
-    Block block = blocks.computeIfAbsent(key, _ -> new Block());
+    Block known = blocks.get(key);
+    Block block = known == null ? newBlock(key) : known;
     long askedAtNanos = scheduler.nanos();
     long heardBefore = heardOf(key);
     while (true) {

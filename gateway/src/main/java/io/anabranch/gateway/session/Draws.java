@@ -45,6 +45,13 @@ public final class Draws {
     return note(counter, value);
   }
 
+  /** Returns a counter as it is defined now. No snapshot holds a sequence back. */
+  public Counter newest(Counter counter) {
+    return session.isolation().transactionSchema() == null
+        ? counter
+        : Counter.find(session.databaseId(), counter.id(), session.refreshSchema()).orElse(counter);
+  }
+
   private long nextUnissued(Counter counter) {
     long next = unissued.getOrDefault(counter.name(), 0L);
     Long highest = highestUnissued.get(counter.name());

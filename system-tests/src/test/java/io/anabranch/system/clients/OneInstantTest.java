@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.testkit.cluster.TestCluster;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -51,6 +52,69 @@ class OneInstantTest {
         "INSERT INTO accounts SELECT n, 100 FROM generate_series(1, " + ACCOUNTS + ") n",
         "INSERT INTO wanderer VALUES (0, 0)");
     cluster.ok("branch", "create", BRANCH);
+  }
+
+  @Test
+  void neitherASnapshotNorAnEarlierDefinitionTakesASequenceBack() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE SEQUENCE tickets",
+        "SELECT nextval('tickets')",
+        "CREATE TABLE issued (id bigint PRIMARY KEY DEFAULT nextval('tickets'))",
+        "ALTER SEQUENCE tickets INCREMENT 50",
+        "INSERT INTO issued DEFAULT VALUES",
+        "ALTER SEQUENCE tickets INCREMENT 1");
+    try (Connection old = cluster.connect(PRODUCTION)) {
+      Sql.execute(old, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+      assertThat(query(old, "SELECT nextval('tickets') > id FROM issued")).containsExactly("t");
+      cluster.execute(PRODUCTION, "ALTER SEQUENCE tickets RESTART 50000");
+
+      assertThat(query(old, "INSERT INTO issued DEFAULT VALUES RETURNING id"))
+          .containsExactly("50000");
+      assertThat(query(old, "SELECT nextval('tickets')")).containsExactly("50001");
+    }
+  }
+
+  @Test
+  void copySeesItsTransactionsDdl() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE SEQUENCE lots; CREATE TABLE report (id int); CREATE TABLE loaded (id int PRIMARY KEY, lot bigint DEFAULT nextval('lots'))");
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      var copy = connection.unwrap(PGConnection.class).getCopyAPI();
+      Sql.execute(
+          connection,
+          "BEGIN",
+          "ALTER SEQUENCE lots RESTART 700",
+          "DROP TABLE report",
+          "CREATE TABLE report (id int, tax int)",
+          "INSERT INTO report VALUES (1, 19)");
+      copy.copyIn("COPY loaded (id) FROM STDIN", new StringReader("1\n"));
+      var written = new StringWriter();
+      copy.copyOut("COPY report TO STDOUT (FORMAT csv)", written);
+
+      assertThat(query(connection, "SELECT lot FROM loaded")).containsExactly("700");
+      assertThat(written).hasToString("1,19\n");
+    }
+  }
+
+  @Test
+  void anExportThatIsCutShortDeletesNothing() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE exported (id int PRIMARY KEY)",
+        "INSERT INTO exported SELECT generate_series(1, 300)");
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      connection
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyOut(
+              "COPY (WITH old AS (DELETE FROM exported RETURNING id) SELECT repeat('x', 100000 + id) FROM old) TO STDOUT")
+          .readFromCopy();
+      connection.abort(Runnable::run);
+    }
+
+    assertThat(cluster.query(PRODUCTION, "SELECT id FROM exported FOR UPDATE")).hasSize(300);
   }
 
   @ParameterizedTest

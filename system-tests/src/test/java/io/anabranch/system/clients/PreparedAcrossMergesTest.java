@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Timestamp;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,6 +23,43 @@ import org.postgresql.PGConnection;
  */
 class PreparedAcrossMergesTest {
   @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
+
+  @Test
+  void aDeclaredEnumKeepsItsOrderAndLearnsNewValues() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TYPE stage AS ENUM ('new', 'sent', 'paid'); CREATE TABLE staged (id int PRIMARY KEY, seen stage[], at timestamp)");
+    try (Connection connection = cluster.connect(PRODUCTION);
+        var insert = connection.prepareStatement("INSERT INTO staged VALUES (?, ?, ?)")) {
+      for (int id = 0; id < 7; id++) {
+        insert.setInt(1, id);
+        insert.setArray(2, connection.createArrayOf("stage", new String[] {"new"}));
+        insert.setTimestamp(3, new Timestamp(0));
+        assertThat(insert.executeUpdate()).isOne();
+      }
+      Sql.execute(connection, "PREPARE later (stage, stage) AS SELECT greatest($1, $2)::text");
+      assertThat(Sql.query(connection, "EXECUTE later ('sent', 'paid')")).containsExactly("paid");
+
+      merge("stages", "ALTER TYPE stage ADD VALUE 'filed'");
+      assertThat(Sql.query(connection, "EXECUTE later ('sent', 'filed')")).containsExactly("filed");
+    }
+  }
+
+  @Test
+  void jsonAndInetAreConvertedBack() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE visits (id int PRIMARY KEY, address text, details jsonb)",
+        "INSERT INTO visits VALUES (1, '10.0.0.1', '[1]')");
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      prepare(client, "visit", "SELECT address, details FROM visits");
+      merge(
+          "visits",
+          "ALTER TABLE visits ALTER address TYPE inet USING address::inet, ALTER details TYPE json");
+
+      assertThat(run(client, "visit")).isEqualTo("10.0.0.1|[1]");
+    }
+  }
 
   @Test
   void anIdleGatewayTypesParametersByTheNewestSchema() throws Exception {
