@@ -236,7 +236,11 @@ final class PortalRunner {
     }
     if (statement.statement() instanceof SessionStatement.Execute execute) {
       Portal bound = named.bind(execute);
-      return start(bound, Objects.requireNonNull(bound.statement.shared), alone);
+      Portal.Started started = start(bound, Objects.requireNonNull(bound.statement.shared), alone);
+      if (started.columns() != null) {
+        var _ = bound.statement.describe(started.columns(), started.positions());
+      }
+      return started;
     }
     if (statement.statement() instanceof SessionStatement command && !statement.isPlanned()) {
       return new Portal.Started(Outcome.done(commands.run(command, portal)));

@@ -109,18 +109,34 @@ final class Reshaper {
     }
   }
 
-  /** A table's column that is gone gives way only to a new one of its name, under the same star. */
   private static int find(
       List<ResultColumn> now, ResultColumn wanted, List<ResultColumn> described) {
-    return IntStream.concat(
-            IntStream.range(0, now.size()).filter(i -> isSame(now.get(i), wanted)),
-            IntStream.range(0, now.size())
-                .filter(i ->
-                    takesPlaceOf(now.get(i), wanted)
-                        && described.stream().noneMatch(other -> isSame(now.get(i), other))))
+    return IntStream.range(0, now.size())
+        .filter(i -> isSame(now.get(i), wanted))
         .findFirst()
-        .orElseThrow(
-            () -> OutdatedStatement.error("Column \"" + wanted.name() + "\" was dropped."));
+        .orElseGet(() -> now.indexOf(successor(now, wanted, described)));
+  }
+
+  /** A column that is gone gives way only to a new one of its name, in the same item of FROM. */
+  private static ResultColumn successor(
+      List<ResultColumn> now, ResultColumn gone, List<ResultColumn> described) {
+    List<ResultColumn> added = namesakes(gone, now, described);
+    if (added.size() != 1 || namesakes(gone, described, now).size() != 1) {
+      throw OutdatedStatement.error("Column \"" + gone.name() + "\" was dropped.");
+    }
+    return added.getFirst();
+  }
+
+  private static List<ResultColumn> namesakes(
+      ResultColumn of, List<ResultColumn> among, List<ResultColumn> without) {
+    return among.stream()
+        .filter(column -> takesPlaceOf(column, of) && starAndItem(column).equals(starAndItem(of)))
+        .filter(column -> without.stream().noneMatch(other -> isSame(column, other)))
+        .toList();
+  }
+
+  private static List<Integer> starAndItem(ResultColumn column) {
+    return Objects.requireNonNull(column.place()).items().stream().limit(2).toList();
   }
 
   /** A client would read one column by that name, and write another. */

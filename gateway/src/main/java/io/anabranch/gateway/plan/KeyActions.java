@@ -6,6 +6,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.session.Work;
+import io.anabranch.model.schema.Cascades;
 import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -50,12 +51,38 @@ final class KeyActions {
   static void requireNoneOnNewTable(Write.OfTable write, Work work) {
     if (!(write instanceof Write.Insert)) {
       Schema schema = work.visibleSchema();
-      if (!writtenAfter(write, Planner.table(schema, write.table().name()), schema).isEmpty()) {
+      Cascades cascades =
+          WriteCascades.of(write, Planner.table(schema, write.table().name()), schema);
+      // The commit checks all of a key's rows or none.
+      if (Reference.allOf(schema).stream()
+          .map(Reference::key)
+          .anyMatch(key -> !key.valid() && cascades.mayVacate(key))) {
+        throw SqlException.unsupported(
+            "deleting or changing a parent of a NOT VALID foreign key in the transaction that creates its table");
+      }
+      if (!cascades.written().isEmpty()) {
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "an action of a foreign key on a table that its transaction creates is not supported",
             null,
             "Commit the DDL first.");
+      }
+    }
+  }
+
+  /** Refuses a TRUNCATE that would pass by a child whose key its transaction's DDL adds. */
+  static void requireAllChildren(List<RelationName> truncated, Work work) {
+    if (!work.hasDdl()) {
+      return;
+    }
+    for (Reference reference : Reference.allOf(work.visibleSchema())) {
+      if (truncated.contains(RelationName.of(reference.parent()))
+          && !truncated.contains(RelationName.of(reference.child()))) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "truncating through a foreign key that its transaction adds is not supported",
+            null,
+            "Name table \"%s\" too, or commit the DDL first.".formatted(reference.child().name()));
       }
     }
   }

@@ -144,6 +144,7 @@ final class WritePlanner {
         "Truncate",
         List.of(),
         execution -> {
+          KeyActions.requireAllChildren(tables, Exchange.of(execution).session().work());
           tables.stream()
               .filter(table -> !named.contains(table.name()))
               .map(table -> SqlNotice.plain("truncate cascades to table \"" + table.name() + "\""))

@@ -97,24 +97,41 @@ final class Ending {
   }
 
   void arrived() {
+    var rides = new TreeMap<>(riding);
+    List<Map.Entry<Integer, Long>> answered =
+        cluster.await(Futures.successes(askForReceipts(rides)));
+    boolean complete = answered.size() == rides.size();
+    if (complete) {
+      session.committed(positions(answered));
+    } else {
+      // The commit stands, so a shard that has just failed is asked again only for whoever wants to
+      // know.
+      session.committedAt(() ->
+          positions(askForReceipts(rides).stream().map(session.cancellation()::await).toList()));
+    }
+    riding.keySet().forEach(parts::leave);
+    riding.clear();
+    end(complete);
+  }
+
+  private List<CompletableFuture<Map.Entry<Integer, Long>>> askForReceipts(
+      Map<Integer, Ride> rides) {
     var receipts = new ArrayList<CompletableFuture<Map.Entry<Integer, Long>>>();
-    riding.forEach((shard, ride) ->
+    rides.forEach((shard, ride) ->
         receipts.add(
             cluster
                 .router()
                 .call(shard, new Commit(ride.step(), List.of(), Turn.LAST, ride.seen(), true))
                 .thenApply(vote -> Map.entry(shard, vote.position()))));
-    // The commit stands whatever these answer, so a shard that has just failed only lacks its
-    // position.
+    return receipts;
+  }
+
+  private static SortedMap<Integer, Long> positions(List<Map.Entry<Integer, Long>> receipts) {
     var positions = new TreeMap<Integer, Long>();
-    cluster.await(Futures.successes(receipts)).stream()
+    receipts.stream()
         .filter(receipt -> receipt.getValue() != StatementRequests.NO_POSITION)
         .forEach(receipt -> positions.put(receipt.getKey(), receipt.getValue()));
-    session.committed(positions);
-
-    riding.keySet().forEach(parts::leave);
-    riding.clear();
-    end(true);
+    return positions;
   }
 
   void rollback() {

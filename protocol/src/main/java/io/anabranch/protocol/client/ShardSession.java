@@ -63,7 +63,7 @@ public final class ShardSession {
   private final List<TransactionId> open = new CopyOnWriteArrayList<>();
   private volatile @Nullable TransactionId lastAutocommit;
   private @Nullable Duration lockTimeout;
-  private SortedMap<Integer, Long> lastCommit = Collections.emptySortedMap();
+  private Supplier<SortedMap<Integer, Long>> lastCommit = Collections::emptySortedMap;
 
   ShardSession(ClusterClient cluster, DatabaseClient database) {
     this.cluster = cluster;
@@ -243,7 +243,7 @@ public final class ShardSession {
 
   /** Returns the position, on each shard that it wrote, of the last commit that wrote anything. */
   public SortedMap<Integer, Long> lastCommit() {
-    return lastCommit;
+    return lastCommit.get();
   }
 
   private Result executeOnce(Plan plan, Map<Integer, Arguments> shards, @Nullable ReadPoint point) {
@@ -422,8 +422,12 @@ public final class ShardSession {
 
   void committed(SortedMap<Integer, Long> positions) {
     if (!positions.isEmpty()) {
-      lastCommit = positions;
+      committedAt(() -> positions);
     }
+  }
+
+  void committedAt(Supplier<SortedMap<Integer, Long>> positions) {
+    lastCommit = positions;
   }
 
   ClusterClient cluster() {

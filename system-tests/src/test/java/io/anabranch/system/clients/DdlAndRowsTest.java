@@ -38,6 +38,18 @@ class DdlAndRowsTest {
     cluster.ok("branch", "create", BRANCH);
   }
 
+  @Test
+  void aTruncateDoesNotPassByANewChild() {
+    Sql.assertFails(
+        "0A000",
+        "truncating through",
+        () ->
+            cluster.execute(
+                TestCluster.PRODUCTION,
+                "CREATE TABLE tariffs (id int PRIMARY KEY); CREATE TABLE fees (id int PRIMARY KEY REFERENCES tariffs);"
+                    + "INSERT INTO tariffs VALUES (1); INSERT INTO fees VALUES (1); TRUNCATE tariffs CASCADE"));
+  }
+
   @ParameterizedTest
   @CsvSource({
     "production, ddl.rows-prepared, NOTHING",

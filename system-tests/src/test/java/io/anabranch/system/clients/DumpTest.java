@@ -45,6 +45,28 @@ class DumpTest {
     cluster.execute(TestCluster.PRODUCTION, "CREATE SCHEMA " + BANK);
   }
 
+  @Test
+  void aDumpOfUnusualTablesLoadsHereAndMeansTheSame() throws Exception {
+    cluster.ok("branch", "create", "odd");
+    URI branch = cluster.url("odd");
+    cluster.execute(
+        "odd",
+        """
+        CREATE DOMAIN fee AS int DEFAULT 0;
+        CREATE TABLE databasechangelog (id text, author text, filename text);
+        CREATE TABLE odd (body json, id int PRIMARY KEY, tags int[], agreed fee DEFAULT NULL);
+        CREATE INDEX ON odd USING "btree" ((tags[1]), (tags[1:2]), (ARRAY[id]), (id = ANY (tags)))
+        """);
+    String script = dump(branch, "-s", "-t", "odd", "-t", "databasechangelog");
+    cluster.execute("odd", "DROP TABLE odd, databasechangelog");
+
+    tool(branch, "psql", "-vON_ERROR_STOP=1", "-c", "SET anabranch.loading = on", "-f", script)
+        .succeeded();
+
+    assertThat(cluster.query("odd", "INSERT INTO odd (id) VALUES (1) RETURNING agreed IS NULL"))
+        .containsExactly("t");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"--format=plain", "--inserts", "--column-inserts"})
   void aScriptGivesPostgresTheSameSchemaAndRows(String option) throws Exception {

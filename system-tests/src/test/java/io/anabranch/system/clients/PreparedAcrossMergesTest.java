@@ -25,6 +25,28 @@ class PreparedAcrossMergesTest {
   @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1);
 
   @Test
+  void aStarOverAJoinKeepsEachSidesColumns() throws Exception {
+    String views =
+        "CREATE VIEW one AS SELECT id FROM sides; CREATE VIEW two AS SELECT id + 1 AS id FROM sides";
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE sides (id int PRIMARY KEY); INSERT INTO sides VALUES (1);" + views);
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      prepare(client, "both", "SELECT * FROM one, two");
+      say(client, "Query PREPARE whole AS SELECT * FROM sides");
+      List<String> whole = say(client, "Query EXECUTE whole");
+      merge(
+          "sides",
+          "DROP VIEW one, two",
+          "ALTER TABLE sides ADD n int",
+          views.replace("FROM sides", "FROM sides WHERE id > 0"));
+
+      assertThat(run(client, "both")).isEqualTo("1|2");
+      assertThat(say(client, "Query EXECUTE whole")).isEqualTo(whole);
+    }
+  }
+
+  @Test
   void aDeclaredEnumKeepsItsOrderAndLearnsNewValues() throws Exception {
     cluster.execute(
         PRODUCTION,
