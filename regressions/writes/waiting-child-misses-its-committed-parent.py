@@ -4,7 +4,7 @@ Trigger: a transaction inserts a carrier and updates a shipment. Another waits f
 Right: as in PostgreSQL, the second succeeds.
 In the control the code is the carrier's primary key.
 
-Status: fixed
+Status: fixed, checked
 """
 
 import threading
