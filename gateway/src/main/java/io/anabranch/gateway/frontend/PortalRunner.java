@@ -150,7 +150,7 @@ final class PortalRunner {
       output
           .string(column.name())
           .int32(origin == null ? 0 : (int) Oids.of(origin.table()))
-          .int16(origin == null ? 0 : origin.number());
+          .int16(origin == null ? 0 : session.columnNumbers().show(origin, session.schema()));
 
       output
           .int32(column.type().oid())

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.anabranch.gateway.exec.Exchange;
+import io.anabranch.gateway.session.ColumnNumbers;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 /** The schema as PostgreSQL's catalogs would list it, read once for a statement. */
 final class Catalog {
   /** An index, or the primary key seen as one. */
-  record Key(Table table, Index index, boolean primary) {
+  record Key(Table table, Index index, boolean primary, ColumnNumbers numbers) {
     long oid() {
       return Oids.of(index.id());
     }
@@ -54,7 +55,7 @@ final class Catalog {
     }
 
     int columnNumber(Expr value) {
-      return value instanceof Expr.ColumnRef column ? table.number(column.column()) : 0;
+      return value instanceof Expr.ColumnRef column ? numbers.of(table, column.column()) : 0;
     }
 
     /** Returns the parts, and then the columns of INCLUDE. */
@@ -147,7 +148,7 @@ final class Catalog {
   /**
    * A primary key, a unique constraint, a check or a foreign key.
    *
-   * @param reference null unless it is a foreign key
+   * @param link null unless it is a foreign key
    */
   record Constraint(
       Table table,
@@ -157,15 +158,15 @@ final class Catalog {
       List<Integer> columnNumbers,
       String definition,
       boolean valid,
-      @Nullable Reference reference) {
+      @Nullable Link link) {
     static final String OF_DOMAIN = "CHECK OF A DOMAIN";
 
     Optional<Reference> foreign() {
-      return Optional.ofNullable(reference);
+      return Optional.ofNullable(link).map(Link::reference);
     }
 
     boolean is(Predicate<ForeignKey> test) {
-      return reference != null && test.test(reference.key());
+      return link != null && test.test(link.reference().key());
     }
 
     boolean isCheck() {
@@ -185,6 +186,9 @@ final class Catalog {
       return kind.equals(OF_DOMAIN);
     }
   }
+
+  /** A foreign key, with the numbers of the columns that it references and that a delete sets. */
+  record Link(Reference reference, List<Integer> referenced, List<Integer> setOnDelete) {}
 
   final Session session;
   private final Supplier<Schema> schema;
@@ -248,6 +252,10 @@ final class Catalog {
     return schema.get();
   }
 
+  int number(Table table, ColumnId column) {
+    return session.columnNumbers().of(table, column);
+  }
+
   List<Table> tables() {
     return schema().tables();
   }
@@ -291,10 +299,12 @@ final class Catalog {
                   table,
                   new Index(
                       table.primaryKey().id(), table.primaryKey().name(), parts, null, true, true),
-                  true);
+                  true,
+                  session.columnNumbers());
           return Stream.concat(
               table.hasPrimaryKey() ? Stream.of(primary) : Stream.empty(),
-              table.indexes().stream().map(index -> new Key(table, index, false)));
+              table.indexes().stream()
+                  .map(index -> new Key(table, index, false, session.columnNumbers())));
         })
         .toList();
   }
@@ -331,7 +341,7 @@ final class Catalog {
             new Attribute(
                 relation,
                 table,
-                i + 1,
+                relation == Oids.of(table.id()) ? number(table, columns.get(i).id()) : i + 1,
                 columns.get(i),
                 typeOid(columns.get(i)),
                 sequenceNames.get().get(columns.get(i).id()),
@@ -379,7 +389,7 @@ final class Catalog {
                         check.name(),
                         "CHECK",
                         Exprs.columns(check.condition()).stream()
-                            .map(table::number)
+                            .map(column -> number(table, column))
                             .sorted()
                             .toList(),
                         "CHECK ("
@@ -398,10 +408,17 @@ final class Catalog {
                 Oids.of(reference.key()),
                 reference.key().name(),
                 "FOREIGN KEY",
-                Lists.transform(reference.key().columns(), reference.child()::number),
+                numbers(reference.child(), reference.key().columns()),
                 KeyPrinter.definition(reference),
                 reference.key().valid(),
-                reference));
+                new Link(
+                    reference,
+                    numbers(reference.parent(), reference.key().referenced()),
+                    numbers(reference.child(), reference.key().setOnDelete()))));
+  }
+
+  private List<Integer> numbers(Table table, List<ColumnId> columns) {
+    return Lists.transform(columns, column -> number(table, column));
   }
 
   private static <T> Map<Long, T> byOid(

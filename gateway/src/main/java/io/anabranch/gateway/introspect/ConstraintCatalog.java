@@ -1,12 +1,11 @@
 package io.anabranch.gateway.introspect;
 
-import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.ForeignKey;
-import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Type;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -54,19 +53,11 @@ final class ConstraintCatalog {
         .column(
             "confkey",
             Type.SMALLINT.array(),
-            constraint ->
-                constraint
-                    .foreign()
-                    .map(reference -> numbers(reference.parent(), reference.key().referenced()))
-                    .orElse(null))
+            constraint -> numbers(constraint, Catalog.Link::referenced))
         .column(
             "confdelsetcols",
             Type.SMALLINT.array(),
-            constraint ->
-                constraint
-                    .foreign()
-                    .map(reference -> numbers(reference.child(), reference.key().setOnDelete()))
-                    .orElse(null));
+            constraint -> numbers(constraint, Catalog.Link::setOnDelete));
   }
 
   private static String option(
@@ -87,11 +78,11 @@ final class ConstraintCatalog {
     };
   }
 
-  private static @Nullable ArrayValue numbers(Table table, List<ColumnId> columns) {
+  private static @Nullable ArrayValue numbers(
+      Catalog.Constraint constraint, Function<Catalog.Link, List<Integer>> which) {
+    List<Integer> columns = Optional.ofNullable(constraint.link()).map(which).orElse(List.of());
     return columns.isEmpty()
         ? null
-        : new ArrayValue(
-            columns.stream().<@Nullable Object>map(column -> (long) table.number(column)).toList(),
-            1);
+        : new ArrayValue(columns.stream().<@Nullable Object>map(Integer::longValue).toList(), 1);
   }
 }

@@ -65,11 +65,11 @@ final class Descriptions {
             SchemaObject.allOf(catalog.schema())
                 .flatMap(object ->
                     Stream.ofNullable(comments.get(object.id()))
-                        .map(text -> describe(object, text))))
+                        .map(text -> describe(catalog, object, text))))
         .toList();
   }
 
-  private static Description describe(SchemaObject object, String text) {
+  private static Description describe(Catalog catalog, SchemaObject object, String text) {
     long oid = Oids.of(object);
     return switch (object.kind()) {
       case TYPE -> new Description(oid, "pg_type", 0, text);
@@ -80,7 +80,10 @@ final class Descriptions {
       case COLUMN -> {
         Table table = Objects.requireNonNull(object.table());
         yield new Description(
-            Oids.of(table.id()), "pg_class", table.number(new ColumnId(object.id())), text);
+            Oids.of(table.id()),
+            "pg_class",
+            catalog.number(table, new ColumnId(object.id())),
+            text);
       }
     };
   }

@@ -210,7 +210,7 @@ final class InformationSchema {
         reference.andThen(each -> each.key().options());
     return ofConstraint(
             view(catalog ->
-                catalog.constraints().stream().filter(each -> each.reference() != null).toList()),
+                catalog.constraints().stream().filter(each -> each.link() != null).toList()),
             constraint -> constraint)
         .text(
             "unique_constraint_catalog",

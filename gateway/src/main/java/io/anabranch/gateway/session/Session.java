@@ -33,6 +33,7 @@ public final class Session {
   private final Isolation isolation;
   private final AdvisoryLocks advisoryLocks;
   private final Draws draws = new Draws(this);
+  private final ColumnNumbers columnNumbers = new ColumnNumbers();
   private volatile Activity activity = Activity.NONE;
 
   public Session(
@@ -137,6 +138,10 @@ public final class Session {
 
   public AdvisoryLocks advisoryLocks() {
     return advisoryLocks;
+  }
+
+  public ColumnNumbers columnNumbers() {
+    return columnNumbers;
   }
 
   public Draws draws() {

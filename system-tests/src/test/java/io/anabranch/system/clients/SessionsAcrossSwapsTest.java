@@ -6,6 +6,7 @@ import io.anabranch.testkit.cluster.TestCluster;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -48,6 +49,39 @@ class SessionsAcrossSwapsTest {
           .containsExactly("10|a|7");
       Sql.execute(connection, "UPDATE kept SET n = 10000000000");
       Sql.assertFails("22003", "no longer fits", select::executeQuery);
+    }
+  }
+
+  @Test
+  void aColumnKeepsItsNumberForAConnectionThatHasSeenIt() throws Exception {
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      Sql.execute(
+          connection,
+          "CREATE TABLE owed (k int PRIMARY KEY, legacy text, amount int, paid int UNIQUE) WITH (placement = 'single')",
+          "INSERT INTO owed VALUES (1, '', 1000, 0)");
+      pay(connection, 7);
+      merge("tidy", "ALTER TABLE owed DROP legacy, ADD note text");
+      pay(connection, 8);
+      assertThat(Sql.query(connection, "SELECT amount, paid FROM owed")).containsExactly("1000|8");
+      assertThat(
+              Sql.query(
+                  connection,
+                  "SELECT attname, attnum FROM pg_attribute WHERE attrelid = 'owed'::regclass AND attnum > 0 ORDER BY 2"))
+          .containsExactly("k|1", "amount|3", "paid|4", "note|5");
+      assertThat(
+              Sql.query(
+                  connection, "SELECT conkey FROM pg_constraint WHERE conname = 'owed_paid_key'"))
+          .containsExactly("{4}");
+    }
+  }
+
+  private static void pay(Connection connection, int paid) throws SQLException {
+    try (var query =
+            connection.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE);
+        ResultSet row = query.executeQuery("SELECT k, amount, paid FROM owed")) {
+      assertThat(row.next()).isTrue();
+      row.updateInt("paid", paid);
+      row.updateRow();
     }
   }
 
