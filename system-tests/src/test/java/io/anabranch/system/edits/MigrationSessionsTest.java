@@ -158,8 +158,6 @@ class MigrationSessionsTest {
           ALTER TABLE @ ADD FOREIGN KEY (n) REFERENCES @ | UPDATE @ SET n = 1
           UPDATE @ SET s = 6 / n                       | ALTER TABLE @ DROP s
           UPDATE @ SET s = 6 / n                       | ALTER TABLE @ ALTER s TYPE text USING coalesce(code, s)
-          ALTER TABLE @ ADD CHECK (n = id)             | ALTER TABLE @ DROP n
-          ALTER TABLE @ ADD CHECK (n < 9)              | DROP TABLE @
           ALTER TABLE @ ALTER n SET NOT NULL           | ALTER TABLE @ ALTER n TYPE int USING coalesce(n, 0)
           CREATE INDEX @_i ON @ ((6 / n))              | DROP INDEX @_i
           """)
@@ -169,6 +167,19 @@ class MigrationSessionsTest {
     migrate(name, first);
     assertThatThrownBy(() -> migrate(name, second)).hasMessageContaining("half way");
     cluster.execute(name, second.replace("@", name));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ALTER TABLE @ ADD CHECK (n = id), ALTER TABLE @ DROP n",
+    "ALTER TABLE @ ADD CHECK (n < 9), DROP TABLE @"
+  })
+  void noSessionMayDestroyARowThatFailsHalfWay(String first, String second) throws SQLException {
+    assertThatThrownBy(() -> migrate(name, first + ";" + second)).hasMessageContaining("half way");
+    migrate(name, first);
+    assertThatThrownBy(() -> migrate(name, second)).hasMessageContaining("half way");
+    assertThatThrownBy(() -> cluster.execute(name, second.replace("@", name)))
+        .hasMessageContaining("destroys values");
   }
 
   @Test
