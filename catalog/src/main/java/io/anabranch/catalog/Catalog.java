@@ -9,6 +9,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.catalog.backup.MomentDuty;
 import io.anabranch.catalog.drive.BranchRoom;
 import io.anabranch.catalog.drive.Dispatcher;
+import io.anabranch.catalog.drive.HeapShares;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.ProgressBoard;
 import io.anabranch.catalog.drive.SchemaLimit;
@@ -73,6 +74,7 @@ public final class Catalog implements AutoCloseable {
   private final Topology topology;
   private final SchemaLimit schemaLimit;
   private final BranchRoom branchRoom;
+  private final HeapShares.Sizing sizing;
   private final Map<NodeId, String> machines;
   private final Shards production;
   private final Shards branches;
@@ -126,8 +128,9 @@ public final class Catalog implements AutoCloseable {
     rebuildAfter = settings.rebuildAfter();
     headStartRows = settings.headStartRows();
     topology = layout.topology();
-    this.schemaLimit = new SchemaLimit(settings.schemaHeapBytes());
-    this.branchRoom = new BranchRoom(settings.branchHeapBytes());
+    this.schemaLimit = settings.heap().schemas();
+    this.branchRoom = settings.heap().branches();
+    this.sizing = settings.sizing();
     this.machines =
         settings.members().stream().collect(Collectors.toMap(Member::id, Member::machine));
     production = new Shards(new Router(transport, scheduler, topology.production()), scheduler);
@@ -267,7 +270,7 @@ public final class Catalog implements AutoCloseable {
     var layouts = new Layouts(term, layout, transport, scheduler);
     var healer = new Healer(term, layouts, scheduler, rebuildAfter);
     var staleness = new StalenessCheck(leader);
-    ApiService.Leading leading = api.lead(leader, layouts, healer, staleness);
+    ApiService.Leading leading = api.lead(leader, layouts, healer, sizing, staleness);
     var dispatcher = new Dispatcher(leader, staleness, headStartRows);
     office = new Office(term, leading, new DdlService(leader), staleness);
     during(term, "catalog-staleness", staleness::watchProduction);
@@ -280,7 +283,7 @@ public final class Catalog implements AutoCloseable {
           staleness.awaitAllClear();
           dispatcher.run();
         });
-    during(term, "catalog-moves", new MoveDriver(leader, layouts, healer::silent)::run);
+    during(term, "catalog-moves", new MoveDriver(leader, layouts, healer)::run);
     during(term, "catalog-moments", new MomentDuty(leader)::run);
     during(term, "catalog-healer", healer::look);
     during(

@@ -1,5 +1,6 @@
 package io.anabranch.catalog;
 
+import io.anabranch.catalog.drive.HeapShares;
 import io.anabranch.catalog.service.Member;
 import io.anabranch.catalog.service.Token;
 import io.anabranch.net.layout.KnownLayout;
@@ -12,9 +13,7 @@ import java.util.List;
  *
  * @param members every node of the cluster, in the order to show them
  * @param adminToken the secret of the built-in administrator
- * @param schemaHeapBytes the least heap that a node has for each schema that it holds
- * @param branchHeapBytes the least heap that a branch node has for the tables of all branches on
- *     one shard
+ * @param heap what the nodes had when this one started
  * @param headStartRows the least rows of a merge that is built during its review
  */
 public record CatalogSettings(
@@ -23,8 +22,8 @@ public record CatalogSettings(
     Duration rebuildAfter,
     List<Member> members,
     Token adminToken,
-    long schemaHeapBytes,
-    long branchHeapBytes,
+    HeapShares heap,
+    HeapShares.Sizing sizing,
     long headStartRows) {
   /** Fewer are built in about a second, which is not worth hiding. */
   public static final long HEAD_START_ROWS = 1_000_000;

@@ -11,6 +11,7 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
+import io.anabranch.catalog.drive.HeapShares;
 import io.anabranch.catalog.http.HttpApi;
 import io.anabranch.catalog.service.ApiCall;
 import io.anabranch.catalog.service.Member;
@@ -117,8 +118,8 @@ final class TestCatalog implements AutoCloseable {
             Duration.ofMinutes(10),
             members,
             new Token(ADMIN_TOKEN),
-            16 << 20,
-            16 << 20,
+            HeapShares.of(16 << 20, 16 << 20),
+            (_, _) -> HeapShares.of(16 << 20, 16 << 20),
             CatalogSettings.HEAD_START_ROWS);
     replicas.put(id, Catalog.start(settings, network.join(id, NodeKind.CATALOG), withClockError()));
   }

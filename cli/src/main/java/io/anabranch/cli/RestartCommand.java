@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -49,7 +50,10 @@ final class RestartCommand extends Subcommand implements Callable<Integer> {
       ClusterStatus.Node leaving = monitors.status(node);
       monitors.awaitNone(
           config.nodes().stream().filter(other -> !other.equals(node)).toList(),
-          others -> awaited(leaving, others),
+          others ->
+              Stream.concat(
+                      awaited(leaving, others).stream(), beingDrained(monitors, leaving, others))
+                  .toList(),
           patience);
       ClusterStatus.Node before = monitors.status(node);
       System.err.println("Restarting " + node.id());
@@ -80,6 +84,27 @@ final class RestartCommand extends Subcommand implements Callable<Integer> {
       }
     }
     return List.copyOf(awaited);
+  }
+
+  /** A node that the file lacks may be dead, so it counts as down until its replicas have moved. */
+  private static Stream<ClusterStatus.Node> beingDrained(
+      Monitors monitors, ClusterStatus.Node leaving, List<ClusterStatus.Node> others) {
+    if (leaving.role() != ClusterStatus.NodeRole.SHARD) {
+      return Stream.empty();
+    }
+    return monitors.unlistedHolders(others).stream()
+        .map(id ->
+            new ClusterStatus.Node(
+                id,
+                leaving.cluster(),
+                leaving.role(),
+                0,
+                "",
+                false,
+                false,
+                List.of(),
+                "still holds replicas, though the cluster file lacks it",
+                null));
   }
 
   /** The first process of a container has the same id each time, so its start counts too. */

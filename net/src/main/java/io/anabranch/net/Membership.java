@@ -42,6 +42,11 @@ public record Membership(Stamp stamp, long order, List<NodeId> voters, List<Node
     return stamp.isAfter(other.stamp);
   }
 
+  /** Returns whether the voters are the same, and no other request has come between the two. */
+  public boolean hasVotersOf(Membership other) {
+    return order == other.order && voters.equals(other.voters);
+  }
+
   public int majority() {
     return voters.size() / 2 + 1;
   }

@@ -1,14 +1,17 @@
 package io.anabranch.node;
 
 import io.anabranch.api.ClusterStatus.NodeRole;
+import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.catalog.Catalog;
 import io.anabranch.catalog.CatalogSettings;
 import io.anabranch.catalog.MergeRehearsal;
+import io.anabranch.catalog.drive.HeapShares;
 import io.anabranch.catalog.http.HttpApi;
 import io.anabranch.catalog.service.Member;
 import io.anabranch.catalog.service.Token;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.Topology;
 import io.anabranch.raft.RaftGroup;
 import java.io.IOException;
 import java.util.List;
@@ -27,8 +30,8 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
             node.cluster().rebuildAfter(),
             members,
             new Token(node.secret(ClusterCredentials.ADMIN_TOKEN)),
-            Memory.schemaBytes(node.cluster(), node.topology()),
-            Memory.branchBytes(node.cluster(), node.topology()),
+            heapShares(node.cluster(), node.topology()),
+            CatalogService::heapShares,
             CatalogSettings.HEAD_START_ROWS);
     Catalog catalog = Catalog.start(settings, node.transport(), node.scheduler());
     return new CatalogService(
@@ -60,6 +63,11 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
     metrics.close();
     api.close();
     catalog.close();
+  }
+
+  private static HeapShares heapShares(ClusterConfig cluster, Topology topology) {
+    return HeapShares.of(
+        Memory.schemaBytes(cluster, topology), Memory.branchBytes(cluster, topology));
   }
 
   private static Member member(NodeConfig node) {

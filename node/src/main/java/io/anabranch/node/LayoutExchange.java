@@ -10,6 +10,7 @@ import io.anabranch.net.Peer;
 import io.anabranch.net.Topology;
 import io.anabranch.net.layout.ClusterLayout;
 import io.anabranch.net.layout.KnownLayout;
+import io.anabranch.net.layout.Machine;
 import io.anabranch.net.tcp.TcpTransport;
 import io.anabranch.protocol.control.LayoutRequests.Later;
 import io.anabranch.protocol.control.LayoutRequests.PostLayout;
@@ -18,11 +19,15 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,7 +157,61 @@ final class LayoutExchange {
             || !layout.forgotten().isEmpty())) {
       checkWithCatalog(layout);
     }
+    if (!transport.kind().holdsShards()
+        && transport.kind() != NodeKind.CATALOG
+        && round % ROUNDS_BETWEEN_CHECKS == 0) {
+      followBack(layout);
+    }
     scheduler.after(INTERVAL).thenRun(() -> askAround(layout, round + 1));
+  }
+
+  /**
+   * A gateway holds nothing, so it follows a cluster that was put back. It does once most of the
+   * catalog and of its shard nodes have an earlier layout, and none that answers has its own.
+   */
+  private void followBack(KnownLayout layout) {
+    ClusterLayout own = layout.get();
+    Futures.successes(own.catalog().stream().map(node -> ask(node, own.epoch() - 1)).toList())
+        .thenAccept(answers -> {
+          if (!answers.isEmpty() && answers.stream().allMatch(answer -> answer.layout() == null)) {
+            layoutsOf(own.catalog())
+                .thenAccept(theirs ->
+                    theirs.values().stream()
+                        .max(Comparator.comparingLong(ClusterLayout::epoch))
+                        .ifPresent(earlier -> followBack(layout, own, earlier)));
+          }
+        });
+  }
+
+  private void followBack(KnownLayout layout, ClusterLayout own, ClusterLayout earlier) {
+    layoutsOf(
+            Stream.concat(informants(own).stream(), informants(earlier).stream())
+                .distinct()
+                .toList())
+        .thenCompose(theirs ->
+            scheduler.offload(() -> {
+              if (theirs.values().stream().allMatch(other -> other.epoch() < own.epoch())
+                  && LayoutSearch.mostOf(own.catalog(), theirs.keySet())
+                  && LayoutSearch.mostOf(shardNodes(earlier), theirs.keySet())) {
+                layout.goBack(own, earlier);
+              }
+              return Done.DONE;
+            }));
+  }
+
+  private CompletableFuture<Map<NodeId, ClusterLayout>> layoutsOf(List<NodeId> nodes) {
+    Map<NodeId, ClusterLayout> given = new ConcurrentHashMap<>();
+    return Futures.successes(
+            nodes.stream()
+                .map(node ->
+                    ask(node, -1)
+                        .thenApply(answer -> {
+                          Optional.ofNullable(answer.layout())
+                              .ifPresent(theirs -> given.put(node, theirs));
+                          return Done.DONE;
+                        }))
+                .toList())
+        .thenApply(_ -> given);
   }
 
   private void checkWithCatalog(KnownLayout layout) {
@@ -186,15 +245,21 @@ final class LayoutExchange {
   /** Returns, shuffled, the catalog and the shard nodes of this node's own side. */
   private List<NodeId> informants(ClusterLayout layout) {
     var nodes = new ArrayList<>(layout.catalog());
-    layout
+    nodes.addAll(shardNodes(layout));
+    nodes.remove(transport.self());
+    Collections.shuffle(nodes, scheduler.random());
+    return nodes;
+  }
+
+  private List<NodeId> shardNodes(ClusterLayout layout) {
+    return layout
         .machinesOf(
             transport.kind().believes(NodeKind.BRANCH_SHARD)
                 ? NodeKind.BRANCH_SHARD
                 : NodeKind.PRODUCTION_SHARD)
-        .forEach(machine -> nodes.add(machine.id()));
-    nodes.remove(transport.self());
-    Collections.shuffle(nodes, scheduler.random());
-    return nodes;
+        .stream()
+        .map(Machine::id)
+        .toList();
   }
 
   private CompletableFuture<Later> ask(NodeId node, long afterEpoch) {

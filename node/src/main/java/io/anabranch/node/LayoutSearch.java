@@ -143,7 +143,7 @@ final class LayoutSearch {
     };
   }
 
-  private static boolean mostOf(List<NodeId> nodes, Set<NodeId> some) {
+  static boolean mostOf(List<NodeId> nodes, Set<NodeId> some) {
     return 2 * nodes.stream().filter(some::contains).count() > nodes.size();
   }
 }

@@ -222,7 +222,9 @@ public final class Node implements java.io.Closeable {
             .map(replica ->
                 new ClusterStatus.Replica(replica.shard(), replica.leader(), replica.settled()))
             .toList(),
-        health.trouble(),
+        Optional.ofNullable(health.trouble())
+            .or(() -> Optional.ofNullable(service).flatMap(Service::bystander))
+            .orElse(null),
         startedAt.toString());
   }
 }

@@ -46,7 +46,7 @@ record NodeRuntime(
 
   private void keepConnectedToShards(Lane lane, long connectedAtEpoch) {
     ClusterLayout now = layout.get();
-    if (now.epoch() > connectedAtEpoch) {
+    if (now.epoch() != connectedAtEpoch) {
       now.machinesOf(
               config.cluster() == ClusterStatus.Cluster.BRANCH
                   ? NodeKind.BRANCH_SHARD

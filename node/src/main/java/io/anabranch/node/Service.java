@@ -32,6 +32,20 @@ interface Service extends java.io.Closeable {
     return true;
   }
 
+  /** Names a replica that is here but has no vote, if one is. */
+  default Optional<String> bystander() {
+    return replicas().entrySet().stream()
+        .filter(replica -> !counts(replica.getValue()))
+        .map(replica ->
+            "shard %d: is being moved, and has no vote here%s"
+                .formatted(
+                    replica.getKey(),
+                    Optional.ofNullable(replica.getValue().status().waiting())
+                        .map("; it "::concat)
+                        .orElse("")))
+        .findFirst();
+  }
+
   /** Returns why the node is not ready for work, if it is not. */
   default Optional<String> problem() {
     return replicas().entrySet().stream()

@@ -105,6 +105,11 @@ final class Pipeline {
         && condition.unfinishedWork() <= replica.health.condition().unfinishedWork();
   }
 
+  /** A short backlog says little, since one entry may need a whole copy or build. */
+  boolean hasApplied(long index) {
+    return applied >= index;
+  }
+
   PlacementPolicy.Follower describe() {
     return new PlacementPolicy.Follower(peer, condition, match, applied);
   }

@@ -33,6 +33,10 @@ final class Reconfiguration {
   private long settledByIndex;
   private long committedAtLastTick;
   private int ticksUntilHandover;
+  private long appliedAtRequest;
+
+  /** A learner counts its unfinished work a moment after the entry that brings it. */
+  private int ticksCaughtUp;
 
   Reconfiguration(Replica replica, Leadership leadership, long firstIndex) {
     this.replica = replica;
@@ -47,6 +51,7 @@ final class Reconfiguration {
     Membership now = leadership.members();
     if (order >= now.order() && (goal == null || order > goal.order)) {
       goal = new Goal(order, voters);
+      appliedAtRequest = replica.applier.appliedIndex();
     }
     return isReached(new Goal(order, voters)) && settled() ? Optional.of(now) : Optional.empty();
   }
@@ -54,6 +59,11 @@ final class Reconfiguration {
   void tick() {
     ticksUntilHandover = Math.max(0, ticksUntilHandover - 1);
     Membership now = leadership.members();
+    ticksCaughtUp =
+        now.learners().stream()
+                .anyMatch(learner -> leadership.pipeline(learner).hasApplied(appliedAtRequest))
+            ? ticksCaughtUp + 1
+            : 0;
     if (goal != null && now.equals(replica.roster.members()) && !leadership.handover().underWay()) {
       if (now.stamp().term() != replica.term()) {
         // This voids any step that an earlier leader left with a minority.
@@ -109,7 +119,8 @@ final class Reconfiguration {
     } else if (!now.learners().equals(joining)) {
       Failpoints.reach("move.adding");
       issue(wanted.order, now.voters(), joining);
-    } else if (leadership.pipeline(joining.getFirst()).caughtUpWith(committedAtLastTick)
+    } else if (ticksCaughtUp > Ticks.ALIVE
+        && leadership.pipeline(joining.getFirst()).caughtUpWith(committedAtLastTick)
         && canCarryOn(concat(staying, joining), now.voters().size() + 1)
         && (staying.isEmpty() || !handsOver(staying))) {
       Failpoints.reach("move.promoting");
@@ -147,6 +158,7 @@ final class Reconfiguration {
     replica.log.whenDurable(() -> {
       if (!leadership.ended()) {
         settledByIndex = Math.max(settledByIndex, replica.commitIndex());
+        ticksCaughtUp = 0;
         leadership.replicateTo(next);
       }
     });

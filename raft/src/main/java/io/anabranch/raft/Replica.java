@@ -242,8 +242,11 @@ final class Replica {
 
   void takeMembership(Membership next) {
     voter.abandonElection();
+    boolean sameVoters = next.hasVotersOf(roster.members());
     roster.save(next);
-    admission.membershipChanged();
+    if (!sameVoters) {
+      admission.membershipChanged();
+    }
   }
 
   /** Leaves any role, and records the term and this replica's vote in it. */

@@ -84,7 +84,7 @@ final class RestartGate {
 
   /** A holder that has missed a change of members may have missed a start as well. */
   boolean vouches(Report report) {
-    return report.vouches() && report.membership().equals(roster.members());
+    return report.vouches() && report.membership().hasVotersOf(roster.members());
   }
 
   private boolean leaderConfirmed() {

@@ -1,5 +1,6 @@
 package io.anabranch.raft;
 
+import io.anabranch.raft.log.Ballot;
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import io.anabranch.raft.log.RaftLog;
@@ -51,10 +52,12 @@ final class Roster {
     return durable;
   }
 
+  /** A stop token holds only among the voters that it was left with. */
   void save(Membership next) {
+    Ballot ballot = next.hasVotersOf(members) ? log.ballot() : log.ballot().withoutStopToken();
     members = next;
     peers = next.votersBut(self);
-    log.save(log.ballot().withMembership(next));
+    log.save(ballot.withMembership(next));
     log.whenDurable(() -> durable = next.stamp());
   }
 }

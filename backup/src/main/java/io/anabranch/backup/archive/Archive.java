@@ -67,14 +67,12 @@ public final class Archive {
 
   /** Makes an empty location a backup. One that has the same owner stays as it is. */
   public void claim(UUID owner, int shards) {
-    Optional<Label> present = findLabel();
-    if (present.isPresent()) {
-      requireOwner(present.get(), owner);
-    } else if (access("read", "", store::isEmpty)) {
+    if (findLabel().isEmpty() && access("read", "", store::isEmpty)) {
       write(Names.LABEL, Wire.encode(Label.class, new Label(Label.FORMAT, owner, shards)));
-    } else {
-      throw unfit(location + " is not empty, and holds no backup of this cluster");
+      return;
     }
+    // A repeat of the same command may have written the label meanwhile.
+    requireOwner(findLabel().orElseThrow(() -> unfit(location + " is not empty, and holds no backup of this cluster")), owner);
   }
 
   public Label label() {

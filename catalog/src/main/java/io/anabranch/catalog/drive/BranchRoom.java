@@ -43,6 +43,11 @@ public record BranchRoom(long heapBytes) {
         : refusal(state, heapOf(state.production().current()));
   }
 
+  /** Returns why there is no room for the branches that there are. */
+  Optional<String> refusalOfAll(CatalogState state) {
+    return state.branches().size() <= 1 ? Optional.empty() : refusal(state, 0);
+  }
+
   /**
    * Throws {@link Stopped} unless the branches can be held after a change of production. That may
    * take a quarter more, so that branches which fill their room stop no ordinary migration.

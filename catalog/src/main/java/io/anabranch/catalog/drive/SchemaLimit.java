@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import java.util.Optional;
 import com.google.common.base.Utf8;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -65,13 +66,18 @@ public record SchemaLimit(long heapBytes) {
     long needed = heapOf(change.applyTo(before));
     if (needed > heapBytes && needed > heapOf(before)) {
       throw new Stopped(
-          Failure.of(
-              new SqlException(
-                  SqlState.PROGRAM_LIMIT_EXCEEDED,
-                  ("the schema would take %d MB of heap on each shard, and the smallest node has %d MB for it;"
-                          + " drop tables, comments or long constants, or give the nodes more memory")
-                      .formatted(Math.ceilDiv(needed, 1 << 20), heapBytes >> 20))));
+          Failure.of(new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, refusalOf(needed))));
     }
+  }
+
+  Optional<String> refusalOf(Schema schema) {
+    return Optional.of(heapOf(schema)).filter(needed -> needed > heapBytes).map(this::refusalOf);
+  }
+
+  private String refusalOf(long needed) {
+    return ("the schema would take %d MB of heap on each shard, and the smallest node has %d MB for it;"
+            + " drop tables, comments or long constants, or give the nodes more memory")
+        .formatted(Math.ceilDiv(needed, 1 << 20), heapBytes >> 20);
   }
 
   /**

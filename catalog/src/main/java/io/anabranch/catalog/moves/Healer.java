@@ -10,6 +10,7 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.net.layout.ClusterLayout;
 import io.anabranch.net.layout.Machine;
 import io.anabranch.net.layout.ShardLayout;
+import io.anabranch.protocol.control.HealthRequests;
 import io.anabranch.protocol.control.LayoutRequests;
 import io.anabranch.protocol.control.LayoutRequests.Room;
 import java.time.Duration;
@@ -37,6 +38,7 @@ public final class Healer {
   private final Layouts layouts;
   private final Scheduler scheduler;
   private volatile Silences silences;
+  private volatile Set<NodeId> ailing = Set.of();
   private long lookedNanos;
 
   public Healer(CatalogTerm term, Layouts layouts, Scheduler scheduler, Duration rebuildAfter) {
@@ -52,6 +54,31 @@ public final class Healer {
     return silences.silent();
   }
 
+  /** Returns those that answer with a problem, among the nodes that leave a shard together. */
+  public Set<NodeId> ailing() {
+    return ailing;
+  }
+
+  private Set<NodeId> findAiling(ClusterLayout layout) {
+    Set<NodeId> leaving =
+        layout.shards().stream()
+            .map(ShardLayout::leaving)
+            .filter(nodes -> nodes.size() > 1)
+            .flatMap(List::stream)
+            .collect(Collectors.toSet());
+    List<Machine> asked =
+        layout.machines().stream()
+            .filter(machine -> leaving.contains(machine.id()) && !silent().contains(machine.id()))
+            .toList();
+    return Maps.filterValues(
+            layouts.ask(asked, new HealthRequests.CheckHealth()),
+            health -> health.problem() != null)
+        .keySet()
+        .stream()
+        .map(Machine::id)
+        .collect(Collectors.toSet());
+  }
+
   /** Waits a few seconds, and takes one look. */
   public void look() {
     scheduler.sleep(INTERVAL);
@@ -62,6 +89,7 @@ public final class Healer {
     lookedNanos = now;
     Silences seen = silences.after(step, machines, rooms);
     silences = seen;
+    ailing = findAiling(layouts.latest());
     if (!seen.counted().equals(term.state().machines().silences())) {
       term.update(draft -> draft.add(new Edit.PutSilences(seen.counted())));
     }

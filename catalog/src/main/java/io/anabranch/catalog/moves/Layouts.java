@@ -79,7 +79,7 @@ public final class Layouts {
   }
 
   /** Plans for just these shard nodes, from where the replicas are now. */
-  public void plan(Draft draft, List<Machine> wanted) {
+  public ClusterLayout plan(Draft draft, List<Machine> wanted) {
     ClusterLayout layout = in(draft.state());
     Set<NodeId> kept = ids(wanted);
     List<Machine> machines =
@@ -104,7 +104,9 @@ public final class Layouts {
               .toList();
       shards.addAll(new Planner(own, present).rebalance());
     }
-    draft.add(new Edit.PutLayout(layout.next(machines, shards)));
+    ClusterLayout next = layout.next(machines, shards);
+    draft.add(new Edit.PutLayout(next));
+    return next;
   }
 
   /** Logs what a function makes of the shards if that differs, and then a note with it. */

@@ -23,7 +23,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -39,13 +38,13 @@ public final class MoveDriver {
 
   private final Leader leader;
   private final Layouts layouts;
-  private final Supplier<Set<NodeId>> silent;
+  private final Healer healer;
   private long postedEpoch;
 
-  public MoveDriver(Leader leader, Layouts layouts, Supplier<Set<NodeId>> silent) {
+  public MoveDriver(Leader leader, Layouts layouts, Healer healer) {
     this.leader = leader;
     this.layouts = layouts;
-    this.silent = silent;
+    this.healer = healer;
   }
 
   /** Runs until the term ends. */
@@ -63,7 +62,9 @@ public final class MoveDriver {
         layouts.update(
             latest ->
                 startMoves(
-                    latest.next(latest.machines(), settle(latest.shards(), reached)), silent.get()),
+                    latest.next(latest.machines(), settle(latest.shards(), reached)),
+                    healer.silent(),
+                    healer.ailing()),
             _ -> {});
       }
       leader.term().awaitUntil(_ -> layouts.latest().epoch() > layout.epoch(), busy ? POLL : IDLE);
@@ -113,7 +114,8 @@ public final class MoveDriver {
   }
 
   /** Redirects the moves that the plan has left behind, and starts those whose turn has come. */
-  static List<ShardLayout> startMoves(ClusterLayout layout, Set<NodeId> silent) {
+  static List<ShardLayout> startMoves(
+      ClusterLayout layout, Set<NodeId> silent, Set<NodeId> ailing) {
     List<ShardLayout> shards = layout.shards();
     Map<NodeId, String> zones =
         layout.machines().stream().collect(Collectors.toMap(Machine::id, Machine::zone));
@@ -126,7 +128,7 @@ public final class MoveDriver {
       }
     }
     for (ShardLayout shard : shards) {
-      List<NodeId> voters = nextVoters(shard, zones, silent);
+      List<NodeId> voters = nextVoters(shard, zones, silent, ailing);
       ShardLayout moving = shard.movingTo(layout.epoch(), voters);
       if (shard.move() != null) {
         next.add(shard.move().voters().equals(voters) ? shard : moving);
@@ -142,15 +144,21 @@ public final class MoveDriver {
   }
 
   /**
-   * Swaps one voter, within its zone if it can. A silent one leaves first, since those that stay
-   * must be up.
+   * Swaps one voter, within its zone if it can. A silent or ailing one leaves first, since those
+   * that stay must be sound.
    */
   private static List<NodeId> nextVoters(
-      ShardLayout shard, Map<NodeId, String> zones, Set<NodeId> silent) {
+      ShardLayout shard, Map<NodeId, String> zones, Set<NodeId> silent, Set<NodeId> ailing) {
     var voters = new ArrayList<>(shard.settled().voters());
     if (!shard.arriving().isEmpty()) {
       Comparator<NodeId> bySilence = Comparator.comparing(silent::contains);
-      NodeId leaving = Collections.max(shard.leaving(), bySilence);
+      List<NodeId> staying = shard.move() == null ? List.of() : shard.move().voters();
+      NodeId leaving =
+          Collections.max(
+              shard.leaving(),
+              bySilence
+                  .thenComparing(ailing::contains)
+                  .thenComparing(node -> !staying.contains(node)));
       voters.set(
           voters.indexOf(leaving),
           Collections.min(

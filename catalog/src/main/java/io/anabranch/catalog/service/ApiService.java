@@ -14,6 +14,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.catalog.backup.BackupDuty;
 import io.anabranch.catalog.backup.RestoreDriver;
+import io.anabranch.catalog.drive.HeapShares;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.StalenessCheck;
 import io.anabranch.catalog.drive.Stopped;
@@ -58,7 +59,12 @@ public final class ApiService {
     private final Upgrades upgrades;
     private final BackupCommands backups;
 
-    private Leading(Leader leader, Layouts layouts, Healer healer, StalenessCheck staleness) {
+    private Leading(
+        Leader leader,
+        Layouts layouts,
+        Healer healer,
+        HeapShares.Sizing sizing,
+        StalenessCheck staleness) {
       term = leader.term();
       routes.add(
           Endpoint.URL,
@@ -88,7 +94,7 @@ public final class ApiService {
       routes.add(Endpoint.SESSIONS, ANYONE, (caller, _, _) -> sessions.list(caller));
       routes.add(
           Endpoint.SESSION_STOP, ANYONE, (caller, _, request) -> sessions.stop(caller, request));
-      var config = new ConfigCommands(term, layouts, healer);
+      var config = new ConfigCommands(leader, layouts, healer, sizing);
       routes.add(Endpoint.MOVES, ANYONE, (_, _, _) -> config.moves());
       routes.add(
           Endpoint.CONFIG_APPLY, ADMINISTRATORS, (caller, _, file) -> config.apply(caller, file));
@@ -142,8 +148,13 @@ public final class ApiService {
     leaderless.add(Endpoint.LATENCY, ANYONE, (_, _, _) -> nodes.latency());
   }
 
-  public Leading lead(Leader leader, Layouts layouts, Healer healer, StalenessCheck staleness) {
-    return new Leading(leader, layouts, healer, staleness);
+  public Leading lead(
+      Leader leader,
+      Layouts layouts,
+      Healer healer,
+      HeapShares.Sizing sizing,
+      StalenessCheck staleness) {
+    return new Leading(leader, layouts, healer, sizing, staleness);
   }
 
   /** Answers the questions about health, which matter most when there is no leader. */

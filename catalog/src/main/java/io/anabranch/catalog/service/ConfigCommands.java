@@ -11,6 +11,8 @@ import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.ClusterFile;
 import io.anabranch.api.config.ConfigException;
 import io.anabranch.api.config.NodeConfig;
+import io.anabranch.catalog.drive.HeapShares;
+import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.moves.Healer;
 import io.anabranch.catalog.moves.Layouts;
 import io.anabranch.catalog.state.CatalogTerm;
@@ -36,9 +38,13 @@ final class ConfigCommands {
   private final CatalogTerm term;
   private final Layouts layouts;
   private final Healer healer;
+  private final HeapShares heap;
+  private final HeapShares.Sizing sizing;
 
-  ConfigCommands(CatalogTerm term, Layouts layouts, Healer healer) {
-    this.term = term;
+  ConfigCommands(Leader leader, Layouts layouts, Healer healer, HeapShares.Sizing sizing) {
+    this.term = leader.term();
+    this.heap = new HeapShares(leader.schemaLimit(), leader.branchRoom());
+    this.sizing = sizing;
     this.layouts = layouts;
     this.healer = healer;
   }
@@ -50,7 +56,8 @@ final class ConfigCommands {
         .ifPresent(move -> {
           throw Guards.refused(move.describe());
         });
-    List<Machine> wanted = shardNodes(read(request));
+    ClusterConfig config = read(request);
+    List<Machine> wanted = shardNodes(config);
     List<NodeId> absent = layouts.absentNewcomers(wanted);
     if (!absent.isEmpty()) {
       throw Guards.refused("start the added nodes first; these do not answer: " + absent);
@@ -62,7 +69,12 @@ final class ConfigCommands {
           Set<String> before =
               new TreeSet<>(names(layouts.latest().machines().stream().map(Machine::id)));
           Set<String> after = new TreeSet<>(names(wanted.stream().map(Machine::id)));
-          layouts.plan(draft, wanted);
+          sizing
+              .of(config, layouts.plan(draft, wanted).planned())
+              .refusalInPlaceOf(heap, draft.state())
+              .ifPresent(reason -> {
+                throw Guards.refused("after these moves " + reason);
+              });
           draft.audit(
               caller.name(),
               "config.apply",

@@ -1,5 +1,7 @@
 package io.anabranch.catalog.service;
 
+import java.util.Comparator;
+import io.anabranch.base.Futures;
 import com.google.common.collect.Maps;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.ClusterStatus;
@@ -109,9 +111,14 @@ public final class Nodes {
             .orElse(0));
   }
 
-  /** Asks every node, and gives the answers that came in time. */
+  /** Asks every node, and gives the answers that came in time. One that was added since this node read its cluster file is known only by its calls, and counts if it answers. */
   <R> SequencedMap<NodeId, Optional<R>> askAll(Request<R> request) {
-    return askEach(members(), request);
+    List<NodeId> members = members().stream().map(Member::id).toList();
+    var others = Futures.successes(transport.knownNodes().stream().filter(node -> !members.contains(node)).sorted(Comparator.comparing(NodeId::name))
+        .map(node -> transport.call(node, Topology.NODE_GROUP, request, TIMEOUT).thenApply(answer -> Map.entry(node, Optional.of(answer)))).toList());
+    SequencedMap<NodeId, Optional<R>> answers = askEach(members(), request);
+    scheduler.await(others).forEach(other -> answers.put(other.getKey(), other.getValue()));
+    return answers;
   }
 
   <R> SequencedMap<NodeId, Optional<R>> askSome(Predicate<NodeId> which, Request<R> request) {
@@ -145,9 +152,7 @@ public final class Nodes {
     var unlisted = new LinkedHashMap<>(Maps.uniqueIndex(now.machines(), Machine::id));
     var members = new ArrayList<Member>();
     for (Member member : listed) {
-      boolean shardNode =
-          member.kind() == NodeKind.PRODUCTION_SHARD || member.kind() == NodeKind.BRANCH_SHARD;
-      if (unlisted.remove(member.id()) != null || !shardNode) {
+      if (unlisted.remove(member.id()) != null || !member.kind().holdsShards()) {
         members.add(member);
       }
     }

@@ -58,13 +58,13 @@ final class Upgrades {
     caller.once(
         term,
         draft -> {
+          List<NodeId> lacking = lacking(builds, newest);
+          if (!lacking.isEmpty()) {
+            throw Guards.refused(
+                "every node must run a release that knows version %d, and these do not, or do not answer: %s"
+                    .formatted(newest, lacking));
+          }
           if (bind(draft, newest)) {
-            List<NodeId> lacking = lacking(builds, newest);
-            if (!lacking.isEmpty()) {
-              throw Guards.refused(
-                  "every node must run a release that knows version %d, and these do not, or do not answer: %s"
-                      .formatted(newest, lacking));
-            }
             draft.audit(caller.name(), "upgrade.finish", "cluster", "version " + newest);
           }
           return newest;

@@ -58,9 +58,27 @@ class PlannerTest {
     ClusterLayout three = layout(12, 3);
     List<Machine> six = layout(12, 6).machines();
     ClusterLayout planned = three.next(six, new Planner(six, three.shardsOf(KIND)).rebalance());
-    assertThat(MoveDriver.startMoves(planned, Set.of()))
+    assertThat(MoveDriver.startMoves(planned, Set.of(), Set.of()))
         .filteredOn(shard -> shard.move() != null)
         .hasSize(2);
+  }
+
+  @Test
+  void ofTwoThatLeaveAShardTheAilingOneGoesFirst() {
+    ClusterLayout three = layout(1, 3);
+    ClusterLayout moving =
+        three.next(
+            layout(1, 5).machines(),
+            List.of(three.shards().getFirst().withPlan(List.of(id(0), id(3), id(4)))));
+    for (int ailing : List.of(1, 2)) {
+      moving =
+          moving.next(
+              moving.machines(), MoveDriver.startMoves(moving, Set.of(), Set.of(id(ailing))));
+      assertThat(moving.shards().getFirst().move().voters()).doesNotContain(id(ailing));
+      assertThat(MoveDriver.startMoves(moving, Set.of(), Set.of()))
+          .as("once it has recovered")
+          .isEqualTo(moving.shards());
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.anabranch.cli.local;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.ClusterStatus;
@@ -75,16 +76,25 @@ public final class Monitors {
             .toList());
   }
 
+  /**
+   * Returns the nodes that the file no longer has, and that still hold replicas. None can be asked.
+   */
+  public Set<String> unlistedHolders(List<ClusterStatus.Node> states) {
+    learnHoldings(states);
+    Set<String> listed = config.nodes().stream().map(NodeConfig::id).collect(Collectors.toSet());
+    return Sets.difference(holdings.shards().keySet(), listed);
+  }
+
   private static boolean isAbsent(ClusterStatus.Node node) {
     return NOT_RUNNING.equals(node.problem()) || NOT_ANSWERING.equals(node.problem());
   }
 
   /** Replicas may have moved from where the cluster file puts them. */
   private void learnHoldings(List<ClusterStatus.Node> states) {
-    for (int i = 0; i < states.size(); i++) {
+    for (ClusterStatus.Node state : states) {
       try {
-        if (states.get(i).up()) {
-          holdings = ask(config.nodes().get(i), "/layout", Holdings.class);
+        if (state.up()) {
+          holdings = ask(config.node(state.id()), "/layout", Holdings.class);
           return;
         }
       } catch (IOException _) {

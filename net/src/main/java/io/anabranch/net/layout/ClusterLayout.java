@@ -51,6 +51,13 @@ public record ClusterLayout(
         : shards.subList(0, shardCount());
   }
 
+  /** Returns where the replicas will be once they have moved. */
+  public Topology planned() {
+    List<List<NodeId>> all = shards.stream().map(ShardLayout::planned).toList();
+    return new Topology(
+        all.subList(0, shardCount()), all.subList(shardCount(), all.size()), catalog);
+  }
+
   public List<Machine> machinesOf(NodeKind kind) {
     return machines.stream().filter(machine -> machine.kind() == kind).toList();
   }

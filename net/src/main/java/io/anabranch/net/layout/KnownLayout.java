@@ -42,6 +42,17 @@ public final class KnownLayout {
     }
   }
 
+  /**
+   * Takes an earlier layout in place of one that the cluster has lost, unless a later came
+   * meanwhile.
+   */
+  public synchronized void goBack(ClusterLayout lost, ClusterLayout earlier) {
+    if (layout.epoch() == lost.epoch()) {
+      keeper.accept(earlier);
+      layout = earlier;
+    }
+  }
+
   public void noteForgotten(List<ForgottenMove> moves) {
     forgotten = List.copyOf(moves);
   }

@@ -77,9 +77,13 @@ public record Ballot(
         term, votedFor, stopToken, diverged, snapshot, stoppedAt, groupId, known, membership);
   }
 
-  /** A stop token holds only among the members that it was left with. */
+  public Ballot withoutStopToken() {
+    return withVote(term, votedFor);
+  }
+
   public Ballot withMembership(Membership next) {
-    return new Ballot(term, votedFor, null, diverged, snapshot, null, groupId, landmarks, next);
+    return new Ballot(
+        term, votedFor, stopToken, diverged, snapshot, stoppedAt, groupId, landmarks, next);
   }
 
   /** Returns the saved membership, unless the given one is later. */

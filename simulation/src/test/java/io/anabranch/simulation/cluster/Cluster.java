@@ -6,6 +6,7 @@ import io.anabranch.branching.production.LogRetention;
 import io.anabranch.branching.production.ProductionRole;
 import io.anabranch.catalog.Catalog;
 import io.anabranch.catalog.CatalogSettings;
+import io.anabranch.catalog.drive.HeapShares;
 import io.anabranch.catalog.service.Member;
 import io.anabranch.catalog.service.Token;
 import io.anabranch.gateway.activity.SessionDirectory;
@@ -248,8 +249,8 @@ public final class Cluster implements AutoCloseable {
                 rebuildAfter,
                 members,
                 ADMIN,
-                64 << 20,
-                64 << 20,
+                HeapShares.of(64 << 20, 64 << 20),
+                (_, _) -> HeapShares.of(64 << 20, 64 << 20),
                 buildsAhead ? 0 : CatalogSettings.HEAD_START_ROWS),
             transport,
             process,

@@ -2,6 +2,7 @@ package io.anabranch.simulation.raft;
 
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
+import io.anabranch.raft.RaftGroup;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -57,6 +58,60 @@ class AbsenceSimulationTest {
           group.members.forEach(member -> member.writing = true);
           group.takesWrites();
         });
+  }
+
+  @Test
+  void aLearnerThatAppliesNothingGetsNoVote() {
+    Group.runWithSpares(
+        1,
+        1,
+        group -> {
+          group.members.forEach(member -> member.writing = false);
+          Member learner = group.members.getLast();
+          learner.machine.lacksData = true;
+          RaftGroup<Long> only = group.leader().machine.group();
+          only.reconfigure(1, List.of(learner.id));
+          group.director.sleep(Duration.ofSeconds(2));
+          group.world.check(
+              learner.machine.state().count() > 0
+                  || !only.membership().voters().contains(learner.id),
+              "an empty replica does not vote");
+        });
+  }
+
+  @Test
+  void aNewLeadersStampOnTheSameVotersKeepsAStopToken() {
+    Group.runWithSpares(
+        3,
+        1,
+        group -> {
+          group.members.forEach(member -> member.writing = false);
+          group.members.forEach(member -> member.process.stallWithChance(0));
+          Member joiner = group.members.getLast();
+          joiner.retired = true;
+          joiner.process.crash();
+          group.director.sleep(Duration.ofSeconds(12));
+          Member leader = group.leader();
+          Member peer = group.others(leader).get(0);
+          Member dead = group.others(leader).get(1);
+          dead.retired = true;
+          dead.process.crash();
+          keepAsking(group, List.of(leader.id, peer.id, joiner.id));
+          group.director.sleep(Duration.ofSeconds(2));
+          leader.stopCleanly();
+          group.until("it stops", () -> !leader.leads());
+          peer.writing = true;
+          leader.writing = true;
+          group.director.sleep(Duration.ofSeconds(2));
+          group.takesWrites();
+        });
+  }
+
+  private static void keepAsking(Group group, List<NodeId> voters) {
+    group.members.stream()
+        .filter(Member::leads)
+        .forEach(member -> member.machine.group().reconfigure(1, voters));
+    group.world.after(Duration.ofMillis(5), () -> keepAsking(group, voters));
   }
 
   private static void moveTo(Group group, List<NodeId> voters) {

@@ -46,6 +46,10 @@ final class HashMachine implements StateMachine<Long> {
   private boolean stalled;
   private boolean wedged;
 
+ /** It applies nothing, as one that first has to copy its data. */
+ boolean lacksData;
+
+
   HashMachine(World world, History history, Member member, SimulatedProcess process) {
     this.world = world;
     this.history = history;
@@ -147,7 +151,7 @@ final class HashMachine implements StateMachine<Long> {
   public List<Long> apply(List<Command> commands) {
     var results = new ArrayList<Long>();
     for (Command command : commands) {
-      if (wedged || (stalled && world.chance(0.8))) {
+      if (wedged || lacksData || (stalled && world.chance(0.8))) {
         break;
       }
       state =
