@@ -22,12 +22,14 @@ final class LogTrimmer {
   record Trim(long through) {}
 
   private final ShardHost host;
-  private final LogRetention retention;
+  private final long mostBytes;
+  private final AgeLimit age;
   private boolean stopped;
 
-  LogTrimmer(ShardHost host, LogRetention retention) {
+  LogTrimmer(ShardHost host, long mostBytes, AgeLimit age) {
     this.host = host;
-    this.retention = retention;
+    this.mostBytes = mostBytes;
+    this.age = age;
   }
 
   void start() {
@@ -44,9 +46,9 @@ final class LogTrimmer {
     }
     Store store = host.store();
     long first = store.logExtent().first();
-    long oldest = host.scheduler().epochMillis() - retention.age().toMillis();
+    long oldest = age.oldest().toEpochMilli();
     host.scheduler()
-        .offload(() -> store.trimPoint(retention.bytes(), oldest))
+        .offload(() -> store.trimPoint(mostBytes, oldest))
         .whenCompleteAsync(
             (through, failure) -> {
               // An earlier trim may have taken entries from under the search.

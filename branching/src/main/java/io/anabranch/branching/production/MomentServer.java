@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Keeps the moments to which a branch can be taken back, and compares moments with the log. */
-record MomentServer(ShardHost host, Supplier<ProductionData> data, LogRetention retention) {
+record MomentServer(ShardHost host, Supplier<ProductionData> data, AgeLimit age) {
   private static final Set<NodeKind> CATALOG = Set.of(NodeKind.CATALOG);
 
   /** Newest first, so that one seek finds the last before a time. */
@@ -78,7 +78,7 @@ record MomentServer(ShardHost host, Supplier<ProductionData> data, LogRetention 
   private CompletableFuture<Done> keep(Moment moment) {
     CompletableFuture<List<Moment>> old =
         host.scheduler().random().nextInt(NOTES_PER_SEARCH) == 0
-            ? until(moment.time().minus(retention.age()), MOST_EXPIRED)
+            ? until(age.oldest(), MOST_EXPIRED)
             : CompletableFuture.completedFuture(List.of());
     return old.thenComposeAsync(
             found -> {

@@ -38,7 +38,8 @@ public final class ProductionRole implements ShardRole {
   private static final long MOST_TRANSACTION_BYTES = 256L << 30;
 
   private final ShardHost host;
-  private final LogRetention retention;
+  private final long logBytes;
+  private final AgeLimit logAge;
   private final Waiters waiters;
   private final Handlers handlers;
   private final CheckpointServer checkpoints;
@@ -56,7 +57,8 @@ public final class ProductionRole implements ShardRole {
 
   public ProductionRole(ShardHost host, Transport transport, LogRetention retention) {
     this.host = host;
-    this.retention = retention;
+    logBytes = retention.bytes();
+    logAge = new AgeLimit(retention.age(), host.scheduler()::epochMillis, host.scheduler()::nanos);
     waiters = new Waiters(host.loop());
     handlers = new Handlers(host, transport);
     new LogServer(host, this::data, waiters, () -> trimmer != null).register(handlers);
@@ -64,7 +66,7 @@ public final class ProductionRole implements ShardRole {
     pins = new PinServer(host, this::data, handlers);
     backups = new BackupServer(host, waiters, () -> data().position(), ProductionData::export);
     backups.register(handlers);
-    moments = new MomentServer(host, this::data, retention);
+    moments = new MomentServer(host, this::data, logAge);
     moments.register(handlers);
     handlers.serve(
         BackupRequests.TakeTables.class,
@@ -228,7 +230,7 @@ public final class ProductionRole implements ShardRole {
 
   @Override
   public void startLeading() {
-    trimmer = new LogTrimmer(host, retention);
+    trimmer = new LogTrimmer(host, logBytes, logAge);
     trimmer.start();
   }
 

@@ -40,7 +40,7 @@ public final class BackupDuty {
   private record Driven(BackupState.Backup backup, Archiver archiver) {}
 
   private record Reading(
-      long id, BackupId backup, ReadBack progress, CompletableFuture<List<String>> problems) {}
+      long id, long backupNumber, ReadBack progress, CompletableFuture<List<String>> problems) {}
 
   private final Leader leader;
   private final CatalogTerm term;
@@ -132,7 +132,7 @@ public final class BackupDuty {
   }
 
   private Optional<String> problem(BackupState.Backup backup) {
-    return archiver(backup).flatMap(Archiver::problem).or(() -> damage(backup.id()));
+    return archiver(backup).flatMap(Archiver::problem).or(() -> damage(backup));
   }
 
   /** Asks the store on another thread, so that one which hangs holds up no command. */
@@ -172,9 +172,10 @@ public final class BackupDuty {
   }
 
   /** Returns the first thing that the last reading found. */
-  private Optional<String> damage(BackupId backup) {
+  private Optional<String> damage(BackupState.Backup backup) {
     return Optional.ofNullable(reading)
-        .filter(last -> last.backup().equals(backup) && !last.problems().isCompletedExceptionally())
+        .filter(last ->
+            last.backupNumber() == backup.number() && !last.problems().isCompletedExceptionally())
         .flatMap(last -> last.problems().getNow(List.of()).stream().findFirst());
   }
 
@@ -182,7 +183,7 @@ public final class BackupDuty {
    * Reports on the reading that began with this number or after it. If there is none, as under a
    * new leader, it begins once no other runs.
    */
-  public Backups.Check check(long id, BackupId backup) {
+  public Backups.Check check(long id, BackupState.Backup backup) {
     Reading present = readingFor(id, backup);
     leader
         .scheduler()
@@ -195,16 +196,16 @@ public final class BackupDuty {
         finished ? Futures.join(present.problems()) : List.of());
   }
 
-  private synchronized Reading readingFor(long id, BackupId backup) {
+  private synchronized Reading readingFor(long id, BackupState.Backup backup) {
     Reading last = reading;
     if (last != null && (last.id() >= id || !last.problems().isDone())) {
       return last;
     }
-    var progress = new ReadBack(Archive.of(backup));
+    var progress = new ReadBack(Archive.of(backup.id()));
     var next =
         new Reading(
             term.state().lastNumber(),
-            backup,
+            backup.number(),
             progress,
             leader.scheduler().spawn("backup-check", () -> read(progress)));
     reading = next;

@@ -151,7 +151,7 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
   }
 
   private Backups.Check check(long id) {
-    return duty.check(id, last(leader.term().state()).id());
+    return duty.check(id, last(leader.term().state()));
   }
 
   private static Backup last(CatalogState state) {
