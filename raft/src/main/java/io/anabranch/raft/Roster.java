@@ -1,8 +1,8 @@
 package io.anabranch.raft;
 
-import io.anabranch.raft.log.Ballot;
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
+import io.anabranch.raft.log.Ballot;
 import io.anabranch.raft.log.RaftLog;
 import java.util.List;
 

@@ -72,7 +72,11 @@ public final class Archive {
       return;
     }
     // A repeat of the same command may have written the label meanwhile.
-    requireOwner(findLabel().orElseThrow(() -> unfit(location + " is not empty, and holds no backup of this cluster")), owner);
+    requireOwner(
+        findLabel()
+            .orElseThrow(
+                () -> unfit(location + " is not empty, and holds no backup of this cluster")),
+        owner);
   }
 
   public Label label() {

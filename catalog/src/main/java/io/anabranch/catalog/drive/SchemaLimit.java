@@ -1,6 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import java.util.Optional;
 import com.google.common.base.Utf8;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -25,6 +24,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.View;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**

@@ -1,12 +1,11 @@
 package io.anabranch.catalog.service;
 
-import java.util.Comparator;
-import io.anabranch.base.Futures;
 import com.google.common.collect.Maps;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Problem;
+import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -23,6 +22,7 @@ import io.anabranch.protocol.control.HealthRequests.SqlAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,11 +111,22 @@ public final class Nodes {
             .orElse(0));
   }
 
-  /** Asks every node, and gives the answers that came in time. One that was added since this node read its cluster file is known only by its calls, and counts if it answers. */
+  /**
+   * Asks every node, and gives the answers that came in time. One that was added since this node
+   * read its cluster file is known only by its calls, and counts if it answers.
+   */
   <R> SequencedMap<NodeId, Optional<R>> askAll(Request<R> request) {
     List<NodeId> members = members().stream().map(Member::id).toList();
-    var others = Futures.successes(transport.knownNodes().stream().filter(node -> !members.contains(node)).sorted(Comparator.comparing(NodeId::name))
-        .map(node -> transport.call(node, Topology.NODE_GROUP, request, TIMEOUT).thenApply(answer -> Map.entry(node, Optional.of(answer)))).toList());
+    var others =
+        Futures.successes(
+            transport.knownNodes().stream()
+                .filter(node -> !members.contains(node))
+                .sorted(Comparator.comparing(NodeId::name))
+                .map(node ->
+                    transport
+                        .call(node, Topology.NODE_GROUP, request, TIMEOUT)
+                        .thenApply(answer -> Map.entry(node, Optional.of(answer))))
+                .toList());
     SequencedMap<NodeId, Optional<R>> answers = askEach(members(), request);
     scheduler.await(others).forEach(other -> answers.put(other.getKey(), other.getValue()));
     return answers;

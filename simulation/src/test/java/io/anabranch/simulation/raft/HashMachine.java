@@ -46,9 +46,8 @@ final class HashMachine implements StateMachine<Long> {
   private boolean stalled;
   private boolean wedged;
 
- /** It applies nothing, as one that first has to copy its data. */
- boolean lacksData;
-
+  /** It applies nothing, as one that first has to copy its data. */
+  boolean lacksData;
 
   HashMachine(World world, History history, Member member, SimulatedProcess process) {
     this.world = world;
