@@ -6,6 +6,6 @@
 
 **Cause.** A search for children ran to its end before the next duty, and each deleted child queued one for each key.
 
-**Fix.** A cascade that deletes is set aside at 65,536 queued duties, and goes on when they are done. That changes the order, so it does not apply to a table in a cycle, or while the next duty concerns a half-deleted table. A check that fails meanwhile is tried again at the statement's end.
+**Fix.** A cascade that deletes is set aside at 65,536 queued duties, and goes on when they are done. That changes the order, so it is done only where the schema shows that the order cannot matter. Other cascades can still get `53200`. The first version [did it too freely](wide-cascade-runs-actions-out-of-order.md).
 
 **Test.** `evaluation.sql` compares such a cascade's results with PostgreSQL's. Only the script shows the memory.

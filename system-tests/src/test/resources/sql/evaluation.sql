@@ -56,7 +56,7 @@ SELECT count(*), max(length(filler)) FROM (SELECT *, row_number() OVER (PARTITIO
 CREATE TABLE eaccounts (account int PRIMARY KEY)
 CREATE TABLE ebills (account int REFERENCES eaccounts ON DELETE CASCADE, id int, PRIMARY KEY (account, id))
 CREATE TABLE eparts (account int, bill int, other int, PRIMARY KEY (account, bill), FOREIGN KEY (account, bill) REFERENCES ebills ON DELETE CASCADE, FOREIGN KEY (account, other) REFERENCES ebills ON DELETE CASCADE)
-CREATE TABLE enotes (account int, bill int, other int, PRIMARY KEY (account, bill), FOREIGN KEY (account, bill) REFERENCES ebills ON DELETE CASCADE, FOREIGN KEY (account, other) REFERENCES eparts)
+CREATE TABLE enotes (account int, bill int, other int, PRIMARY KEY (account, bill), FOREIGN KEY (account, bill) REFERENCES ebills ON DELETE CASCADE, FOREIGN KEY (account, other) REFERENCES eparts ON DELETE CASCADE)
 CREATE TABLE eholds (account int, bill int, PRIMARY KEY (account, bill), FOREIGN KEY (account, bill) REFERENCES ebills)
 INSERT INTO eaccounts VALUES (1)
 INSERT INTO ebills SELECT 1, g FROM generate_series(1, 17000) g
@@ -77,3 +77,11 @@ BEGIN
 CREATE TABLE enew (id int PRIMARY KEY, name text)
 INSERT INTO enew SELECT id + count(*), name FROM enew GROUP BY id
 ROLLBACK
+
+-- Where its order matters, the last bill's refund is gone before the first bill's part is
+CREATE TABLE erefunds (account int, bill int, part int, FOREIGN KEY (account, bill) REFERENCES ebills ON DELETE CASCADE, FOREIGN KEY (account, part) REFERENCES eparts ON DELETE SET NULL (part), PRIMARY KEY (account, bill), CHECK (part IS NOT NULL))
+INSERT INTO eaccounts VALUES (1)
+INSERT INTO ebills SELECT 1, g FROM generate_series(1, 14000) g
+INSERT INTO eparts VALUES (1, 1, 1)
+INSERT INTO erefunds VALUES (1, 14000, 1)
+DELETE FROM eaccounts

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** What a write of one table may come to, with the actions of foreign keys. */
 public final class Cascades {
@@ -56,6 +57,27 @@ public final class Cascades {
     return deletedFrom.contains(key.parent()) || !Collections.disjoint(updated, key.referenced());
   }
 
+  /**
+   * Returns whether a delete ends alike in any order of its actions. It does if each table is
+   * reached by one key, or only by keys that delete, and no action changes a value that is
+   * referenced.
+   */
+  public boolean ignoresOrder() {
+    return references.stream()
+            .flatMap(each -> each.key().referenced().stream())
+            .noneMatch(this::maySet)
+        && references.stream()
+            .filter(each -> mayVacate(each.key()))
+            .collect(Collectors.groupingBy(each -> each.child().id()))
+            .values()
+            .stream()
+            .allMatch(keys -> keys.size() == 1 || keys.stream().allMatch(Cascades::deletes));
+  }
+
+  private static boolean deletes(Reference reference) {
+    return reference.key().options().onDelete() == ForeignKey.Action.CASCADE;
+  }
+
   private Cascades spread() {
     for (int known = 0; known < deletedFrom.size() + updated.size(); ) {
       known = deletedFrom.size() + updated.size();
@@ -69,7 +91,7 @@ public final class Cascades {
     boolean onDelete = key.options().onDelete().writes() && deletedFrom.contains(key.parent());
     boolean onUpdate =
         key.options().onUpdate().writes() && !Collections.disjoint(updated, key.referenced());
-    boolean deletes = onDelete && key.options().onDelete() == ForeignKey.Action.CASCADE;
+    boolean deletes = onDelete && deletes(reference);
     if (onDelete || onUpdate) {
       written.add(reference.child().id());
     }

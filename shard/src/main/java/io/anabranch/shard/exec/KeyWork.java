@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.row.LockMode;
+import io.anabranch.model.schema.Cascades;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.TableId;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -65,6 +67,9 @@ final class KeyWork implements AutoCloseable {
    * The keys for which this turn has looked for prepared transactions that may lack their locks.
    */
   private final Set<Long> cleared = new HashSet<>();
+
+  /** By table, what its deletes come to, if the order of that does not matter. */
+  private final Map<TableId, Optional<Cascades>> inAnyOrder = new HashMap<>();
 
   private Phase phase = Phase.EARLY;
   private Runnable then = () -> {};
@@ -117,6 +122,7 @@ final class KeyWork implements AutoCloseable {
   private void turn() {
     tables.refresh();
     cleared.clear();
+    inAnyOrder.clear();
     pause = transaction.staging().moving();
     long start = step.term.nanos();
     for (int items = 0; pause == null; items++) {
@@ -183,10 +189,22 @@ final class KeyWork implements AutoCloseable {
     return true;
   }
 
-  /** Returns whether a duty can go first: it must not concern a table that is half deleted. */
+  /**
+   * Returns whether a duty can go first. It must come of the same deletes, whose order must not
+   * matter, and concern no table that is half deleted.
+   */
   private boolean mayWaitFor(ChildSearch cascade, @Nullable Duty next) {
-    return next instanceof Duty.Vacated
+    return next instanceof Duty.Vacated vacated
+        && vacated.isDelete()
         && cascade.deletes()
+        && inAnyOrder
+            .computeIfAbsent(
+                cascade.link().parent(),
+                parent ->
+                    Optional.of(Cascades.ofDelete(tables.database().schema(), parent))
+                        .filter(Cascades::ignoresOrder))
+            .filter(all -> all.mayDeleteFrom(next.key().parent()))
+            .isPresent()
         && !tables.access(cascade.link().child()).rules().links().actsOnItself()
         && Stream.concat(Stream.of(cascade), setAside.stream())
             .noneMatch(each -> each.link().child().equals(next.reference().child().id()));
@@ -300,8 +318,7 @@ final class KeyWork implements AutoCloseable {
       table.lockRow(key, LockMode.KEY_SHARE);
       fail(
           duty,
-          phase == Phase.EARLY
-              || (phase == Phase.ENDING && (children.isBatched() || !setAside.isEmpty())),
+          phase == Phase.EARLY || (phase == Phase.ENDING && children.isBatched()),
           () -> link.stillReferenced(duty.value()));
     }
     children.drop(duty);
