@@ -5,6 +5,7 @@ import static java.util.concurrent.Future.State.SUCCESS;
 
 import com.google.common.collect.Maps;
 import io.anabranch.base.AbsentTable;
+import io.anabranch.base.SqlException;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.sql.Arguments;
@@ -37,6 +38,7 @@ public final class ReadPoint implements AutoCloseable {
   /** How long a statement waits for a shard that it may turn out not to read. */
   private static final Duration WAIT_FOR_UNNEEDED = Duration.ofSeconds(1);
 
+  private final ShardSession session;
   private final ClusterClient cluster;
   private final Cancellation cancellation;
   private final SortedSet<Integer> shards;
@@ -53,6 +55,7 @@ public final class ReadPoint implements AutoCloseable {
   private boolean closed;
 
   private ReadPoint(ShardSession session, Set<Integer> shards) {
+    this.session = session;
     this.cluster = session.cluster();
     this.cancellation = session.cancellation();
     this.shards = new TreeSet<>(shards);
@@ -151,7 +154,7 @@ public final class ReadPoint implements AutoCloseable {
     }
     // A shard that answered too late may hold earlier commits above the stamp, or later ones in it.
     if (!oneShard && (confirmedStamp(shard) > stamp || unfixed.contains(shard))) {
-      throw StampRequests.tooOld(shard);
+      throw tooLate(shard);
     }
     read.add(shard);
     return new ReadAt(
@@ -193,6 +196,11 @@ public final class ReadPoint implements AutoCloseable {
       var request = new ReadStamp(database.id(), schemaVersion, null);
       choose(cancellation.await(cluster.router().call(shards.first(), request)).value());
     }
+    for (int shard : unfixed) {
+      if (hasAnswered(shard)) {
+        throw tooLate(shard);
+      }
+    }
     sendFences(database, schemaVersion);
     Maps.filterKeys(fences, shard -> !read.contains(shard))
         .forEach((shard, fence) -> {
@@ -212,20 +220,19 @@ public final class ReadPoint implements AutoCloseable {
    * its turn would meanwhile give it to commits that follow ones which another shard leaves out.
    * Closes this point if it fails.
    */
-  ReadPoint fixed(DatabaseClient database, long schemaVersion, Set<Integer> needed) {
+  ReadPoint fixed(DatabaseClient database, long schemaVersion) {
     if (shards.size() <= 1) {
       return this;
     }
     try {
       sendFences(database, schemaVersion);
-      Maps.filterKeys(fences, needed::contains).values().forEach(cancellation::await);
-      cluster.awaitAtMost(WAIT_FOR_UNNEEDED, List.copyOf(fences.values()));
+      fences.values().forEach(cancellation::await);
     } catch (RuntimeException e) {
       close();
       throw e;
     }
     unfixed.addAll(shards);
-    unfixed.removeAll(Maps.filterValues(fences, fence -> fence.state() == SUCCESS).keySet());
+    unfixed.removeAll(fences.keySet());
     return this;
   }
 
@@ -248,6 +255,15 @@ public final class ReadPoint implements AutoCloseable {
         cluster.keepAlives().removeStamp(shards, stamp);
       }
     }
+  }
+
+  private boolean hasAnswered(int shard) {
+    return Objects.requireNonNull(confirmations.get(shard)).state() == SUCCESS;
+  }
+
+  private SqlException tooLate(int shard) {
+    session.awaitNextTime(unfixed.stream().filter(this::hasAnswered).toList());
+    return StampRequests.tooOld(shard);
   }
 
   private long confirmedStamp(int shard) {

@@ -40,9 +40,7 @@ record RowSearch(Statements statements, Steps steps, ShardSession session) {
 
   private Result atOneInstant(Plan plan, Map<Integer, Arguments> shards) {
     try (ReadPoint point =
-        session
-            .readPoint(plan, shards)
-            .fixed(session.database(), plan.schemaVersion(), shards.keySet())) {
+        session.readPoint(plan, shards).fixed(session.database(), plan.schemaVersion())) {
       return atPoint(plan, shards, point);
     }
   }

@@ -34,6 +34,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -63,6 +64,7 @@ public final class ShardSession {
   private final List<TransactionId> open = new CopyOnWriteArrayList<>();
   private volatile @Nullable TransactionId lastAutocommit;
   private @Nullable Duration lockTimeout;
+  private List<Integer> slowShards = List.of();
   private Supplier<SortedMap<Integer, Long>> lastCommit = Collections::emptySortedMap;
 
   ShardSession(ClusterClient cluster, DatabaseClient database) {
@@ -172,13 +174,18 @@ public final class ShardSession {
   public ReadPoint pointToLockAt(
       long schemaVersion, Set<Integer> needed, boolean mayReadAny, ReadTrees trees) {
     earlierWriters.await();
+    var awaited = new TreeSet<>(needed);
+    if (mayReadAny) {
+      awaited.addAll(slowShards);
+    }
+    slowShards = List.of();
     return ReadPoint.ofShards(
             this,
-            needed,
+            awaited,
             mayReadAny ? database.shards() : needed,
             _ -> new ReadStamp(database.id(), schemaVersion, null, trees.tables()))
         .requireFinished(trees.indexes()::contains)
-        .fixed(database, schemaVersion, needed);
+        .fixed(database, schemaVersion);
   }
 
   /** Makes sure that no later read as of the point can find another schema. */
@@ -428,6 +435,13 @@ public final class ShardSession {
 
   void committedAt(Supplier<SortedMap<Integer, Long>> positions) {
     lastCommit = positions;
+  }
+
+  /**
+   * Has the next point wait for shards that answered too late for the last, and so are only slow.
+   */
+  void awaitNextTime(List<Integer> shards) {
+    slowShards = shards;
   }
 
   ClusterClient cluster() {

@@ -36,6 +36,27 @@ class ReadPointTest extends ShardsFixture {
   private static final List<String> AT_FIRST = List.of("1|10", "2|20");
 
   @Test
+  void aShardThatWasTooLateForAnInstantIsAwaitedForTheNext() {
+    long version = shards.schema().version();
+    Runnable delay =
+        () -> {
+          shards.lose((from, to) -> from.equals(Shards.GATEWAY) && shards.replicas(1).contains(to));
+        };
+    delay.run();
+    try (ReadPoint point = session.readPoint(version, Set.of(0), true)) {
+      shards.heal();
+      assertThat(stateOf(() -> scan(session, 1, point))).isEqualTo(SqlState.SNAPSHOT_TOO_OLD);
+    }
+
+    delay.run();
+    var healed = shards.scheduler.after(Duration.ofSeconds(2)).thenRun(shards::heal);
+    try (ReadPoint point = session.readPoint(version, Set.of(0), true)) {
+      assertThat(scan(session, 1, point)).isEqualTo(AT_FIRST);
+    }
+    healed.join();
+  }
+
+  @Test
   void aShardThatIsReadLateShowsNoCommitWithoutAnotherGatewaysEarlierOne() {
     try (ReadPoint point = session.readPoint(shards.schema().version(), Set.of(0, 1), false)) {
       assertThat(scan(session, 0, point)).isEqualTo(AT_FIRST);
