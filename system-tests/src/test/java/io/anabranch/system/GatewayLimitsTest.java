@@ -150,6 +150,29 @@ class GatewayLimitsTest {
   }
 
   @Test
+  void aCostlyWriteHeedsItsTimeoutOrGivesItsResult() throws SQLException {
+    String cut = "length(regexp_replace(repeat('a', %d + id), '(a*b|a)', 'xy', 'g'))";
+    for (String write :
+        List.of("UPDATE t SET n = %s WHERE id = 1", "DELETE FROM t WHERE id = 1 AND n = %s")) {
+      assertThat(
+              outcome("SET statement_timeout = '500ms'", write.formatted(cut.formatted(200_000))))
+          .containsExactly("57014");
+    }
+    String costly = "length(repeat('a', 6000000 + id))";
+    assertThat(
+            outcome(
+                "BEGIN",
+                "UPDATE t SET n = %1$s WHERE id = 1 AND n < %1$s RETURNING n".formatted(costly)))
+        .containsExactly("6000001");
+    assertThat(
+            outcome(
+                "BEGIN",
+                "UPDATE t SET n = " + costly + " - 6000000 - id WHERE id < 12 RETURNING n"))
+        .hasSize(11)
+        .containsOnly("0");
+  }
+
+  @Test
   void slowExpressionsEnd() throws SQLException {
     String slow = "0 IN (" + list(100, n -> "length(repeat('a', 16000000 - " + n + "))") + ")";
     String endless = "0 IN (" + list(20_000, _ -> "length(upper(repeat('a', 8000000)))") + ")";

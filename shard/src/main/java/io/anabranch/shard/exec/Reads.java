@@ -5,6 +5,7 @@ import io.anabranch.model.row.RowChange;
 import io.anabranch.model.row.RowView;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
@@ -225,5 +226,10 @@ public final class Reads {
           }
         });
     return own;
+  }
+
+  /** Computes an expression off the loop, in turn with the database's scans. */
+  CompletableFuture<Done> compute(DatabaseId database, CostlyRows.TooCostly row) {
+    return scans.run(database, ScanQueue.Kind.COSTLY_ROW, _ -> row.compute());
   }
 }

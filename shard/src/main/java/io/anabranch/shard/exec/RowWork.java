@@ -5,7 +5,6 @@ import io.anabranch.base.Heap;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Frame;
-import io.anabranch.model.expr.Steps;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.LockMode;
 import io.anabranch.model.row.RowChange;
@@ -47,8 +46,9 @@ final class RowWork {
   private final TableAccess table;
   private final TableRules rules;
   private final LocalShard shard;
-  private final Steps steps;
-  private final Frame frame;
+  private final CostlyRows expressions;
+  private final CostlyRows.Part<Boolean> condition;
+  private final CostlyRows.Part<Bytes> assignments;
   private final boolean returns;
   private final LockMode mode;
   private final boolean mayGoAhead;
@@ -70,8 +70,9 @@ final class RowWork {
     this.table = table;
     this.rules = table.rules();
     this.shard = shard;
-    this.steps = Steps.boundedForEachRow(() -> {}, transaction.memory()::add);
-    this.frame = plan.frame(arguments, steps);
+    this.expressions = new CostlyRows(steps -> plan.frame(arguments, steps), transaction.memory());
+    this.condition = expressions.part((frame, row) -> plan.matches(frame.row(row)));
+    this.assignments = expressions.part(plan::assign);
     this.returns = plan.returnsRows();
     this.mode =
         plan.operation() instanceof Operation.Select select
@@ -141,7 +142,7 @@ final class RowWork {
   }
 
   boolean matches(Bytes row) {
-    return plan.matches(frame.row(row));
+    return plan.matches(expressions.frame().row(row));
   }
 
   void refresh() {
@@ -184,16 +185,16 @@ final class RowWork {
     if (row == null || table.writtenInThisStep(key) || !inIndexRanges(key, row)) {
       return false;
     }
-    if (plan.hasVolatileCondition()) {
+    if (plan.hasVolatileCondition() || changedWhileTested(key, row)) {
       // A changed row gets one more test, so that must wait until it can change no more.
       table.lockRow(key, mode);
     }
-    if (!candidate.isUnchanged(row) && !matches(row)) {
+    if (!candidate.isUnchanged(row) && !condition.of(row)) {
       return false;
     }
     table.lockRow(key, mode);
     if (plan.operation() instanceof Operation.Update) {
-      replace(key, row, plan.assign(frame.row(row), row));
+      replace(key, row, assignments.of(row));
     } else {
       if (plan.operation() instanceof Operation.Delete) {
         table.delete(key, row);
@@ -203,19 +204,26 @@ final class RowWork {
     return true;
   }
 
+  private boolean changedWhileTested(Bytes key, Bytes row) {
+    return condition
+        .lastRow()
+        .filter(last -> !last.equals(row) && rules.key(last).equals(key))
+        .isPresent();
+  }
+
   /** Returns the updated row, unless the update passes it by, fails, or needs any other lock. */
   private @Nullable Bytes updatedInPlace(Bytes key, Bytes row) {
     try {
-      if (!matches(row) || !inIndexRanges(key, row)) {
+      if (!condition.of(row) || !inIndexRanges(key, row)) {
         return null;
       }
-      Bytes after = rules.complete(plan.assign(frame, row), row);
+      Bytes after = rules.complete(assignments.of(row), row);
       return rules.key(after).equals(key)
               && rules.uniqueValues(after).equals(rules.uniqueValues(row))
               && rules.links().keepsParents(new RowChange(rules.table().id(), key, row, after))
           ? after
           : null;
-    } catch (SqlException e) {
+    } catch (SqlException | CostlyRows.TooCostly e) {
       // The ordinary way raises it, once the row is certain.
       return null;
     }
@@ -267,7 +275,7 @@ final class RowWork {
           "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
     }
     Bytes existing = Objects.requireNonNull(table.current(inTheWay));
-    Frame both = plan.frame(arguments, row, steps).row(existing);
+    Frame both = plan.frame(arguments, row, expressions.steps()).row(existing);
     if (!plan.matches(both)) {
       return false;
     }
@@ -299,7 +307,7 @@ final class RowWork {
 
   private void output(Bytes row) {
     if (returns) {
-      answer(plan.output(frame.row(row)));
+      answer(plan.output(expressions.frame().row(row)));
     }
   }
 
@@ -322,6 +330,11 @@ final class RowWork {
               + (MAX_RESULT_BYTES >> 20)
               + " MB from one shard");
     }
+  }
+
+  /** Ends what is being computed off the loop. */
+  void cancel() {
+    expressions.cancel();
   }
 
   /** Gives back the memory of the results, which the reply now owns. */

@@ -80,6 +80,9 @@ final class RunningStatement extends RunningStep {
   @Override
   void release() {
     super.release();
+    if (work != null) {
+      work.cancel();
+    }
     if (scan != null) {
       scan.close();
     }
@@ -324,7 +327,7 @@ final class RunningStatement extends RunningStep {
     }
   }
 
-  /** Returns false if the statement now waits for a lock. */
+  /** Returns false if the statement now waits, for a lock or a costly expression. */
   private boolean workOnItem(RowWork rows) {
     failingRow = inserts ? next : -1;
     long counted = rows.table().rules().countedNanos();
@@ -332,6 +335,9 @@ final class RunningStatement extends RunningStep {
       if (!(inserts ? rows.insert(translated(newRows.get(next))) : takeCandidate(rows))) {
         transactions.locks().releaseLatest(transaction, locksBeforeItem);
       }
+    } catch (CostlyRows.TooCostly costly) {
+      after(term.onLoop(reads.compute(statement.database(), costly)), _ -> workOnItems());
+      return false;
     } catch (LockTable.Busy busy) {
       if (busy.key().kind() == LockKey.Kind.ROW_KEYS) {
         // Those who share the keys must be able to update the row while this waits for them.

@@ -7,7 +7,6 @@ import io.anabranch.base.SqlState;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.query.Pass;
-import io.anabranch.shard.query.Scan;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.StoreReader;
@@ -39,7 +38,8 @@ public final class ScanQueue {
     WRITERS_GLANCE,
     READERS_GLANCE,
     WRITERS_SLICE,
-    READERS_SLICE
+    READERS_SLICE,
+    COSTLY_ROW
   }
 
   private static final class Line {
@@ -85,11 +85,10 @@ public final class ScanQueue {
   }
 
   /** Completes on the loop, even after the term, so that the scan can be closed. */
-  CompletableFuture<Scan.Slice> run(
-      DatabaseId database, Kind kind, Function<LongSupplier, Scan.Slice> slice) {
+  <T> CompletableFuture<T> run(DatabaseId database, Kind kind, Function<LongSupplier, T> slice) {
     Map<Kind, Line> all = lines.computeIfAbsent(database, _ -> new EnumMap<>(Kind.class));
     Line line = all.computeIfAbsent(kind, _ -> new Line());
-    var result = new CompletableFuture<Scan.Slice>();
+    var result = new CompletableFuture<T>();
     line.waiting.add(() ->
         shard
             .scheduler()
