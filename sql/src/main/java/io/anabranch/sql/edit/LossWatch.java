@@ -85,8 +85,7 @@ record LossWatch(SchemaDraft schema, SchemaChange unmerged, Set<ColumnId> onceCh
       if (next == null) {
         dropped.add(column.id());
       }
-      if (next == null
-          || (OneToOne.keepsApart(old, column.id()) && !OneToOne.keepsApart(next, column.id()))) {
+      if (next == null || !keepsApart(old, next, column.id())) {
         destroyed.add(column.id());
       }
     }
@@ -96,6 +95,13 @@ record LossWatch(SchemaDraft schema, SchemaChange unmerged, Set<ColumnId> onceCh
       refuseAnyOn(
           destroyed, Stream.of(new Untested("a check that the branch has dropped", onceChecked)));
     }
+  }
+
+  private static boolean keepsApart(Expr old, Expr next, ColumnId column) {
+    Expr step =
+        Exprs.rewrite(
+            next, part -> part.equals(old) ? new Expr.ColumnRef(old.type(), column) : part);
+    return OneToOne.keepsApart(step, column);
   }
 
   private static Stream<Check> newChecks(MigrationStage stage) {

@@ -41,6 +41,11 @@ public record Ddl(Connection connection, Edit edit) implements Step {
     if (branch.merging()) {
       return List.of(refusal);
     }
+    var loss = new Outcome(new Answer.Failed("0A000"), state);
+    Branch.Consent toLoss = Losses.consentTo(edit, branch);
+    if (toLoss == Branch.Consent.NO) {
+      return List.of(loss);
+    }
     Unmodelled.when(
         branch.held()
             && (edit instanceof Edit.DropTable || edit.destroys() || edit instanceof Edit.Rekey),
@@ -48,6 +53,9 @@ public record Ddl(Connection connection, Edit edit) implements Step {
     Branch edited = branch.edited(branch.edits().plus(edit));
     var outcomes =
         new ArrayList<Outcome>(consent == Branch.Consent.YES ? List.of() : List.of(refusal));
+    if (toLoss == Branch.Consent.PERHAPS) {
+      outcomes.add(loss);
+    }
     boolean fits = true;
     if (edit instanceof Edit.Alter && edit.canFail()) {
       int id = edit.table();
@@ -89,7 +97,8 @@ public record Ddl(Connection connection, Edit edit) implements Step {
     }
     if (fits && consent != Branch.Consent.NO) {
       edited
-          .guarded(guard -> guard.withMigrated(swap.to().tables().keySet(), branch.own()))
+          .guarded(
+              guard -> guard.after(edit).withMigrated(swap.to().tables().keySet(), branch.own()))
           .across(swap)
           .ifPresent(
               after -> outcomes.add(Outcome.done(state.with(name, after).carrying(name, swap))));
