@@ -6,6 +6,8 @@ Found by independent model-run testing of 70dcf0bd. After two short-lived first 
 
 **Fix.** A replica notes nothing while it lacks rows, and gives no note once it has given its store up. So a majority against a store consists of replicas that still had theirs when they answered. Branch replicas keep their notes under a new file name, which leaves those of 0.4.0 unread; that release ignores the file. They also take back a store that 0.4.0 gave up, unless another has come as far: its marks are empty, and new ones hold the reason.
 
+A folder that 0.4.0 had left so was started on this release by hand, and came back with its rows.
+
 **Not chosen.** A damaged replica works on until a snapshot is on offer. An outvoted one would give wrong answers meanwhile, and the inspection of its files would find them sound and clear the finding.
 
 **Tests.** `StoredBranchesTest.onlyAReplicaThatCouldLendItsRowsGivesADigest`, `StoreFoldersTest.aStoreThatTheLastReleaseGaveUpComesBackEvenOnceItWasSetAside`, and the script of this name.

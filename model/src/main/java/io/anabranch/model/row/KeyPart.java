@@ -214,7 +214,7 @@ final class KeyPart {
   /** Returns whether the bytes from an offset on hold all of a value. */
   boolean endsWithin(byte[] key, int from) {
     return from < key.length
-        && (isLong || isNull(key, from)
+        && ((isLong || isNull(key, from))
             ? end(key, from) <= key.length
             : IntStream.range(from + 1, key.length).anyMatch(i -> at(key, i) == END));
   }
