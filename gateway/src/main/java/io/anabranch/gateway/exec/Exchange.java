@@ -151,6 +151,11 @@ public final class Exchange implements Execution.Host {
     }
   }
 
+  /** Returns whether a read that is still to come may make the statement start again. */
+  public boolean mayNeedNewInstant() {
+    return readPoint != null && readPoint.lacksShards();
+  }
+
   /** Returns whether it has its first row, and an instant for the reads that are still to come. */
   public boolean isSchemaSure() {
     return schemaIsSure;

@@ -187,6 +187,7 @@ final class PlanRunner {
       // query locks all its rows before it sends one, since it may have to start again for any.
       if ((locks && !skips)
           || readsOwnWritesLate
+          || (!plan.writes() && !skips && Exchange.of(execution).mayNeedNewInstant())
           || (plan.writes() && ((alone && reshaped) || outcome.count() == Outcome.ROWS_SENT))) {
         rows =
             Sorter.sort(

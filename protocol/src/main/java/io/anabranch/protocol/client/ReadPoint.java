@@ -139,6 +139,11 @@ public final class ReadPoint implements AutoCloseable {
     return shards.size() == 1 || (pauses.size() == 1 && !pauses.contains(0L));
   }
 
+  /** Returns whether a shard was too late for it, so that a read there would need a new point. */
+  public boolean lacksShards() {
+    return !unfixed.isEmpty();
+  }
+
   boolean wasRead() {
     return !read.isEmpty();
   }
@@ -195,11 +200,6 @@ public final class ReadPoint implements AutoCloseable {
     if (stamp == ReadAt.NEWEST) {
       var request = new ReadStamp(database.id(), schemaVersion, null);
       choose(cancellation.await(cluster.router().call(shards.first(), request)).value());
-    }
-    for (int shard : unfixed) {
-      if (hasAnswered(shard)) {
-        throw tooLate(shard);
-      }
     }
     sendFences(database, schemaVersion);
     Maps.filterKeys(fences, shard -> !read.contains(shard))
