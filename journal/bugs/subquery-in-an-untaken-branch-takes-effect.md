@@ -10,4 +10,4 @@
 
 **Test.** `evaluation.sql`, which `SqlMatchesPostgresTest` runs here and on PostgreSQL, also through views.
 
-**Not done.** In `ON CONFLICT DO UPDATE` and an `INSERT`'s `RETURNING`, which only shards compute, such a subquery still runs beforehand. A subquery that only locks rows does so too.
+**Not done.** A subquery that only locks rows, or one under `OR` in a condition, still runs beforehand.

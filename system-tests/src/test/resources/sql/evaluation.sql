@@ -85,3 +85,9 @@ INSERT INTO ebills SELECT 1, g FROM generate_series(1, 14000) g
 INSERT INTO eparts VALUES (1, 1, 1)
 INSERT INTO erefunds VALUES (1, 14000, 1)
 DELETE FROM eaccounts
+
+-- Guards in EXISTS and in joins, and subqueries that draw only once
+SELECT job FROM ejobs j WHERE EXISTS (SELECT 1 FROM ecoupons WHERE j.label <> 'big' AND id = j.label::int)
+SELECT (SELECT max(n) FROM esteps s JOIN ecoupons c ON c.id = s.n WHERE j.label <> 'big' AND c.id = j.label::int) FROM ejobs j
+SELECT (SELECT job FROM ejobs ORDER BY random() LIMIT 1) < ALL (ARRAY[98, 99])
+WITH n AS (SELECT nextval('edrawn') x) INSERT INTO ejobs SELECT 1, x FROM n ON CONFLICT (job) DO UPDATE SET done = coalesce(ejobs.done, (SELECT x FROM n)) RETURNING done, (SELECT x FROM n)

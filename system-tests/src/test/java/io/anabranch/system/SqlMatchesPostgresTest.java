@@ -178,6 +178,18 @@ class SqlMatchesPostgresTest {
   }
 
   @Test
+  void anEffectThatNoConflictMayReachIsRefused() throws SQLException {
+    try (Connection ours = cluster.connect(TestCluster.PRODUCTION)) {
+      answer(ours, "CREATE TABLE claims (id int PRIMARY KEY, won boolean)");
+      assertThat(
+              answer(
+                  ours,
+                  "INSERT INTO claims VALUES (1) ON CONFLICT (id) DO UPDATE SET won = (SELECT pg_try_advisory_lock(1))"))
+          .isEqualTo("error 0A000");
+    }
+  }
+
+  @Test
   void theClockRunsDuringAStatement() throws SQLException {
     cluster.execute(
         TestCluster.PRODUCTION,

@@ -92,8 +92,7 @@ final class WriteTarget {
   /** Returns a part of an INSERT as its shard computes it, or refuses what only a gateway could. */
   Expr onInsertingShard(Expr expr) {
     ParameterSlots slots = planning.slots();
-    if (slots.slotsIn(List.of(expr)).stream().anyMatch(slots::isVolatile)
-        || !slots.isPortable(expr, List.copyOf(slots.reads(List.of(expr))))) {
+    if (slots.hasEffect(expr) || !slots.isPortable(expr, List.copyOf(slots.reads(List.of(expr))))) {
       throw SqlException.unsupported(
           "a subquery or a system function for each row, in ON CONFLICT or in the RETURNING of an INSERT,");
     }

@@ -29,6 +29,10 @@ public final class CommonQuery {
     return new Node.Mention(this, slots.registers(RowLists.types(query.columns())));
   }
 
+  boolean isShared() {
+    return mentions > 1;
+  }
+
   /** Returns whether its text allows it to be planned as a part of the query that names it. */
   public boolean mayBeInlined() {
     return mentions == 1 && !materialized;

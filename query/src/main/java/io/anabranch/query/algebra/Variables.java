@@ -98,11 +98,14 @@ public final class Variables {
     return known;
   }
 
+  /** The effects of a WITH query that another part has named are that part's. */
   private boolean hasEffect(Node node) {
     Boolean known = effects.get(node);
     if (known == null) {
       known =
-          (node instanceof Node.Mention mention && hasEffect(mention.common().query()))
+          (node instanceof Node.Mention mention
+                  && !mention.common().isShared()
+                  && hasEffect(mention.common().query()))
               || node.expressions().stream().anyMatch(slots::hasEffect)
               || node.inputs().stream().anyMatch(this::hasEffect);
       effects.put(node, known);

@@ -289,4 +289,9 @@ final class Grouping implements Scope {
     }
     return Typing.caseOf(masks, null);
   }
+
+  @Override
+  public boolean isVolatile(Expr value) {
+    return names.isVolatile(value);
+  }
 }

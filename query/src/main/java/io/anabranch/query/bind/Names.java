@@ -229,4 +229,9 @@ public final class Names implements Scope {
     return new SqlException(
         SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + alias + "\"");
   }
+
+  @Override
+  public boolean isVolatile(Expr value) {
+    return slots().isVolatile(value);
+  }
 }

@@ -98,4 +98,9 @@ final class SelectScope implements Scope {
   private static Stream<Term> subterms(Term term) {
     return Stream.concat(Stream.of(term), term.children().stream().flatMap(SelectScope::subterms));
   }
+
+  @Override
+  public boolean isVolatile(Expr value) {
+    return rows.isVolatile(value);
+  }
 }

@@ -2,6 +2,7 @@ package io.anabranch.query.rewrite;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.query.algebra.CommonQuery;
@@ -192,6 +193,7 @@ public final class Rewriter {
         .forEach(i -> items.get(i).columns().forEach(column -> owners.put(column, i)));
     ListMultimap<Integer, Expr> own = ArrayListMultimap.create();
     List<Expr> shared = new ArrayList<>();
+    List<Expr> guards = new ArrayList<>();
     for (Expr condition : conditions) {
       List<Integer> read =
           slots.reads(List.of(condition)).stream()
@@ -200,6 +202,16 @@ public final class Rewriter {
               .distinct()
               .toList();
       (read.size() > 1 ? shared : own.get(read.isEmpty() ? 0 : read.getFirst())).add(condition);
+      if (read.isEmpty()
+          && slots.slotsIn(List.of(condition)).stream().noneMatch(slots::isComputed)) {
+        guards.add(condition);
+      }
+    }
+    // Any item may be read first, so one whose conditions can fail needs their guards too.
+    for (int i = 1; i < items.size() && !guards.isEmpty(); i++) {
+      if (own.get(i).stream().anyMatch(Fallibility::canFail)) {
+        own.get(i).addAll(0, guards);
+      }
     }
     return new JoinOrder(
             variables,

@@ -1,6 +1,7 @@
 package io.anabranch.query.rewrite;
 
 import com.google.common.collect.Streams;
+import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.query.algebra.CommonQuery;
 import io.anabranch.query.algebra.Node;
@@ -88,6 +89,7 @@ final class SubqueryJoins {
         || use != Subquery.Whole.EXISTS
         || variables.isVolatile(where)
         || variables.dependsOn(where.input(), input)
+        || guardsAKey(where, input)
         || where.conditions().stream()
             .noneMatch(each -> variables.joinKey(each, input, where.input()).isPresent())) {
       return null;
@@ -98,6 +100,14 @@ final class SubqueryJoins {
         input,
         where.input(),
         where.conditions());
+  }
+
+  /** A join computes its keys for all outer rows, also those that a condition would rule out. */
+  private boolean guardsAKey(Node.Filter where, Node outer) {
+    return where.conditions().stream().anyMatch(each -> !variables.reads(each, where.input()))
+        && where.conditions().stream()
+            .flatMap(each -> variables.joinKey(each, outer, where.input()).stream())
+            .anyMatch(key -> Fallibility.canFail(key.left()));
   }
 
   private @Nullable Subquery find(Expr expr) {

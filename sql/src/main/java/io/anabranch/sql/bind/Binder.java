@@ -372,7 +372,9 @@ public final class Binder {
             ? Typing.cast(given, Type.TEXT)
             : given;
     if (!membership && elements.size() > 1) {
-      term.value().requireNotRandom("this comparison with a list");
+      if (scope.isVolatile(value)) {
+        term.value().requireNotRandom("this comparison with a list");
+      }
       count((long) (termsBound.get() - before) * (elements.size() - 1));
     }
     List<Expr> candidates =

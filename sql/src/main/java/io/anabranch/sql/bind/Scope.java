@@ -3,6 +3,8 @@ package io.anabranch.sql.bind;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
 import io.anabranch.sql.syntax.Term;
@@ -55,5 +57,10 @@ public interface Scope {
     String shown =
         name.qualifier() == null ? "\"" + name.name() + "\"" : name.qualifier() + "." + name.name();
     return new SqlException(SqlState.UNDEFINED_COLUMN, "column " + shown + " does not exist");
+  }
+
+  /** Returns whether a value that was bound here may differ each time that it is read. */
+  default boolean isVolatile(Expr value) {
+    return Exprs.volatility(value) == Volatility.VOLATILE;
   }
 }
