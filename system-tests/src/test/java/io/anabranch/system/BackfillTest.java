@@ -336,6 +336,19 @@ class BackfillTest {
   }
 
   @Test
+  void itCarriesOnPartsThatTheEarlierReleaseStartedAgain() throws SQLException {
+    create("restarted");
+    String add = "UPDATE restarted SET n = n + 1";
+    changedBy(add);
+    cluster.execute(
+        PRODUCTION,
+        "UPDATE anabranch.anabranch_backfills SET finished = false WHERE part >= 0 AND statement LIKE 'UPDATE restarted%'");
+    changedBy(add);
+
+    assertThat(counts("restarted")).containsExactly("2|3000");
+  }
+
+  @Test
   void itRefusesToReadInOtherRowsWhatItWrites() throws Exception {
     cluster.execute(
         PRODUCTION,

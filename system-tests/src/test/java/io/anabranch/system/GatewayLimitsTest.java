@@ -151,11 +151,10 @@ class GatewayLimitsTest {
 
   @Test
   void aCostlyWriteHeedsItsTimeoutOrGivesItsResult() throws SQLException {
-    String cut = "length(regexp_replace(repeat('a', %d + id), '(a*b|a)', 'xy', 'g'))";
+    String cut = "length(regexp_replace(repeat('a', 200000 + id), '(a*b|a)', 'xy', 'g'))";
     for (String write :
         List.of("UPDATE t SET n = %s WHERE id = 1", "DELETE FROM t WHERE id = 1 AND n = %s")) {
-      assertThat(
-              outcome("SET statement_timeout = '500ms'", write.formatted(cut.formatted(200_000))))
+      assertThat(outcome("SET statement_timeout = '500ms'", write.formatted(cut)))
           .containsExactly("57014");
     }
     String costly = "length(repeat('a', 6000000 + id))";

@@ -77,7 +77,9 @@ record ProgressTable(Connection connection, BackfillPlan plan) {
     boolean isNew = insert(0, WHOLE) == 1;
     Row whole = row(0, WHOLE);
     List<Row> parts = select("id = ? AND part <> ?", plan.id(), WHOLE);
-    if (!isNew) {
+    boolean partsFinished = parts.stream().allMatch(row -> row.position().finished());
+    // The command of 0.4.0 may have started the parts again, without a word to the whole.
+    if (!isNew && (partsFinished || !whole.position().finished())) {
       List<String> noted = whole.position().lastKey();
       var keys = new KeyWatch(noted.stream().skip(1).map(Long::valueOf).toList());
       return new Saved(
@@ -90,7 +92,7 @@ record ProgressTable(Connection connection, BackfillPlan plan) {
         .map(oldest ->
             new Saved(
                 new Premises(oldest.target(), now.meaning(), oldest.schemaVersion(), now.keys()),
-                parts.stream().allMatch(row -> row.position().finished()),
+                partsFinished,
                 parts))
         .orElse(new Saved(now, false, parts));
   }
