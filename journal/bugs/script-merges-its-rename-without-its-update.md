@@ -8,6 +8,6 @@ Found by independent model-run testing of 70dcf0bd. A script renamed `dollars` t
 
 **A choice.** A repeated request used to keep the first one's verdict, so that tests in between did not count. That was a guess too, and each request now judges all rows. A pipeline that repeats its request after its tests must stop doing so.
 
-**What stays.** Shards still note whether rows came before DDL, since a catalog of 0.4.0 reads that. They no longer note a fill by key, so while the catalog runs 0.4.0 beside newer branch nodes, or after going back, such a fill passes a request unless DDL or history followed it.
+**What stays.** Shards still note whether rows came before DDL, since a catalog of 0.4.0 reads that. It [needs more](mixed-builds-merge-a-migration-without-its-rows.md).
 
 **Tests.** `DataMigrationTest.aMigrationsRowsAreRefusedAndShownInTheDiff`, to which seven cases moved from `otherRowsPass`, and the script of this name.

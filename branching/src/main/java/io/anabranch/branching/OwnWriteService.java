@@ -55,8 +55,11 @@ final class OwnWriteService {
     DatabaseId id = request.branch();
     Branch branch = host.data().started(id);
     Predicate<TableId> committing = table -> host.shard().isCommitting(id, table);
-    List<TableWrites> writes = host.data().written().report(id, branch, committing);
     Set<String> histories = request.histories();
+    List<TableWrites> writes =
+        histories == null
+            ? host.data().written().reportAsFills(id, branch, committing)
+            : host.data().written().report(id, branch, committing);
     Snapshot snapshot = host.data().store().snapshot();
     return host.scheduler()
         .offload(() ->

@@ -8,6 +8,7 @@ import io.anabranch.branching.mirror.LostRows;
 import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.support.MetaKey;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.OwnWriteRequests.Summarize;
 import io.anabranch.shard.state.TreeDigests;
 import io.anabranch.store.TreeId;
 import java.nio.file.Path;
@@ -66,5 +67,16 @@ final class StoredBranchesTest {
     assertThat(digests.at(1).join()).isPresent();
     digests.abstain();
     assertThat(digests.at(1).join()).isEmpty();
+  }
+
+  @Test
+  void aCatalogOfTheLastReleaseIsToldThatAnyRowFilledANewColumn() {
+    DatabaseId branch = pair.branch();
+    pair.ddl(branch, "ALTER TABLE t ADD cents int");
+    pair.put(branch, "1,100");
+
+    assertThat(pair.ask(new Summarize(branch)).writes().getFirst().filled())
+        .containsExactly("cents");
+    assertThat(pair.ask(new Summarize(branch, Set.of())).writes().getFirst().filled()).isEmpty();
   }
 }

@@ -143,11 +143,27 @@ public final class WriteRecords {
     WRITTEN.at(id.value()).delete(batch);
   }
 
+  /**
+   * Reports for a catalog that may run 0.4.0, which refuses rows after the last DDL only if they
+   * filled a column. Any row may have.
+   */
+  public List<TableWrites> reportAsFills(
+      DatabaseId id, Branch branch, Predicate<TableId> committing) {
+    WriteOrder order = order(id, branch, committing);
+    return report(
+        branch,
+        order,
+        of(id).fills().withEvery(order.unlisted().keySet(), branch.anchor().edits()));
+  }
+
   /** Reports on each table that the branch wrote, but for a migration tool's own. */
   public List<TableWrites> report(DatabaseId id, Branch branch, Predicate<TableId> committing) {
-    WriteOrder order = order(id, branch, committing);
+    return report(branch, order(id, branch, committing), of(id).fills());
+  }
+
+  private static List<TableWrites> report(Branch branch, WriteOrder order, Fills noted) {
     Map<TableId, List<KeylessUpdate>> fills =
-        of(id).fills().of(branch.anchor().edits()).collect(groupingBy(KeylessUpdate::table));
+        noted.of(branch.anchor().edits()).collect(groupingBy(KeylessUpdate::table));
     List<TableWrites> report = new ArrayList<>();
     for (Table table : branch.schema().tables()) {
       Timing timing = order.unlisted().getOrDefault(table.id(), Timing.NEVER);
