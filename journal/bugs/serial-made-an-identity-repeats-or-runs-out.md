@@ -4,8 +4,8 @@ Found by independent model-run testing of 70dcf0bd. With 1,000 rows and `START W
 
 **Cause.** A value is the start plus the counter's position, and the column kept its position under the new start.
 
-**Fix.** An identity that is added to an existing column reads positions as a serial does, with its start as a floor and its increment as a stride. So neither the merge nor its revert moves any value. A new counter would have needed the old one raised at the revert. The mark is a new field, and waits for version 6.
+**Fix.** An identity that is added to a serial column of production's reads positions as a serial does, with its start as a floor and its increment as a stride. So neither the merge nor its revert moves any value. A new counter would have needed the old one raised at the revert. The mark is a new field, and waits for version 6.
 
-**Left open.** A column that was created as an identity with another start or step keeps its own reading. If it is dropped and added again, values go on from the new start or from the old count, whichever is higher.
+**Left open.** The old count is still added to the new start if the column was an identity with another start or step, or lost its default in an earlier merge. A revert of the former can repeat values.
 
 **Tests.** `DefinitionsTest.aSerialThatBecomesAnIdentityCountsFromItsStartAndNeverBack`.

@@ -38,7 +38,8 @@ public final class Meanings {
         rows.valuesById()
             .forEach((id, value) -> {
               if (!isOnlyUpdated(value, id)
-                  && before.findColumn(id).filter(old -> old.generated() == null).isPresent()) {
+                  && before.findColumn(id).isPresent()
+                  && after.column(id).generated() == null) {
                 converted.put(id, after.name() + "." + after.column(id).name());
               }
             });

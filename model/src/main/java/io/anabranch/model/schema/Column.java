@@ -48,8 +48,8 @@ public record Column(
     }
 
     /**
-     * Returns the same identity for a column that may have counted as a serial. Its counter keeps
-     * that meaning, so that neither the change nor its revert moves the values that are left.
+     * Returns the same identity for a column that has counted as a serial. Its counter keeps that
+     * meaning, so that neither the change nor its revert moves the values that are left.
      */
     public Identity afterSerial() {
       return start < 1 || increment < 1 || (start == 1 && increment == 1)
@@ -62,6 +62,10 @@ public record Column(
       return countsAsSerial != null
           ? LongMath.saturatedAdd(position, 1)
           : LongMath.saturatedAdd(start, LongMath.saturatedMultiply(position, increment));
+    }
+
+    public boolean readsAsSerial() {
+      return countsAsSerial != null || (start == 1 && increment == 1);
     }
 
     public Identity withSequence(String name) {

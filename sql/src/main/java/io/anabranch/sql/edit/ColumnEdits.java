@@ -119,11 +119,16 @@ final class ColumnEdits {
 
   void addIdentity(TableAction.AddIdentity add) {
     Column old = table.column(add.column());
+    boolean wasSerial =
+        schema
+            .inProduction(table)
+            .flatMap(live -> live.findColumn(old.id()))
+            .map(Column::identity)
+            .filter(Column.Identity::readsAsSerial)
+            .isPresent();
     Column column =
         old.withIdentity(
-            table.origin != null && VersionGate.allows(6)
-                ? add.identity().afterSerial()
-                : add.identity());
+            wasSerial && VersionGate.allows(6) ? add.identity().afterSerial() : add.identity());
     requireCountable(column);
     String obstacle =
         !old.notNull()

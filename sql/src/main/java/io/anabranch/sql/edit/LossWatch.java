@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -57,7 +58,7 @@ record LossWatch(SchemaDraft schema, SchemaChange unmerged, Set<ColumnId> onceCh
       List<Check> left = table.draft().checks;
       newChecks(table.before())
           .filter(check -> left.stream().noneMatch(kept -> kept.id() == check.id()))
-          .flatMap(check -> Exprs.columns(check.condition()).stream())
+          .flatMap(check -> readBy(check, table.before().table()).stream())
           .filter(column -> table.before().production().findColumn(column).isPresent())
           .forEach(onceChecked::add);
     }
@@ -113,7 +114,17 @@ record LossWatch(SchemaDraft schema, SchemaChange unmerged, Set<ColumnId> onceCh
   private static Stream<Untested> checks(MigrationStage stage) {
     return newChecks(stage)
         .map(check ->
-            new Untested("check \"%s\"".formatted(check.name()), Exprs.columns(check.condition())));
+            new Untested("check \"%s\"".formatted(check.name()), readBy(check, stage.table())));
+  }
+
+  /** A check on a generated column is one on its inputs. */
+  private static List<ColumnId> readBy(Check check, Table table) {
+    return Exprs.columns(check.condition()).stream()
+        .map(table::column)
+        .flatMap(column ->
+            Exprs.columns(Objects.requireNonNullElse(column.generated(), column.reference()))
+                .stream())
+        .toList();
   }
 
   private static Stream<Untested> others(MigrationStage stage) {

@@ -11,6 +11,7 @@ import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.SchemaObject;
+import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.model.schema.View;
@@ -41,6 +42,7 @@ final class SchemaDraft {
   private final List<Definition> definitionsBefore;
   private final Map<Long, Definition> definitions = new TreeMap<>();
   private EditContext context;
+  private SchemaChange unmerged = SchemaChange.NONE;
 
   SchemaDraft(Schema base, EditContext context) {
     this.context = context;
@@ -334,5 +336,17 @@ final class SchemaDraft {
     if (namespace != null && !namespaces.contains(namespace)) {
       throw NamespaceEdits.missing(namespace);
     }
+  }
+
+  /** Says that the first schema is a branch's, with these edits. */
+  void follow(SchemaChange edits) {
+    unmerged = edits;
+  }
+
+  /** Returns a table as it was before these statements, and before any edits of its branch. */
+  Optional<Table> inProduction(TableDraft table) {
+    return unmerged.find(table.id()).orElse(null) instanceof TableChange.Altered edited
+        ? Optional.of(edited.before())
+        : Optional.ofNullable(table.origin);
   }
 }

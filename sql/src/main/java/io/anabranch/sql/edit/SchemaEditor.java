@@ -84,6 +84,7 @@ public final class SchemaEditor {
    * @param onceChecked what {@link #onceChecked} gave for its last statements
    */
   public void editAfter(SchemaChange unmerged, Set<ColumnId> onceChecked) {
+    schema.follow(unmerged);
     this.onceChecked.addAll(onceChecked);
     addWatch(new LossWatch(schema, unmerged, this.onceChecked)::run);
   }

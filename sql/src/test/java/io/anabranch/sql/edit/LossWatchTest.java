@@ -32,6 +32,8 @@ class LossWatchTest {
     "ADD CHECK (b = a * 100), ALTER TABLE t DROP a",
     "ADD CHECK (a = round(a)), ALTER TABLE t ALTER a TYPE int",
     "ADD CHECK (b IS NULL), DROP TABLE t",
+    "ALTER a TYPE numeric USING abs(a); ALTER TABLE t ADD CHECK (a = round(a)), ALTER TABLE t ALTER a TYPE int",
+    "ADD ok bool GENERATED ALWAYS AS (b = a * 100) STORED CHECK (ok), ALTER TABLE t DROP a CASCADE",
     "ADD UNIQUE (b), ALTER TABLE t DROP b",
     "ADD FOREIGN KEY (b) REFERENCES t, ALTER TABLE t DROP b",
     "ALTER b SET NOT NULL, ALTER TABLE t DROP b"
