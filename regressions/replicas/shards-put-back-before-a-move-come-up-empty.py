@@ -14,6 +14,7 @@ import shutil
 import time
 from pathlib import Path
 
+import psycopg2
 from lib import CONTROL, PORT, Cluster, expect, run
 
 ADDED = f"""
@@ -57,6 +58,10 @@ def main():
         holder = next(node for node in cluster.nodes() if node["id"] == "production-2")
         expect("none of its replicas has its data" in holder.get("problem", ""), True, f"a wait in {holder}")
         expect([shard["leader"] for shard in holder["shards"]], [False], "whether the empty replica leads")
+        try:
+            expect(cluster.sql("production", "SELECT count(*) FROM t"), [(100,)], "the rows during the wait")
+        except psycopg2.Error as error:
+            expect(error.pgcode == "55000" or "shard 0 is unavailable" in str(error), True, f"a refusal in {error}")
         cluster.kill("production-1")
         cluster.kill("production-2")
         shutil.rmtree(f"{cluster.data('production-2')}/shard-0")
