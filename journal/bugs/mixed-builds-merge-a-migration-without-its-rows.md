@@ -6,6 +6,8 @@ Found by independent model-run testing of d948bad2. With a branch node on this r
 
 **Fix.** A request of the form before version 6 is told that every added or rewritten column of a written table was filled. So until `upgrade finish`, a refusal may name a column that no row changed.
 
+**A sibling.** A reader of the change saw that a reset now remembered more tables, ungated, so old and new replicas would have stored different records. The plan's anchor now says which rule applies.
+
 **What stays.** The stored note cannot be kept as it was, since making it is the read that ended followers. If branch nodes go back to 0.4.0, they do not know of a fill by key that was made meanwhile.
 
 **Tests.** `StoredBranchesTest.aCatalogOfTheLastReleaseIsToldThatAnyRowFilledANewColumn`, and the script of this name.

@@ -143,14 +143,14 @@ public record SwitchPlan(
    *
    * @param shortcuts true if a value goes straight from production's later type to the branch's.
    *     Replicas must agree on that, also where one replays a plan of a release that knew none.
-   * @param checksGrowth true if a table whose rows may grow by too much is copied, so that those
-   *     are listed as misfits; null before version 6
+   * @param strict true from version 6: a table whose rows may grow by too much is copied, so that
+   *     those are listed as misfits, and a reset remembers every table whose rows it takes
    */
   public record Anchor(
       long productionVersion,
       SchemaChange edits,
       @Nullable Boolean shortcuts,
-      @Nullable Boolean checksGrowth) {
+      @Nullable Boolean strict) {
     /** For the catalog, which plans each switch once for all replicas. */
     public Anchor(long productionVersion, SchemaChange edits) {
       this(productionVersion, edits, true, VersionGate.allows(6) ? true : null);
@@ -162,7 +162,11 @@ public record SwitchPlan(
 
     /** Returns whether rows must not be translated by a mapping as they are read. */
     public boolean needsCopy(RowMapping mapping) {
-      return Boolean.TRUE.equals(checksGrowth) && Fallibility.canOutgrow(mapping);
+      return isStrict() && Fallibility.canOutgrow(mapping);
+    }
+
+    public boolean isStrict() {
+      return Boolean.TRUE.equals(strict);
     }
 
     public boolean takesShortcuts() {

@@ -216,7 +216,7 @@ class DataMigrationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {WRITE + "|" + ADD + "|" + RAN, WRITE + "|" + ADD})
+  @ValueSource(strings = {WRITE + "|" + ADD + "|" + RAN, WRITE + "|" + ADD, ADD + "|" + WRITE})
   void noResetLetsAMigrationBeListedWithoutItsRows(String statements) throws SQLException {
     run(statements.split("\\|"));
     cluster.ok("branch", "reset", name);

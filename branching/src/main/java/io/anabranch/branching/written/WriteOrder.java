@@ -9,6 +9,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.OwnWriteRequests.HistoryWrite;
 import io.anabranch.protocol.OwnWriteRequests.Timing;
+import io.anabranch.protocol.SwitchPlan;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -58,12 +59,19 @@ record WriteOrder(
     return new WriteOrder(Map.of(), next, Set.of(), resetAlone);
   }
 
-  WriteOrder afterReset(Predicate<TableId> resets, boolean whole, Set<TableId> filled) {
+  /** Before version 6, rows from after the last DDL were not counted as discarded. */
+  WriteOrder afterReset(SwitchPlan plan, boolean whole, Set<TableId> filled) {
+    Predicate<TableId> resets = table -> plan.resetsAny(Set.of(table));
+    boolean strict = plan.anchor() != null && plan.anchor().isStrict();
     Set<TableId> taken = Sets.filter(Sets.union(filled, unlisted.keySet()), resets::test);
+    Set<TableId> lost =
+        Sets.filter(
+            taken,
+            table -> strict || filled.contains(table) || unlisted.get(table) != Timing.AFTER_DDL);
     return new WriteOrder(
         Map.copyOf(Maps.filterKeys(unlisted, table -> !resets.test(table))),
         listed,
-        Set.copyOf(Sets.union(discarded, taken)),
+        Set.copyOf(Sets.union(discarded, lost)),
         whole ? Set.of() : Set.copyOf(Sets.union(resetAlone, taken)));
   }
 

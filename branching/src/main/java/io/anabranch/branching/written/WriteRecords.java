@@ -97,7 +97,7 @@ public final class WriteRecords {
     Predicate<TableId> resets = table -> plan.resetsAny(Set.of(table));
     boolean whole = before.schema().tables().stream().map(Table::id).allMatch(resets);
     WriteOrder order =
-        known.order().afterReset(resets, whole, known.fills().tables(edits)).across(plan.change());
+        known.order().afterReset(plan, whole, known.fills().tables(edits)).across(plan.change());
     Fills fills = known.fills().without(resets).across(plan.change(), edits);
     boolean rebased = after.anchor().productionVersion() != before.anchor().productionVersion();
     if (rebased && !edits.isEmpty() && after.anchor().edits().isEmpty()) {
