@@ -39,6 +39,7 @@ final class ReplacedRequests {
             .filter(earlier -> !earlier.proposal().equals(Merge.Proposal.NONE))
             .anyMatch(earlier ->
                 !earlier.proposal().changes().equals(merge.proposal().changes())
-                    || !earlier.review().waived().containsAll(merge.review().waived()));
+                    || !earlier.review().waived().containsAll(merge.review().waived())
+ || !earlier.review().historyTables().containsAll(merge.review().historyTables()));
   }
 }
