@@ -40,6 +40,9 @@ final class ReplacedRequests {
             .anyMatch(earlier ->
                 !earlier.proposal().changes().equals(merge.proposal().changes())
                     || !earlier.review().waived().containsAll(merge.review().waived())
- || !earlier.review().historyTables().containsAll(merge.review().historyTables()));
+                    || !earlier
+                        .review()
+                        .historyTables()
+                        .containsAll(merge.review().historyTables()));
   }
 }

@@ -1,0 +1,39 @@
+# What the fixes of 0.5.0 cost
+
+70dcf0bd and e8f4b5b4 ran in turn, three times each, on one machine of 32 cores, with four shards of three replicas. All fixes were timed together, and none by itself.
+
+## Statements
+
+`pgbench -n -c8 -j8`, 5 s to warm up and 3 s measured, on 10,000 rows with keys from `random_zipfian(1, 10000, 1.01)`. Answers were not checked. Figures are statements a second, in the order of the runs.
+
+| statement | what might cost | 0.4.0 | 0.5.0 |
+| --- | --- | --- | --- |
+| update by key, prepared | counting a row's work | 3,286, 3,558, 3,627 | 3,379, 3,888, 4,043 |
+| select by key, prepared | columns' numbers | 7,214, 7,897, 7,836 | 7,614, 8,279, 8,667 |
+| the same, parsed each time | confirming its plan | 7,255, 7,879, 7,877 | 7,847, 7,880, 8,564 |
+| insert with a serial and a foreign key | confirming the block | 3,484, 3,876, 3,747 | 3,784, 3,794, 4,291 |
+| sum of 21 keys across shards | its instant | 2,750, 2,891, 2,925 | 2,791, 3,026, 3,280 |
+| join across shards | a round trip for its instant | 2,144, 1,971, 2,091 | 1,845, 2,085, 2,242 |
+| joined update | the same | 744, 692, 777 | 717, 701, 746 |
+| login | a second look at the users | 291, 279, 282 | 286, 284, 311 |
+
+We expected the join to lose a round trip's worth. Its worst run is 14% under its neighbour, but the medians agree. Both builds sped up from run to run, so nothing here is a gain. On loopback a round trip is nearly free, and between machines it is not. That was not measured.
+
+## The cycle
+
+`anabranch bench --shards 4 --replicas 3 --rows 3000000 --warm-up 8 --idle 4 --settle 5` took 28.3, 18.8 and 18.6 s on 0.4.0, and 7.7, 14.5 and 9.0 s on 0.5.0. Every row was right in all six, and no write took over 167 ms.
+The host was so busy that the machine's cores waited 400 to 960 s in each run. No fix speeds up a build, so the difference is probably the host's, and these runs could not show a small cost.
+
+## Not measured
+
+| fix | cost, by reading |
+| --- | --- |
+| With one replica, a swap checks its new files | They are read once more, and again after a wait |
+| Only cheap shadows are kept current for a revert | A revert with a costly way back scans or copies its table |
+| Build records have a checksum | Until `upgrade finish`, a resumed build reads all its files back |
+| Reads are linked only under a constant `LIMIT` | Other queries within one shard key go read by read |
+| A load into a branch with many own rows looks up each key | A lookup for each row |
+| Backups, restores and branches of the past share a pool of pages | Fewer shards work at once on a small heap |
+| A backup checks for a second writer | It resumes 5 s later after a change of the catalog's leader, and makes three more reads a round |
+| A new replica votes only with its data | About 300 ms for each move |
+| A block of a sequence is confirmed every 2 s | Draws wait while shard 0 is down for longer |

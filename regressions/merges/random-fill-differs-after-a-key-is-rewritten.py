@@ -1,0 +1,32 @@
+"""A merge gives rows other random values than its branch showed, without a conflict or a warning.
+
+Trigger: a branch fills a column with gen_random_uuid(). Another first merges lower() of a key column.
+Right: production gets the values that the branch showed, or the diff has a conflict or warns of it. The control lowers another column.
+
+Status: open, unchecked
+"""
+from lib import CONTROL, Cluster, expect, run
+
+TOKENS = "SELECT id, token FROM t ORDER BY id"
+
+
+def main():
+    cluster = Cluster(memory="512MB")
+    cluster.sql(
+        "production",
+        "CREATE TABLE t (id int, k text, n text, PRIMARY KEY (id, k))",
+        "INSERT INTO t VALUES (1, 'A', 'A'), (2, 'b', 'b')",
+    )
+    column = "n" if CONTROL else "k"
+    cluster.branch("lower", f"ALTER TABLE t ALTER {column} TYPE text USING lower({column})")
+    cluster.branch("fill", "ALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()")
+    cluster.merge("lower")
+    shown = cluster.sql("fill", TOKENS)
+    code, diff = cluster.cli("diff", "fill")
+    if code == 3 or any("token" in warning or "random" in warning for warning in diff["warnings"]):
+        return
+    cluster.merge("fill")
+    expect(cluster.sql("production", TOKENS), shown, "production's values")
+
+
+run(main)
