@@ -44,6 +44,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [prompt-or-thrifty](prompt-or-thrifty.md) | Prompt where processors are idle |
 | [scan-priorities](scan-priorities.md) | Scans take turns by kind |
 | [what-holds-a-write](what-holds-a-write.md) | What holds a write |
+| [pages-on-their-way](pages-on-their-way.md) | Backups, restores and the past share one pool of pages |
 
 ## Replication
 
@@ -60,6 +61,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [idle-connections](idle-connections.md) | Those connections need no pings |
 | [node-transport](node-transport.md) | How nodes prove who they are, and copy files |
 | [refusals-behind-slow-followers](refusals-behind-slow-followers.md) | Refusals behind slow followers |
+| [founded-once](founded-once.md) | The layout remembers that a shard was founded |
 
 ## Transactions
 
@@ -187,3 +189,4 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [midway-check-of-the-promises](midway-check-of-the-promises.md) | The midway check of 0.4.0's promises |
 | [twelve-shards-with-a-brake](twelve-shards-with-a-brake.md) | Twelve shards, with a brake |
 | [full-size-with-workers](full-size-with-workers.md) | Release 0.4.0 on 48 shards: 145 s, the peak carried, and why some writes are still slow. On twelve: 25 branches, and a backup beside faults |
+| [cost-of-the-fixes-in-0.5.0](cost-of-the-fixes-in-0.5.0.md) | The fixes of 0.5.0, timed against 0.4.0 |
