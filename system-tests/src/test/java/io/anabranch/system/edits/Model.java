@@ -162,6 +162,7 @@ final class Model implements AutoCloseable {
   void createBranch() throws SQLException {
     control.create(BRANCH);
     branch = new Session(cluster, BRANCH);
+    branchSchema = productionSchema.branch();
     startOver();
   }
 
@@ -417,7 +418,7 @@ final class Model implements AutoCloseable {
   private void startOver() {
     steps.clear();
     pausedAt = -1;
-    branchSchema = productionSchema.branch();
+    branchSchema = productionSchema.branchAfter(branchSchema);
   }
 
   private void expectBranch() {

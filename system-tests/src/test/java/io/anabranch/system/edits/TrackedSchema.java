@@ -24,7 +24,7 @@ final class TrackedSchema {
   private volatile Schema schema;
   private SchemaChange change = SchemaChange.NONE;
   private boolean ofBranch;
-  private Set<ColumnId> onceChecked = new HashSet<>();
+  private final Set<ColumnId> onceChecked = new HashSet<>();
 
   TrackedSchema() {
     this(Schema.EMPTY, new EditContext(new AtomicLong()::incrementAndGet, Instant.EPOCH, 1));
@@ -43,7 +43,15 @@ final class TrackedSchema {
   TrackedSchema branch() {
     TrackedSchema fork = fork();
     fork.ofBranch = true;
-    fork.onceChecked = onceChecked;
+    return fork;
+  }
+
+  /**
+   * Does the same for a branch that lives on, and may still remember the checks that it dropped.
+   */
+  TrackedSchema branchAfter(TrackedSchema earlier) {
+    TrackedSchema fork = branch();
+    fork.onceChecked.addAll(earlier.onceChecked);
     return fork;
   }
 
