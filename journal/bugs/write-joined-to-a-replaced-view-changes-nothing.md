@@ -8,6 +8,6 @@
 
 **Fix.** A write that asked no shard confirms its schema before it commits. So does any statement that fails before it reaches one. One that writes or calls a function with an effect, and names a view, is planned on the newest schema.
 
-Reaching a shard was no proof either: in an open transaction a shard let a stale plan go on if its table was unchanged. It now refuses a stale statement of one step.
+Reaching a shard was no proof either: in an open transaction a shard let a stale plan go on if its table was unchanged. Refusing such statements on the shard was tried, and broke `OverlappingSwitchesTest`, which requires them to go on. So the gateway confirms views, and in an open transaction also the sequences of defaults, which may have been restarted.
 
 **Test.** `PreparedAcrossMergesTest.aReplacedViewOfConstantsGivesNoWriteErrorOrEffectByItsOldText`.

@@ -45,9 +45,13 @@ public final class Draws {
     return note(counter, value);
   }
 
-  /** Returns a counter as it is defined now. No snapshot holds a sequence back. */
+  /**
+   * Returns a counter as it is defined now. Shards let a stale plan go on if its transaction has a
+   * snapshot or has taken steps, and neither may hold a sequence back.
+   */
   public Counter newest(Counter counter) {
-    return session.isolation().transactionSchema() == null
+    boolean underWay = session.work().mark() > 0 && !session.work().hasDdl();
+    return session.isolation().transactionSchema() == null && !underWay
         ? counter
         : Counter.find(session.databaseId(), counter.id(), session.refreshSchema()).orElse(counter);
   }

@@ -107,7 +107,7 @@ final class RunningStatement extends RunningStep {
     }
     Database database = term.database(statement.database());
     if (database.schema().version() != statement.schemaVersion()
-        && !transactions.crossedSwaps().mayGoOn(statement, transaction, whole)) {
+        && !transactions.crossedSwaps().mayGoOn(statement, transaction)) {
       TableId loaded = origin.loads();
       if (loaded == null) {
         stop(new Reply.Stale(database.schema()));

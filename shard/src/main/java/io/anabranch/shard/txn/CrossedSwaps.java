@@ -59,15 +59,12 @@ public final class CrossedSwaps {
   /**
    * Returns whether a statement that was planned on an earlier schema may run as it is. It must be
    * part of work that was under way at the swap, so that new work always learns of the new schema.
-   *
-   * @param whole whether it is the only step of its client's statement. Its table may be as it was,
-   *     and its values yet come from a sequence that has been restarted.
    */
-  public boolean mayGoOn(Statement statement, ShardTransaction transaction, boolean whole) {
+  public boolean mayGoOn(Statement statement, ShardTransaction transaction) {
     boolean underWay =
         statement.arguments().begun() != null
             || transaction.snapshot() != null
-            || (!whole && transaction.ranOn(statement.schemaVersion()));
+            || transaction.ranOn(statement.schemaVersion());
     return underWay && hasItsTableUnchanged(statement);
   }
 
