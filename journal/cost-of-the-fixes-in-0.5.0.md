@@ -37,3 +37,4 @@ The host was so busy that the machine's cores waited 400 to 960 s in each run. N
 | A backup checks for a second writer | It resumes 5 s later after a change of the catalog's leader, and makes three more reads a round |
 | A new replica votes only with its data | About 300 ms for each move |
 | A block of a sequence is confirmed every 2 s | Draws wait while shard 0 is down for longer |
+| A transaction under way sees a sequence's `RESTART` | One more round trip for a statement whose default draws from a named sequence |

@@ -4,7 +4,7 @@ Promise: CHANGELOG, 0.4.0, "What breaks" lists each change that needs a step. Of
 Trigger: an untyped literal or parameter as the first argument of to_char, or on both sides of @> or <@, under 0.3.0 (RELEASED_030) and after the upgrade.
 Right: the same answers, or a line in the changelog that names the function or operator. The control casts the value.
 
-Status: open, unchecked
+Status: fixed
 """
 
 import os

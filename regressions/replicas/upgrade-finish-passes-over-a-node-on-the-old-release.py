@@ -4,7 +4,7 @@ Promise: operating.md, Restart or upgrade: "The command is refused unless every 
 Trigger: a cluster of 0.3.0 (RELEASED_030) is upgraded, but one machine was forgotten, and starts 0.3.0 again.
 Right: `upgrade finish` is refused. The control upgrades that node too, and the command must then succeed.
 
-Status: open, unchecked
+Status: fixed
 """
 
 import os
