@@ -56,9 +56,15 @@ public record KeyMarks(ShardTerm term, Transactions transactions) {
   private List<TransactionId> moving(TableId table) {
     return transactions.all().stream()
         .filter(each -> each.database().equals(DatabaseId.PRODUCTION))
-        .filter(each -> each.moves().mayHaveNewKey(table))
+        .filter(each -> each.moves().mayHaveNewKey(table) && mayHaveWritten(each, table))
         .map(ShardTransaction::id)
         .toList();
+  }
+
+  private static boolean mayHaveWritten(ShardTransaction transaction, TableId table) {
+    return !transaction.moves().isInherited()
+        || transaction.staging().writes() != null
+        || transaction.writes().changes().stream().anyMatch(change -> change.table().equals(table));
   }
 
   private CompletableFuture<Void> ended(List<TransactionId> open, long sinceNanos) {
