@@ -5,7 +5,7 @@ those rows, or gives them other values.
 Right: the transaction's rows still hold their unique values and their parents, so the later writes wait or fail, or
 the commit does. With `control` production leaves the rows alone.
 
-Status: open
+Status: fixed
 """
 import psycopg2
 

@@ -110,6 +110,16 @@ final class OwnUniqueValuesTest {
   }
 
   @Test
+  void stopsNoUnrelatedEditOnceAnUpdateHasMadeItAnOwnRow() {
+    feed("7,2,same");
+    pair.put(branch, "7,2,same");
+    assertThat(pair.ddl(branch, "ALTER TABLE t ADD x int DEFAULT 1")).isEmpty();
+    assertThat(pair.ddl(branch, "ALTER TABLE t ALTER x TYPE bigint USING x * 2")).isEmpty();
+    assertThat(pair.ddl(branch, "CREATE UNIQUE INDEX ON t (k, x)")).isNotEmpty();
+    assertThat(pair.rows(branch)).containsExactly("1,1,a,2", "7,1,same,2", "7,2,same,2");
+  }
+
+  @Test
   void isListedByProductionsKeyUnderANewKey() {
     assertThat(pair.ddl(branch, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k, v, n)"))
         .isEmpty();

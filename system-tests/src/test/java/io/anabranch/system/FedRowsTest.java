@@ -17,6 +17,8 @@ import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which rows a write on a branch means, while the feed moves, deletes and replaces them. */
 class FedRowsTest {
@@ -110,6 +112,41 @@ class FedRowsTest {
       cluster.ok("branch", "wait", "fetched");
       assertThat(ids(reader, "FETCH ALL c")).containsExactly(1, 3, 4);
     }
+  }
+
+  /** A transaction of 20,000 rows is staged. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20_000})
+  void anUpdatedRowKeepsItsUniqueValueAndItsParentWhenTheFeedTakesItAway(int rows)
+      throws Exception {
+    String t = "kept" + rows;
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE %s_team (a int, id int, PRIMARY KEY (a, id))".formatted(t),
+        """
+        CREATE TABLE %s (a int, id int, code int, paid int, team int, PRIMARY KEY (a, id),
+          UNIQUE (a, code), FOREIGN KEY (a, team) REFERENCES %1$s_team)\
+        """
+            .formatted(t),
+        "INSERT INTO %s_team VALUES (1, 1), (1, 2)".formatted(t),
+        "INSERT INTO %s SELECT 1, n, n, 0, CASE n WHEN 3 THEN 2 ELSE 1 END FROM generate_series(1, %d) n"
+            .formatted(t, rows));
+    cluster.ok("branch", "create", t);
+    try (Connection holder = open(t, "UPDATE %s SET paid = 1".formatted(t));
+        Statement own = holder.createStatement()) {
+      cluster.execute(PRODUCTION, "DELETE FROM %s WHERE id <= 3".formatted(t));
+      cluster.ok("branch", "wait", t);
+      own.execute(
+          "INSERT INTO %s VALUES (1, -1, 1) ON CONFLICT (a, code) DO UPDATE SET paid = 2"
+              .formatted(t));
+      var insert = waiting(t, "INSERT INTO %s VALUES (1, -2, 2) RETURNING id".formatted(t));
+      var delete = waiting(t, "DELETE FROM %s_team WHERE id = 2 RETURNING id".formatted(t));
+      holder.commit();
+      assertThatThrownBy(insert::get).hasMessageContaining("violates unique constraint");
+      assertThatThrownBy(delete::get).hasMessageContaining("violates foreign key constraint");
+    }
+    assertThat(cluster.query(t, "SELECT id, paid FROM %s WHERE id <= 3 ORDER BY id".formatted(t)))
+        .containsExactly("1|2", "2|1", "3|1");
   }
 
   /** Makes a table, and a branch of the same name. */

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -102,8 +103,19 @@ final class PendingView {
             Translator.keepsKey(change.rows()),
             Trees.live(store));
     BaseTable after = base.tables().get(table.id());
-    if (own.any() || after == null) {
-      own.visit(misfit -> report.test(own.describe(misfit)));
+    var stopped = new AtomicBoolean();
+    if (own.any()) {
+      // Updates make own rows of production's rows that share a unique value.
+      BiPredicate<Index, Bytes> known = knownDuplicates(change.before());
+      own.visit(misfit -> {
+        if (misfit.index() != null && known.test(misfit.index(), misfit.sourceKey())) {
+          return true;
+        }
+        stopped.set(true);
+        return report.test(own.describe(misfit));
+      });
+    }
+    if (stopped.get() || after == null) {
       return;
     }
     OverlaidReader reader = overlaid(table.id(), after);

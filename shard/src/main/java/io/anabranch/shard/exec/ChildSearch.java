@@ -55,7 +55,11 @@ final class ChildSearch implements AutoCloseable {
    * Starts the search for a duty. One that needs a scan takes the queued duties of its kind along.
    */
   static ChildSearch start(
-      RunningStep step, KeyTables tables, OwnChildren own, Link link, Duty.Vacated duty) {
+      RunningStep step,
+      KeyTables tables,
+      UncommittedChildren uncommitted,
+      Link link,
+      Duty.Vacated duty) {
     var search = new ChildSearch(link);
     search.byValue.put(duty.value(), duty);
     ShardTransaction transaction = step.transaction;
@@ -75,13 +79,12 @@ final class ChildSearch implements AutoCloseable {
       search.candidates.addAll(
           ImmutableSet.copyOf(
               Iterables.concat(
-                  committed.orElseThrow(),
-                  staged.get(),
-                  own.of(link, duty.value(), transaction.writes()))));
+                  committed.orElseThrow(), staged.get(), uncommitted.ofOwn(link, duty.value()))));
     } else {
       search.takeAlong(duty, transaction.duties());
       search.startScan(step, path);
     }
+    search.candidates.addAll(uncommitted.ofOthers(link, path, search.byValue.keySet()));
     return search;
   }
 

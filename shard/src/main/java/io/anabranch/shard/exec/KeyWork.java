@@ -61,7 +61,7 @@ final class KeyWork implements AutoCloseable {
   private final Duties duties;
   private final Deferral deferral;
   private final KeyTables tables;
-  private final Map<Long, OwnChildren> ownChildren = new HashMap<>();
+  private final Map<Long, UncommittedChildren> uncommitted = new HashMap<>();
 
   /**
    * The keys for which this turn has looked for prepared transactions that may lack their locks.
@@ -282,7 +282,7 @@ final class KeyWork implements AutoCloseable {
         ChildSearch.start(
             step,
             tables,
-            ownChildren.computeIfAbsent(link.key().id(), _ -> new OwnChildren()),
+            uncommitted.computeIfAbsent(link.key().id(), _ -> new UncommittedChildren(step)),
             link,
             duty);
   }
@@ -307,6 +307,10 @@ final class KeyWork implements AutoCloseable {
     Bytes row = table.current(key);
     Duty.Vacated duty = row == null ? null : children.dutyFor(row);
     if (row == null || duty == null) {
+      if (table.isFed(key)) {
+        // The feed may have changed it under a transaction that will commit it as a child.
+        table.awaitWriter(key);
+      }
       return false;
     }
     if (duty.acts()) {

@@ -8,6 +8,7 @@ import io.anabranch.shard.keys.Link;
 import io.anabranch.shard.txn.WriteSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +17,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class OwnChildren {
   private final SetMultimap<Bytes, Bytes> keysByValue = LinkedHashMultimap.create();
+  private final Function<RowChange, @Nullable Bytes> image;
   private int seen;
   private WriteSet.@Nullable Write lastSeen;
+
+  /** Takes which image of a write it goes by. */
+  OwnChildren(Function<RowChange, @Nullable Bytes> image) {
+    this.image = image;
+  }
 
   /** Returns the keys of the rows that have wanted a value, and may still. */
   Set<Bytes> of(Link link, Bytes value, WriteSet writes) {
@@ -30,7 +37,8 @@ final class OwnChildren {
     for (; seen < all.size(); seen++) {
       lastSeen = all.get(seen);
       RowChange change = lastSeen.change();
-      Bytes wanted = change.table().equals(link.child()) ? link.wantedBy(change.after()) : null;
+      Bytes wanted =
+          change.table().equals(link.child()) ? link.wantedBy(image.apply(change)) : null;
       if (wanted != null) {
         keysByValue.put(wanted, change.key());
       }

@@ -1,5 +1,7 @@
 package io.anabranch.shard.query;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
@@ -30,6 +32,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -285,6 +288,17 @@ public final class TableRules {
       }
     }
     return values;
+  }
+
+  /**
+   * Returns the values that a write gives up or takes.
+   *
+   * @param fed whether the feed may change the row under its lock, so that those it keeps count too
+   */
+  public Set<UniqueValue> valuesToLock(@Nullable Bytes before, @Nullable Bytes after, boolean fed) {
+    Set<UniqueValue> had = ImmutableSet.copyOf(uniqueValues(before));
+    Set<UniqueValue> has = ImmutableSet.copyOf(uniqueValues(after));
+    return fed ? Sets.union(had, has) : Sets.symmetricDifference(had, has);
   }
 
   /** Returns whether two rows' unique values differ in an index of whole columns and all rows. */

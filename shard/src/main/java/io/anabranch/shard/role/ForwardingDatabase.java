@@ -64,6 +64,11 @@ public interface ForwardingDatabase extends Database {
   }
 
   @Override
+  default long pausedAt() {
+    return below().pausedAt();
+  }
+
+  @Override
   default boolean hasMisfits(TableId table, StoreReader store) {
     return below().hasMisfits(table, store);
   }

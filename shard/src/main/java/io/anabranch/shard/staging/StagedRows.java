@@ -84,14 +84,19 @@ public final class StagedRows {
    */
   public Optional<List<Bytes>> fewIn(
       TableId table, @Nullable IndexId index, KeyRange range, int most) {
+    return Optional.of(firstIn(table, index, range, most + 1)).filter(keys -> keys.size() <= most);
+  }
+
+  /** Returns the first so many of those keys. */
+  public List<Bytes> firstIn(TableId table, @Nullable IndexId index, KeyRange range, int most) {
     var keys = new ArrayList<Bytes>();
     try (RowCursor entries =
         scan(index == null ? Section.rows(table) : Section.entries(index), range, false)) {
-      while (entries != null && keys.size() <= most && entries.next()) {
+      while (entries != null && keys.size() < most && entries.next()) {
         keys.add(index == null ? entries.key() : entries.value());
       }
     }
-    return keys.size() > most ? Optional.empty() : Optional.of(keys);
+    return keys;
   }
 
   /** Returns the newest version that is not undone. */

@@ -1,7 +1,5 @@
 package io.anabranch.shard.txn;
 
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
@@ -158,10 +156,8 @@ public final class Carryover {
       TableRules rules =
           transactions.compiler().rules(record.database(), database.schema(), change.table());
       // A value that it gives up is locked too, or an insert would fail where it should wait.
-      for (UniqueValue value :
-          Sets.symmetricDifference(
-              ImmutableSet.copyOf(rules.uniqueValues(change.before())),
-              ImmutableSet.copyOf(rules.uniqueValues(change.after())))) {
+      boolean mayBeFed = !record.database().equals(DatabaseId.PRODUCTION);
+      for (UniqueValue value : rules.valuesToLock(change.before(), change.after(), mayBeFed)) {
         seize(transaction, LockKey.unique(record.database(), value.index(), value.value()));
       }
     }

@@ -1,7 +1,5 @@
 package io.anabranch.shard.txn;
 
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.LockMode;
@@ -160,7 +158,8 @@ public final class TableAccess {
 
   /** Returns whether the {@link #current} row of a key, if it has one, is the feed's. */
   public boolean isFed(Bytes key) {
-    return !writtenAfter(-1, key)
+    return !transaction.database().equals(DatabaseId.PRODUCTION)
+        && !writtenAfter(-1, key)
         && transactions.unapplied().find(LockKey.row(transaction.database(), table, key)) == null
         && committed.table().isFed(key);
   }
@@ -192,6 +191,14 @@ public final class TableAccess {
     if (lock.kind() != LockKey.Kind.SHARED_KEYS
         && transactions.earlyReleases().writerBefore(transaction, row) != null) {
       throw new LockTable.Busy(lock.kind().isShared() ? lock : row);
+    }
+  }
+
+  /** Is busy while another transaction may write a row, and takes no lock otherwise. */
+  public void awaitWriter(Bytes key) {
+    LockKey row = LockKey.row(transaction.database(), table, key);
+    if (transactions.locks().holder(row) != null || transactions.earlyReleases().hasLine(row)) {
+      lockRow(key, LockMode.SHARE);
     }
   }
 
@@ -346,10 +353,7 @@ public final class TableAccess {
     Bytes before = current(key);
     int firstStep =
         Math.min(step, Objects.requireNonNull(transaction.staging().writes()).lowestStep());
-    for (UniqueValue value :
-        Sets.symmetricDifference(
-            ImmutableSet.copyOf(rules.uniqueValues(before)),
-            ImmutableSet.copyOf(rules.uniqueValues(after)))) {
+    for (UniqueValue value : rules.valuesToLock(before, after, isFed(key))) {
       transactions.locks().acquire(transaction, lockOf(value), firstStep);
     }
     put(key, replaced(key, before, source), after, source);
@@ -424,10 +428,13 @@ public final class TableAccess {
         lockValue(value);
       }
     }
+    // The feed heeds no lock, so the index may cease to show the values that a fed row keeps.
+    boolean adopts = !had.isEmpty() && isFed(key);
     for (UniqueValue value : has) {
-      if (!had.contains(value)) {
+      boolean isNew = !had.contains(value);
+      if (isNew || adopts) {
         lockValue(value);
-        if (holderOf(value) != null) {
+        if (isNew && holderOf(value) != null) {
           throw Violations.unique(rules, value.index(), Objects.requireNonNull(after));
         }
         transaction.writes().took(step, value, key);
