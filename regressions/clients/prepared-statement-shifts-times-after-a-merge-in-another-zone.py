@@ -3,7 +3,7 @@
 Trigger: the column holds Berlin's local times, and is converted in that zone. The application's connection is in UTC.
 Right: the described `timestamp` is what it was, or the statement fails, as in PostgreSQL. The control converts in UTC.
 
-Status: open
+Status: fixed
 """
 import asyncio
 

@@ -5,7 +5,7 @@ A merge replaces a column by a wider one of the same name and values, which now 
 Right: the statement gives what it gave before, or fails with 0A000.
 The control leaves the merge out.
 
-Status: open, unchecked
+Status: fixed
 """
 
 import asyncio

@@ -3,7 +3,7 @@
 Trigger: each shard has a node of its own. The first starts on an older folder, with no override, and the second 25 s later.
 Right: no id is given twice; the insert may wait or fail. In the control both start together.
 
-Status: open, unchecked
+Status: fixed
 """
 import shutil
 import signal

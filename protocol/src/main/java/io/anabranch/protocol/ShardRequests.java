@@ -1,12 +1,16 @@
 package io.anabranch.protocol;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.net.Mark;
 import io.anabranch.net.Request;
+import java.util.List;
 import java.util.Map;
 
 /** Small requests about a shard as a whole. Every one may be repeated. */
@@ -38,6 +42,23 @@ public final class ShardRequests {
       implements Request<Leased> {
     /** The shard that gives out numbers. */
     public static final int SHARD = 0;
+
+    private static final String COPY_MISSING = "serial values and sequences wait for shard ";
+
+    public static boolean isCopyMissing(SqlException error) {
+      return String.valueOf(error.getMessage()).startsWith(COPY_MISSING);
+    }
+
+    /**
+     * Returns the error of a request that has waited in vain for a shard's copy of the counters.
+     */
+    public static SqlException copyMissing(int shard) {
+      return new SqlException(
+          SqlState.CANNOT_CONNECT_NOW,
+          COPY_MISSING + shard,
+          "Shard 0 has started from its folders, which may be older than the rows of other shards.",
+          "Nothing was committed. Try again when that shard has a majority of its replicas.");
+    }
   }
 
   /** The first of the leased numbers. */
@@ -94,6 +115,13 @@ public final class ShardRequests {
 
   /** Reads the change, as production's shards made it, that led on from a version. */
   public record ReadChange(long fromVersion) implements Request<SchemaChange> {}
+
+  /** Asks how the swaps between two versions of a schema converted times to or from instants. */
+  public record ReadTimeConversions(DatabaseId database, long fromVersion, long toVersion)
+      implements Request<TimeConversions> {}
+
+  /** The new values that hold such a conversion. There are none if those swaps are forgotten. */
+  public record TimeConversions(List<Expr> values) {}
 
   /** Only a replica whose node was started with the operator's override for it answers. */
   public record IsLossAccepted() implements Request<Done> {}

@@ -235,7 +235,10 @@ final class Conversation implements AutoCloseable {
           if (shared != null) {
             runner.requireUsable(shared);
           }
-          var statement = new PreparedStatement(shared, declared, parameterTypes(shared, declared));
+          long version =
+              shared != null && shared.isPlanned() ? shared.plan(session).schemaVersion() : 0;
+          var statement =
+              new PreparedStatement(shared, declared, parameterTypes(shared, declared), version);
           statement.declaredOids = oids;
           // An unnamed statement is mostly run once, with texts, and then needs no types.
           if (!(name.isEmpty() && input.nextIs('B'))) {

@@ -31,7 +31,7 @@ record Cursors(Session session, NamedObjects objects, PlanRunner plans) {
     SharedStatement query = Objects.requireNonNull(given.shared).part(declare.query());
     var cursor =
         new Portal(
-            new PreparedStatement(query, given.declared, given.parameterTypes),
+            new PreparedStatement(query, given.declared, given.parameterTypes, given.zones.since()),
             declaring.parameters,
             Formats.TEXT);
     cursor.noteCursor();

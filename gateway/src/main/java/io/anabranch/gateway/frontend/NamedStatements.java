@@ -2,6 +2,7 @@ package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Typing;
@@ -36,8 +37,9 @@ record NamedStatements(Session session, NamedObjects objects) {
         memory -> {
           var shared =
               new SharedStatement(memory.parse(prepare.statement().text()).getFirst(), declared);
-          List<Type> types = shared.confirmedPlan(session).parameterTypes();
-          var statement = new PreparedStatement(shared, declared, types);
+          Planned plan = shared.confirmedPlan(session);
+          List<Type> types = plan.parameterTypes();
+          var statement = new PreparedStatement(shared, declared, types, plan.schemaVersion());
           var _ = statement.describeParameters(types);
           return statement;
         });

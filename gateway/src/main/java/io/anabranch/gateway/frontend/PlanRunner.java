@@ -22,6 +22,7 @@ import io.anabranch.sql.syntax.Copy;
 import io.anabranch.sql.syntax.SessionStatement;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 
 /**
  * Starts a planned statement, and starts it again where the client need never know: on a newer
@@ -150,6 +151,11 @@ final class PlanRunner {
     if (statement.statement() instanceof Copy.QueryOut copy) {
       CopyOut.requireFits(copy.options(), Objects.requireNonNull(columns));
     }
+    portal.statement.reshaper.requireSameAliases(plan);
+    BiFunction<RowSource, Execution, RowSource> reshaping =
+        reshaped
+            ? portal.statement.reshaper.reshaping(plan, Objects.requireNonNull(columns), session)
+            : (rows, _) -> rows;
     enter(plan, alone, reshaped);
     Execution execution = Exchange.begin(session, plan.slots(), portal.parameters.values(plan));
     boolean locks = plan.effect() == Planned.Effect.LOCKS;
@@ -160,11 +166,7 @@ final class PlanRunner {
     }
     try {
       Outcome outcome = plan.command().run(execution);
-      RowSource rows =
-          reshaped
-              ? portal.statement.reshaper.reshape(
-                  outcome.rows(), plan, Objects.requireNonNull(columns), execution)
-              : outcome.rows();
+      RowSource rows = reshaping.apply(outcome.rows(), execution);
       if (!plan.writes()) {
         rows =
             rows.map(row -> {

@@ -3,6 +3,7 @@ package io.anabranch.gateway.frontend;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Outcome;
+import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.query.bind.Positions;
 import io.anabranch.query.bind.ResultColumn;
@@ -72,8 +73,10 @@ final class Portal implements AutoCloseable {
     if (!parameters.anyTyped()) {
       return shared;
     }
+    Planned plan = shared.plan(session);
+    parameters.requireSameZone(plan, statement.zones, session);
     Optional<SharedStatement> kept =
-        parameters.typesToKeep(shared.plan(session), shared.declaredTypes()).map(shared::withTypes);
+        parameters.typesToKeep(plan, shared.declaredTypes()).map(shared::withTypes);
     try {
       kept.ifPresent(retyped -> retyped.planOn(session.schema(), session));
       return kept.orElse(shared);

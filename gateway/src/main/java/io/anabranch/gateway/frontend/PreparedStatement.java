@@ -27,14 +27,27 @@ final class PreparedStatement {
   /** The numbers by which it named them in Parse. */
   List<Integer> declaredOids = List.of();
 
-  final Reshaper reshaper = new Reshaper();
+  final ConversionZones zones;
+  final Reshaper reshaper;
 
   private boolean parametersSettled;
   private boolean parametersDescribed;
   private @Nullable List<ResultColumn> described;
 
+  /** Makes one that is run at once, so that no schema can change under its types. */
   PreparedStatement(
       @Nullable SharedStatement shared, List<@Nullable Type> declared, List<Type> parameterTypes) {
+    this(shared, declared, parameterTypes, 0);
+  }
+
+  /** Makes one whose types come from this version of the schema, or a later one. */
+  PreparedStatement(
+      @Nullable SharedStatement shared,
+      List<@Nullable Type> declared,
+      List<Type> parameterTypes,
+      long schemaVersion) {
+    this.zones = new ConversionZones(schemaVersion);
+    this.reshaper = new Reshaper(zones);
     this.declared = declared;
     this.shared = shared;
     this.parameterTypes = parameterTypes;

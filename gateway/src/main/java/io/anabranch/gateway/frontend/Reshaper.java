@@ -3,6 +3,7 @@ package io.anabranch.gateway.frontend;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.plan.Planned;
+import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.wire.OutdatedStatement;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.bind.Positions;
@@ -14,6 +15,7 @@ import io.anabranch.query.run.Sorter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +34,21 @@ final class Reshaper {
 
   private Positions describedPositions = new Positions();
 
+  private final ConversionZones zones;
+
+  Reshaper(ConversionZones zones) {
+    this.zones = zones;
+  }
+
   void noteDescribed(Positions positions) {
     describedPositions = positions;
+  }
+
+  /** An alias may come to name another column, while the result's columns stay as they were. */
+  void requireSameAliases(Planned plan) {
+    if (!plan.positions().keepsAliases(describedPositions)) {
+      throw OutdatedStatement.error("A list of aliases now names other columns under *.");
+    }
   }
 
   /** An enum is sent as its text, and the version that was described may lack a newer value. */
@@ -50,14 +65,16 @@ final class Reshaper {
         .toList();
   }
 
-  RowSource reshape(
-      RowSource rows, Planned plan, List<ResultColumn> described, Execution execution) {
+  /** Fails unless each described column can be given, and returns what gives them. */
+  BiFunction<RowSource, Execution, RowSource> reshaping(
+      Planned plan, List<ResultColumn> described, Session session) {
     List<ResultColumn> now = Objects.requireNonNull(plan.columns());
     List<Source> sources =
         described.stream()
             .map(column -> {
               int position = find(now, column, described);
               requireOwnName(now, column, described);
+              zones.requireForResult(column, now.get(position).type(), plan, session);
               return new Source(
                   column, position, ExactConversion.of(now.get(position).type(), column.type()));
             })
@@ -75,6 +92,11 @@ final class Reshaper {
       throw OutdatedStatement.error(
           "The columns under * have changed, and with them the rows or their order.");
     }
+    return (rows, execution) -> reshape(rows, sources, plan, execution);
+  }
+
+  private RowSource reshape(
+      RowSource rows, List<Source> sources, Planned plan, Execution execution) {
     // A driver runs the statement again after that error, so no row may have gone out before it.
     boolean buffered = reportedMisfit;
     RowSource reshaped =
@@ -86,7 +108,11 @@ final class Reshaper {
     // A query that locks is read whole in any case.
     return buffered && plan.effect() != Planned.Effect.LOCKS
         ? Sorter.sort(
-            execution, reshaped, ResultColumn.types(described), RowOrder.NONE, Long.MAX_VALUE)
+            execution,
+            reshaped,
+            sources.stream().map(source -> source.column().type()).toList(),
+            RowOrder.NONE,
+            Long.MAX_VALUE)
         : reshaped;
   }
 

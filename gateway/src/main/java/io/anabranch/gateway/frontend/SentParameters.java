@@ -7,6 +7,7 @@ import io.anabranch.gateway.plan.ParameterUses.Use;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.gateway.wire.OutdatedStatement;
+import io.anabranch.model.change.TimeConversions;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.type.ArrayText;
 import io.anabranch.model.type.ArrayValue;
@@ -75,6 +76,17 @@ final class SentParameters {
       }
     }
     return Optional.ofNullable(types);
+  }
+
+  /** Fails if a time would be read in another zone than that of the rows which it meets. */
+  void requireSameZone(Planned plan, ConversionZones zones, Session session) {
+    for (int i = 0; i < encoded.size(); i++) {
+      if (encoded.get(i) != null
+          && TimeConversions.needsZone(sentTypes.get(i), plan.parameterTypes().get(i))
+          && !zones.areAll(zone, plan, session)) {
+        throw outdated(i, ConversionZones.PROBLEM);
+      }
+    }
   }
 
   /** Reads the parameters as the types that the plan wants. */

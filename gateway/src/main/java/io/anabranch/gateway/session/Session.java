@@ -5,6 +5,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.wire.MessageWriter;
+import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.DatabaseClient;
@@ -88,6 +89,11 @@ public final class Session {
   /** Returns a schema that includes every finished switch. A cancel ends the wait. */
   public Schema refreshSchema() {
     return shards.refreshSchema();
+  }
+
+  /** Returns how swaps converted times to or from instants, or nothing if that is not known. */
+  public List<Expr> timeConversions(long fromVersion, long toVersion) {
+    return shards.timeConversions(fromVersion, toVersion);
   }
 
   /** Returns, by shard, production's newest position or a branch's P. */

@@ -5,9 +5,12 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.net.Request;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.ShardRequests.Lease;
+import io.anabranch.protocol.ShardRequests.Leased;
 import io.anabranch.protocol.ShardRequests.ReadSchema;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.Reply.Page;
@@ -58,16 +61,27 @@ public final class DatabaseClient {
 
   /** Returns the first of {@code count} numbers that nobody else gets, none below the floor. */
   public long lease(long counterId, long floor, long count) {
-    return cluster
-        .await(cluster.router().call(Lease.SHARD, new Lease(id, counterId, floor, count)))
-        .first();
+    return askCounters(new Lease(id, counterId, floor, count));
   }
 
   /** Returns how many of a counter's values have been leased or skipped. */
   public long counter(long counterId) {
-    return cluster
-        .await(cluster.router().call(Lease.SHARD, new ShardRequests.ReadCounter(id, counterId)))
-        .first();
+    return askCounters(new ShardRequests.ReadCounter(id, counterId));
+  }
+
+  /** The shard says in good time which other one it waits for, and gets the usual patience. */
+  private long askCounters(Request<Leased> request) {
+    long startNanos = cluster.scheduler().nanos();
+    while (true) {
+      try {
+        return cluster.await(cluster.router().call(Lease.SHARD, request)).first();
+      } catch (SqlException e) {
+        if (!Lease.isCopyMissing(e)
+            || cluster.scheduler().nanos() - startNanos >= Router.PATIENCE.toNanos()) {
+          throw e;
+        }
+      }
+    }
   }
 
   public long keyMark(int shard, ShardRequests.ReadKeyMark request) {

@@ -2,6 +2,8 @@ package io.anabranch.protocol.client;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.VersionGate;
+import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -10,6 +12,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests.Position;
 import io.anabranch.protocol.ShardRequests.ReadPosition;
+import io.anabranch.protocol.ShardRequests.ReadTimeConversions;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Plan;
@@ -90,6 +93,14 @@ public final class ShardSession {
     if (newest.version() > version) {
       throw new StaleSchemaException(newest);
     }
+  }
+
+  /** Returns how swaps converted times to or from instants, or nothing if that is not known. */
+  public List<Expr> timeConversions(long fromVersion, long toVersion) {
+    var request = new ReadTimeConversions(database.id(), fromVersion, toVersion);
+    return VersionGate.allows(6)
+        ? cluster.askAny(request, cancellation::await).values()
+        : List.of();
   }
 
   /** Returns, by shard, production's newest position or a branch's P. */

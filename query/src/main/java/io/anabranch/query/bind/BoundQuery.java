@@ -21,7 +21,7 @@ public record BoundQuery(List<ResultColumn> columns, Node node) {
           "table has %d columns available but %d columns specified"
               .formatted(columns.size(), names.size()));
     }
-    positions.notePicked(columns.subList(0, names.size()), columns);
+    positions.noteAliased(columns.subList(0, names.size()), columns);
     List<ResultColumn> renamed = new ArrayList<>(columns);
     for (int i = 0; i < names.size(); i++) {
       renamed.set(i, columns.get(i).withName(names.get(i)));

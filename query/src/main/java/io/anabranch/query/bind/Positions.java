@@ -14,11 +14,24 @@ public final class Positions {
   private record Choice(int clause, List<ResultColumn.Place> columns) {}
 
   private final Set<Choice> choices = new HashSet<>();
+  private final Set<Choice> aliased = new HashSet<>();
   private int clauses;
 
-  /** Returns whether this plan picks all that an earlier one of the same statement did. */
+  /** Returns whether this plan picks all that an earlier one did, apart from aliases. */
   public boolean keeps(Positions earlier) {
     return choices.containsAll(earlier.choices);
+  }
+
+  /** Returns whether each alias still names the column that it named in an earlier plan. */
+  public boolean keepsAliases(Positions earlier) {
+    return aliased.containsAll(earlier.aliased);
+  }
+
+  /** Notes that a list of aliases names these of the columns. */
+  void noteAliased(List<ResultColumn> named, List<ResultColumn> columns) {
+    if (hasStar(columns)) {
+      aliased.add(new Choice(clauses++, places(named)));
+    }
   }
 
   /** Notes that a clause picks these of the columns, and no others. */

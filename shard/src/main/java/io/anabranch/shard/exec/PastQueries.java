@@ -1,8 +1,10 @@
 package io.anabranch.shard.exec;
 
+import io.anabranch.model.change.TimeConversions;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.StampRequests;
@@ -24,6 +26,7 @@ import io.anabranch.store.Snapshot;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Serves reads as of a stamp. Once the stamp is fenced, what it shows can never change, so such a
@@ -93,6 +96,19 @@ public final class PastQueries {
           return new Fenced(
               schema.version() == request.schemaVersion() ? null : schema, database.pausedAt());
         });
+  }
+
+  public CompletableFuture<ShardRequests.TimeConversions> timeConversions(
+      ShardRequests.ReadTimeConversions request) {
+    return onSchema(request.database(), request.toVersion())
+        .thenApply(_ ->
+            new ShardRequests.TimeConversions(
+                term.state()
+                    .pastSwaps()
+                    .since(term.shard().store(), request.database(), request.fromVersion())
+                    .orElse(Stream.empty())
+                    .flatMap(TimeConversions::in)
+                    .toList()));
   }
 
   public CompletableFuture<Queried> query(Query query, ReadAt at) {

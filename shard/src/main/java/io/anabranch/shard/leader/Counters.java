@@ -2,6 +2,7 @@ package io.anabranch.shard.leader;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests;
@@ -30,11 +31,8 @@ import java.util.stream.IntStream;
 final class Counters {
   private static final Duration BEFORE_RETRY = Duration.ofSeconds(1);
 
-  /**
-   * After a cold start the folders may be older copies, so leases wait for the other shards. As
-   * they seldom are, one that stays down does not stop inserts on the rest for longer than this.
-   */
-  private static final Duration PATIENCE_AFTER_COLD_START = Duration.ofSeconds(15);
+  /** How long a request waits for the copies before it is told which is missing. */
+  private static final Duration WAIT_FOR_COPIES = Duration.ofSeconds(1);
 
   private final ShardTerm term;
   private final List<Copy> copies;
@@ -52,7 +50,7 @@ final class Counters {
   }
 
   CompletableFuture<Leased> lease(Lease request) {
-    return ready
+    return whenReady()
         .thenCompose(_ -> {
           term.database(request.database());
           term.shard().role().requireWritable(request.database());
@@ -71,7 +69,7 @@ final class Counters {
   }
 
   CompletableFuture<Leased> read(ShardRequests.ReadCounter request) {
-    return ready
+    return whenReady()
         .thenCompose(_ -> term.confirm())
         .thenApply(_ -> {
           term.database(request.database());
@@ -106,18 +104,33 @@ final class Counters {
         .thenRun(() -> term.propose(new ShardCommand.RaiseCounters(Map.of(), term.number())));
   }
 
+  /**
+   * An ordinary election loses nothing. After a cold start the folders may be older copies, and
+   * nothing on this shard can tell.
+   */
   private CompletableFuture<?> heardEnough() {
-    long comparedIn = term.state().countersComparedInTerm();
-    CompletableFuture<?> all =
-        CompletableFuture.allOf(
-            copies.stream().map(copy -> copy.compared).toArray(CompletableFuture<?>[]::new));
-    if (TermJumps.overrideLiesBetween(comparedIn, term.number())) {
-      return all;
+    return TermJumps.jumpMayLieBetween(term.state().countersComparedInTerm(), term.number())
+        ? CompletableFuture.allOf(
+            copies.stream().map(copy -> copy.compared).toArray(CompletableFuture<?>[]::new))
+        : term.after(Duration.ZERO);
+  }
+
+  private CompletableFuture<?> whenReady() {
+    // A gateway of an earlier version would not ask again.
+    if (ready.isDone() || !VersionGate.allows(6)) {
+      return ready;
     }
-    // An ordinary election loses nothing.
-    boolean coldStart = TermJumps.jumpMayLieBetween(comparedIn, term.number());
-    return CompletableFuture.anyOf(
-        all, term.after(coldStart ? PATIENCE_AFTER_COLD_START : Duration.ZERO));
+    return CompletableFuture.anyOf(ready, term.after(WAIT_FOR_COPIES))
+        .thenRun(() -> {
+          List<Integer> silent =
+              copies.stream()
+                  .filter(copy -> !copy.compared.isDone())
+                  .map(copy -> copy.shard)
+                  .toList();
+          if (!ready.isDone() && !silent.isEmpty()) {
+            throw Lease.copyMissing(silent.getFirst());
+          }
+        });
   }
 
   /** Another shard's copy. One message is under way at a time, with all that has gathered. */

@@ -102,6 +102,10 @@ public final class LeaderEndpoints {
         StampRequests.Fence.class,
         gateways,
         (leader, request) -> leader.pastQueries.fence(request));
+    serve(
+        ShardRequests.ReadTimeConversions.class,
+        gateways,
+        (leader, request) -> leader.pastQueries.timeConversions(request));
 
     serve(
         StatementRequests.Autocommit.class,

@@ -10,6 +10,7 @@ import io.anabranch.store.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What work that began before a database's latest swaps must know of them: how they altered tables,
@@ -36,14 +37,20 @@ public final class PastSwaps {
    */
   public Optional<List<Translation>> since(
       StoreReader store, DatabaseId database, long version, TableId table) {
+    return since(store, database, version)
+        .map(all ->
+            all.map(Translation::new).filter(swap -> swap.alteration(table) != null).toList());
+  }
+
+  /** Like that, for all tables. Each is read from the disk in its turn. */
+  public Optional<Stream<SchemaChange>> since(
+      StoreReader store, DatabaseId database, long version) {
     return Optional.ofNullable(kept.get(database))
         .filter(known -> known.since() <= version)
         .map(known ->
             known.fromVersions().stream()
                 .filter(from -> from >= version)
-                .map(from -> new Translation(changes.read(store, new Key(database, from))))
-                .filter(swap -> swap.alteration(table) != null)
-                .toList());
+                .map(from -> changes.read(store, new Key(database, from))));
   }
 
   FormerNames formerNames(DatabaseId database) {

@@ -517,6 +517,46 @@ class PreparedAcrossMergesTest {
     }
   }
 
+  @Test
+  void timesAreConvertedBackOnlyInTheZoneOfTheMerge() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE dues (id int PRIMARY KEY, due timestamp, paid timestamp)",
+        "INSERT INTO dues VALUES (1, '2027-01-01 12:00', '2027-07-01 12:00')");
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      prepare(client, "read", "SELECT due, max(paid) FROM dues GROUP BY due");
+      prepare(client, "find", "SELECT count(*) FROM dues WHERE due = $1");
+      merge(
+          "berlin",
+          "ALTER TABLE dues ALTER due TYPE timestamptz USING due AT TIME ZONE 'Europe/Berlin'",
+          "SET timezone = 'Europe/Berlin'; ALTER TABLE dues ALTER paid TYPE timestamptz");
+
+      assertThat(run(client, "read")).isEqualTo("E 0A000");
+      assertThat(run(client, "find 2027-01-01T12:00")).isEqualTo("E 0A000");
+      say(client, "Query SET timezone = 'Europe/Berlin'");
+      assertThat(run(client, "read")).isEqualTo("2027-01-01 12:00:00|2027-07-01 12:00:00");
+      assertThat(run(client, "find 2027-01-01T12:00")).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void anAliasUnderWhichAnotherColumnHasMovedIsRefused() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE bills_paid (id int PRIMARY KEY, amount int, paid int)",
+        "INSERT INTO bills_paid VALUES (1, 1000, 5)");
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      prepare(client, "shown", "SELECT c FROM (SELECT * FROM bills_paid) b (a, b, c)");
+      prepare(client, "summed", "WITH b (a, b) AS (SELECT * FROM bills_paid) SELECT sum(b) FROM b");
+      prepare(client, "first", "SELECT a FROM (SELECT * FROM bills_paid) b (a)");
+      merge("moved", "ALTER TABLE bills_paid DROP amount, ADD amount int DEFAULT 1000");
+
+      assertThat(run(client, "shown")).isEqualTo("E 0A000");
+      assertThat(run(client, "summed")).isEqualTo("E 0A000");
+      assertThat(run(client, "first")).isEqualTo("1");
+    }
+  }
+
   /** Each use prepares anew, as an application does on a pooled connection. */
   private static void insertThrough(Connection... connections) throws SQLException {
     for (Connection connection : connections) {

@@ -1,6 +1,7 @@
 package io.anabranch.system.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.base.DurableFiles;
 import io.anabranch.net.NodeId;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The counters of serial columns, when the shard that leases them loses writes. */
 class CountersTest extends ShardsFixture {
@@ -19,6 +21,8 @@ class CountersTest extends ShardsFixture {
 
   /** A request that is sent twice takes two blocks, so later ones may start further on. */
   private static final long BLOCK = 32;
+
+  @RegisterExtension static final NewestVersion VERSION = new NewestVersion();
 
   @Test
   void noNumberIsGivenTwiceAfterAnAcceptedLoss() throws IOException {
@@ -63,15 +67,18 @@ class CountersTest extends ShardsFixture {
   }
 
   @Test
-  void aShardThatStaysDownIsWaitedForOnlyOnce() {
+  void afterAColdStartNoLeaderLeasesUntilEveryShardHasAnsweredOnce() {
     assertThat(lease("before")).isZero();
     shards.replicas(1).forEach(shards::stop);
     shards.replicas(0).forEach(shards::stop);
     shards.replicas(0).forEach(shards::start);
     shards.leader(0);
-    shards.scheduler.sleep(Duration.ofSeconds(10));
-    assertThat(lease("after")).isGreaterThanOrEqualTo(BLOCK);
+    shards.changeLeader(0);
+    assertThatThrownBy(() -> lease("early")).hasMessageContaining("wait for shard 1");
 
+    shards.replicas(1).forEach(shards::start);
+    assertThat(lease("after")).isGreaterThanOrEqualTo(BLOCK);
+    shards.replicas(1).forEach(shards::stop);
     shards.changeLeader(0);
     assertThat(shards.spawn(() -> lease("later"))).succeedsWithin(Duration.ofSeconds(12));
   }
