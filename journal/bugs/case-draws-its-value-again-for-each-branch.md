@@ -6,8 +6,6 @@
 
 **Cause.** The parser repeats the value in each comparison. It refused `random()` there, as `sql.md` says, but knew neither `nextval` nor subqueries.
 
-**Fix.** One test, `Term.draws`, knows all three functions and looks into subqueries. The same refusal, `0A000`, now covers them, for `CASE` with several branches, for ordering rows and for `ANY`. Evaluating the value once needs a new kind of stored expression, and was not tried.
+**Fix.** The value is [computed once](drawn-subquery-is-newly-refused.md), also if it takes a lock. A first fix refused it with `0A000`, by a test on the text that saw neither locks nor views.
 
-**Test.** `SqlMatchesPostgresTest.whatIsNotSupportedIsRefusedAsSuch`.
-
-**Not done.** The test is on the text, so it does not see a draw inside a view that the subquery reads. `pg_try_advisory_lock` as the value is still called for each branch that is tried.
+**Test.** `evaluation.sql` and `RandomCounts`.

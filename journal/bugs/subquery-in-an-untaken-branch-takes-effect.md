@@ -10,4 +10,4 @@
 
 **Test.** `evaluation.sql`, which `SqlMatchesPostgresTest` runs here and on PostgreSQL, also through views.
 
-**Not done.** A subquery that only locks rows, or one under `OR` in a condition, still runs beforehand.
+**Later.** The same holds in a later part of `OR` or `AND`, and for a subquery that only locks rows. `RandomCounts` tests the first.

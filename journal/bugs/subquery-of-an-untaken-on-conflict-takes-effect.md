@@ -9,3 +9,5 @@
 **Fix.** They get `0A000`, as a bare call there always has, and as `sql.md` says.
 
 **Test.** `SqlMatchesPostgresTest.anEffectThatNoConflictMayReachIsRefused`.
+
+**Later.** That refusal broke statements that 0.4.0 had answered, so it is gone. The shard is now sent an error in place of such a subquery. If a row raises it, the gateway runs the subquery and sends the rows again, which costs a round trip. `evaluation.sql` and `RandomCounts` test it.

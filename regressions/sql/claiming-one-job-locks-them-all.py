@@ -3,7 +3,7 @@
 Trigger: a queue claims its next job by WHERE pg_try_advisory_lock(id) ORDER BY id LIMIT 1, where id is the key.
 Right: it holds one lock, as in PostgreSQL. The control sorts in a subquery.
 
-Status: open, unchecked
+Status: fixed
 """
 
 import psycopg2

@@ -4,7 +4,7 @@ Trigger: a view or a subquery in FROM computes a column that fails for some rows
 a join or a subquery.
 Right: PostgreSQL's rows, since it computes the column for result rows alone. The control writes the expression out.
 
-Status: open, unchecked
+Status: fixed
 """
 
 import psycopg2

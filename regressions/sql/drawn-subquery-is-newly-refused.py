@@ -3,7 +3,7 @@
 Trigger: a subquery that is computed once and draws a value, in forms that 0.4.0 answered as PostgreSQL does.
 Right: the same rows. The control draws nothing.
 
-Status: open, unchecked
+Status: fixed
 """
 
 import psycopg2

@@ -3,7 +3,7 @@
 Trigger: a join by key, or a running sum, stands between the recursion and the LIMIT.
 Right: the first rows. The control gives the recursion an end.
 
-Status: open, unchecked
+Status: fixed
 """
 
 import psycopg2

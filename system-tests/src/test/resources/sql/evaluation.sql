@@ -91,3 +91,32 @@ SELECT job FROM ejobs j WHERE EXISTS (SELECT 1 FROM ecoupons WHERE j.label <> 'b
 SELECT (SELECT max(n) FROM esteps s JOIN ecoupons c ON c.id = s.n WHERE j.label <> 'big' AND c.id = j.label::int) FROM ejobs j
 SELECT (SELECT job FROM ejobs ORDER BY random() LIMIT 1) < ALL (ARRAY[98, 99])
 WITH n AS (SELECT nextval('edrawn') x) INSERT INTO ejobs SELECT 1, x FROM n ON CONFLICT (job) DO UPDATE SET done = coalesce(ejobs.done, (SELECT x FROM n)) RETURNING done, (SELECT x FROM n)
+
+-- A value that a form compares several times is computed once
+CREATE SEQUENCE eonce
+SELECT CASE nextval('eonce') WHEN 2 THEN 'b' WHEN 1 THEN 'a' END FROM generate_series(1, 3)
+SELECT count(*) FROM generate_series(1, 99) WHERE CASE floor(random() * 2) WHEN 0 THEN true WHEN 1 THEN true END
+SELECT count(*) FROM generate_series(1, 99) n WHERE (floor(random() * 2), n) < (1, 100) AND floor(random() * 2) * 2 - 1 >= ANY (ARRAY[0, -1])
+SELECT CASE (SELECT n FROM generate_series(1, 9) n ORDER BY random() LIMIT 1) % 3 WHEN 0 THEN 1 WHEN 1 THEN 1 WHEN 2 THEN 1 END
+SELECT count(*) FROM ejobs WHERE (job, 1) >= ((SELECT 0 * job FROM ejobs ORDER BY random() LIMIT 1), 0)
+CREATE TABLE eclaims (id int PRIMARY KEY, n bigint)
+INSERT INTO eclaims SELECT g, 0 FROM generate_series(1, 80) g ON CONFLICT (id) DO UPDATE SET n = (SELECT nextval('eonce'))
+INSERT INTO eclaims VALUES (1, 0), (2, 0), (81, 0) ON CONFLICT (id) DO UPDATE SET n = (SELECT nextval('eonce')) RETURNING *, (SELECT nextval('eonce') > 0)
+INSERT INTO eclaims VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = (SELECT nextval('eonce') / 0)
+INSERT INTO eclaims VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET n = (SELECT nextval('eonce')) RETURNING n
+
+-- Rows that a LIMIT or a join leaves out have no effect, and raise no error
+SELECT id FROM eclaims WHERE pg_try_advisory_lock(id) ORDER BY id LIMIT 1
+SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'
+SELECT pg_advisory_unlock_all()
+CREATE TABLE elines (id int PRIMARY KEY, cents int, quantity int, doc jsonb)
+INSERT INTO elines VALUES (1, 600, 3, '{"n": 1}'), (99, 0, 0, '{"n": "many"}')
+CREATE VIEW epriced AS SELECT id, cents / quantity AS price, (doc ->> 'n')::int AS n FROM elines
+SELECT price, p.n FROM epriced p JOIN eclaims USING (id)
+SELECT sum(cost) FROM (SELECT id, price AS cost FROM epriced) p WHERE id IN (SELECT id FROM eclaims)
+SELECT price FROM epriced p WHERE NOT EXISTS (SELECT 1 FROM elines l WHERE l.id = p.id AND quantity = 0)
+SELECT c.id, half FROM eclaims c LEFT JOIN (SELECT id, coalesce(cents, 0) / 2.0 AS half FROM elines) l USING (id) WHERE c.id < 3
+SELECT price FROM epriced LEFT JOIN eclaims USING (id)
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM r) SELECT count(*) FROM (SELECT r.n, id FROM r LEFT JOIN eclaims ON id = r.n LIMIT 3) x
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM r) SELECT count(*) FROM r LEFT JOIN eclaims ON id = r.n
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM r) SELECT n, sum(n) OVER (ROWS UNBOUNDED PRECEDING), row_number() OVER (), lead(n) OVER () FROM r LIMIT 3

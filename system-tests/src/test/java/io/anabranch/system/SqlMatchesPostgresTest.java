@@ -41,7 +41,8 @@ class SqlMatchesPostgresTest {
   @AutoClose private static final Postgres postgres = Postgres.start();
 
   private static final Pattern UNFIT_FOR_A_VIEW =
-      Pattern.compile("RETURNING|FOR UPDATE|^FETCH|pg_class|pg_attribute|information_schema");
+      Pattern.compile(
+          "RETURNING|FOR UPDATE|^FETCH|nextval|advisory|pg_class|pg_attribute|information_schema");
 
   /** A script has a statement on each line. */
   @ParameterizedTest
@@ -83,8 +84,6 @@ class SqlMatchesPostgresTest {
   @ValueSource(
       strings = {
         "2 BETWEEN SYMMETRIC 3 AND 1",
-        "CASE nextval('s') WHEN 1 THEN 'a' WHEN 2 THEN 'b' END",
-        "CASE (SELECT n FROM generate_series(1, 2) n ORDER BY random() LIMIT 1) WHEN 1 THEN 'a' WHEN 2 THEN 'b' END",
         "(WITH a AS (WITH b AS (SELECT 1) DELETE FROM t RETURNING 1) TABLE a)",
         "percentile_cont(ARRAY[0.5, 0.9]) WITHIN GROUP (ORDER BY 1.0)",
         "row_number() OVER (ORDER BY unnest(ARRAY[2, 1]))",
@@ -178,18 +177,6 @@ class SqlMatchesPostgresTest {
   }
 
   @Test
-  void anEffectThatNoConflictMayReachIsRefused() throws SQLException {
-    try (Connection ours = cluster.connect(TestCluster.PRODUCTION)) {
-      answer(ours, "CREATE TABLE claims (id int PRIMARY KEY, won boolean)");
-      assertThat(
-              answer(
-                  ours,
-                  "INSERT INTO claims VALUES (1) ON CONFLICT (id) DO UPDATE SET won = (SELECT pg_try_advisory_lock(1))"))
-          .isEqualTo("error 0A000");
-    }
-  }
-
-  @Test
   void theClockRunsDuringAStatement() throws SQLException {
     cluster.execute(
         TestCluster.PRODUCTION,
@@ -223,6 +210,18 @@ class SqlMatchesPostgresTest {
                 Stream.generate(random::next).limit(600).flatMap(List::stream))
             .toList());
     compare(Stream.generate(random::nextLateral).limit(50).toList());
+  }
+
+  @Test
+  void callsWithEffectsAreMadeAsOftenAsInPostgres() throws SQLException {
+    var random = new RandomCounts(Integer.getInteger("anabranch.seed", 1));
+    compare(
+        Stream.concat(
+                RandomCounts.SET_UP.stream(),
+                Stream.generate(random::next)
+                    .limit(Integer.getInteger("anabranch.statements", 300))
+                    .flatMap(List::stream))
+            .toList());
   }
 
   @ParameterizedTest

@@ -36,7 +36,7 @@ record Conflicts(
     List<Operation.Assignment> assignments,
     @Nullable Expr condition,
     List<Expr.Parameter> excluded) {
-  static Conflicts plan(WriteTarget target, Write.Insert insert) {
+  static Conflicts plan(WriteTarget target, Write.Insert insert, LateEffects late) {
     Table table = target.row().table();
     Write.OnConflict clause = insert.onConflict();
     if (clause == null) {
@@ -49,10 +49,11 @@ record Conflicts(
         true,
         arbiters,
         WritePlanner.mapped(
-            WritePlanner.assignments(table, clause.assignments(), names), target::onInsertingShard),
+            WritePlanner.assignments(table, clause.assignments(), names),
+            value -> target.onInsertingShard(value, late)),
         clause.where() == null
             ? null
-            : target.onInsertingShard(names.binder().condition(clause.where(), "WHERE")),
+            : target.onInsertingShard(names.binder().condition(clause.where(), "WHERE"), late),
         excluded);
   }
 

@@ -88,7 +88,9 @@ final class InsertPlanner {
   WritePlan plan() {
     Relation rows = rows();
     var target = new WriteTarget(planning, insert, null, names);
-    Conflicts conflicts = Conflicts.plan(new WriteTarget(planning, insert, null, names), insert);
+    var late = new LateEffects(planning.slots());
+    Conflicts conflicts =
+        Conflicts.plan(new WriteTarget(planning, insert, null, names), insert, late);
     Outputs returning = target.returning(insert.returning(), () -> {});
     List<Type> returnedTypes = returning.types();
     ShardStep step =
@@ -101,13 +103,14 @@ final class InsertPlanner {
                     table.id(),
                     conflicts.operation(renumber),
                     returning.values().stream()
-                        .map(target::onInsertingShard)
+                        .map(value -> target.onInsertingShard(value, late))
                         .map(renumber)
                         .toList()));
     Insertion insertion =
         new Insertion(
             new RowBatch.Target(table),
             step,
+            late,
             Mover.of(planning.schema(), table, conflicts.assignments()));
     String label = WritePlanner.label("INSERT", table);
     if (insert.rows() instanceof Write.Values) {
@@ -131,7 +134,8 @@ final class InsertPlanner {
             : execution -> insertion.atOnce(execution, rows.open(execution)));
   }
 
-  private record Insertion(RowBatch.Target target, ShardStep step, @Nullable Mover mover) {
+  private record Insertion(
+      RowBatch.Target target, ShardStep step, LateEffects late, @Nullable Mover mover) {
     Outcome atOnce(Execution execution, RowSource rows) {
       RowBatch batch = new RowBatch(target, Exchange.of(execution).shardCount());
       rows.drain(row -> {
@@ -160,8 +164,9 @@ final class InsertPlanner {
     }
 
     private Outcome send(Execution execution, RowBatch batch) {
-      var routed = batch.route(step.arguments(execution));
-      Result result = step.run(execution, routed);
+      Result result =
+          late.supplying(
+              execution, () -> step.run(execution, batch.route(step.arguments(execution))));
       RowSource returned = batch.returned(execution, result);
       if (mover != null) {
         mover.move(execution, result.moved());

@@ -5,6 +5,7 @@ import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
+import io.anabranch.sql.bind.Expansions;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.SessionStatement;
@@ -204,6 +205,8 @@ public final class ParameterUses {
       case Term.Name name when "excluded".equals(name.qualifier()) ->
           excluded.merge(name.name(), use, Use::or);
       case Term.Subquery subquery -> subquery(subquery.query());
+      case Term.Form form when form.kind() == Term.Form.Kind.CASE_OF ->
+          term(Expansions.searchedCase(form), use);
 
       default -> {
         Use ofOperands = useOfOperands(term, use);

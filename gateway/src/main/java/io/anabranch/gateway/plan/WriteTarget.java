@@ -90,7 +90,8 @@ final class WriteTarget {
   }
 
   /** Returns a part of an INSERT as its shard computes it, or refuses what only a gateway could. */
-  Expr onInsertingShard(Expr expr) {
+  Expr onInsertingShard(Expr written, LateEffects late) {
+    Expr expr = late.deferredIn(written);
     ParameterSlots slots = planning.slots();
     if (slots.hasEffect(expr) || !slots.isPortable(expr, List.copyOf(slots.reads(List.of(expr))))) {
       throw SqlException.unsupported(

@@ -64,7 +64,8 @@ public final class Fallibility {
     return new Expr.Or(List.of(new Expr.IsNull(expr), Exprs.TRUE));
   }
 
-  private static boolean isTotal(Expr node) {
+  /** Returns whether a node has a value wherever its operands have. */
+  public static boolean isTotal(Expr node) {
     return switch (node) {
       case Expr.Cast cast -> convertsAll(cast.operand().type(), cast.type());
       case Expr.Call call -> TOTAL_FUNCTIONS.contains(call.function()) || dividesSafely(call);

@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ public final class Variables {
   private final IdentityHashMap<Node, Set<Expr.Parameter>> free = new IdentityHashMap<>();
   private final IdentityHashMap<Node, Boolean> volatility = new IdentityHashMap<>();
   private final IdentityHashMap<Node, Boolean> effects = new IdentityHashMap<>();
+  private final IdentityHashMap<Node, Boolean> drawing = new IdentityHashMap<>();
 
   public Variables(ParameterSlots slots) {
     this.slots = slots;
@@ -88,8 +90,7 @@ public final class Variables {
     Boolean known = volatility.get(node);
     if (known == null) {
       known =
-          node instanceof Node.Lock
-              || (node instanceof Node.Scan scan && scan.reading() instanceof Node.Locking)
+          locks(node)
               || (node instanceof Node.Mention mention && isVolatile(mention.common().query()))
               || node.expressions().stream().anyMatch(slots::isVolatile)
               || node.inputs().stream().anyMatch(this::isVolatile);
@@ -98,12 +99,43 @@ public final class Variables {
     return known;
   }
 
+  /**
+   * Returns whether a second copy of the expressions could give other values, if only by a subquery
+   * that runs once.
+   */
+  public boolean differFromCopies(List<? extends Expr> exprs) {
+    return exprs.stream().anyMatch(slots::isVolatile)
+        || slots.slotsIn(exprs).stream()
+            .map(subqueries::get)
+            .filter(Objects::nonNull)
+            .map(Subquery::query)
+            .anyMatch(this::differsFromCopy);
+  }
+
+  private boolean differsFromCopy(Node node) {
+    Boolean known = drawing.get(node);
+    if (known == null) {
+      known =
+          isVolatile(node)
+              || differFromCopies(node.expressions())
+              || node.inputs().stream().anyMatch(this::differsFromCopy);
+      drawing.put(node, known);
+    }
+    return known;
+  }
+
+  private static boolean locks(Node node) {
+    return node instanceof Node.Lock
+        || (node instanceof Node.Scan scan && scan.reading() instanceof Node.Locking);
+  }
+
   /** The effects of a WITH query that another part has named are that part's. */
   private boolean hasEffect(Node node) {
     Boolean known = effects.get(node);
     if (known == null) {
       known =
-          (node instanceof Node.Mention mention
+          locks(node)
+              || (node instanceof Node.Mention mention
                   && !mention.common().isShared()
                   && hasEffect(mention.common().query()))
               || node.expressions().stream().anyMatch(slots::hasEffect)

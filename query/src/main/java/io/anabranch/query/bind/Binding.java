@@ -48,6 +48,7 @@ public final class Binding {
   private boolean readsCatalogs;
   private boolean namesEnums;
   private boolean locks;
+  private boolean hasNewerForm;
 
   /**
    * Begins a statement. A null parameter type is to be inferred.
@@ -128,6 +129,15 @@ public final class Binding {
 
   void noteCatalog() {
     readsCatalogs = true;
+  }
+
+  /** Notes a form that builds of version 5 cannot bind. */
+  void noteNewerForm() {
+    hasNewerForm |= depthOfViews == 0;
+  }
+
+  boolean hasNewerForm() {
+    return hasNewerForm;
   }
 
   void noteLocks() {

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +105,24 @@ public final class FromClause {
 
   public Node rows() {
     return joined.filtered(conditions);
+  }
+
+  boolean hasEffectForEachRow() {
+    return conditions.stream().anyMatch(this::hasEffectForEachRow);
+  }
+
+  private boolean hasEffectForEachRow(Expr condition) {
+    return slots.hasEffect(condition)
+        && slots.isVolatile(condition)
+        && !slots.isPortable(condition, joined.columns());
+  }
+
+  /** Returns the rows, with a step before the conditions that have an effect for each. */
+  Node rowsThrough(UnaryOperator<Node> step) {
+    return step.apply(
+            joined.filtered(
+                conditions.stream().filter(each -> !hasEffectForEachRow(each)).toList()))
+        .filtered(conditions.stream().filter(this::hasEffectForEachRow).toList());
   }
 
   public StoredRow table(String alias) {

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -113,6 +114,9 @@ final class Grouping implements Scope {
     Expr.Parameter key = keys.get(expr);
     if (key == null && !(expr instanceof Expr.Parameter) && !keys.isEmpty()) {
       key = keysHoweverCast.get(implicit(expr));
+      if (key != null) {
+        names.binding().noteNewerForm();
+      }
     }
     if (key != null) {
       return key;
@@ -158,7 +162,7 @@ final class Grouping implements Scope {
     if (!read.isEmpty() && read.stream().noneMatch(rangeOfColumn::containsKey)) {
       throw Aggregates.ofOuterQuery();
     }
-    if (inputs.stream().noneMatch(slots::isVolatile)) {
+    if (!names.binding().variables().differFromCopies(inputs)) {
       Optional<AggregateCall> same =
           calls.stream()
               .filter(other -> call.inParts().isPresent() && other.inParts().equals(call.inParts()))
@@ -293,5 +297,10 @@ final class Grouping implements Scope {
   @Override
   public boolean isVolatile(Expr value) {
     return names.isVolatile(value);
+  }
+
+  @Override
+  public Expr holding(List<Expr> values, Function<List<Expr>, Expr> form) {
+    return slots.holding(values, form);
   }
 }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -233,5 +234,10 @@ public final class Names implements Scope {
   @Override
   public boolean isVolatile(Expr value) {
     return slots().isVolatile(value);
+  }
+
+  @Override
+  public Expr holding(List<Expr> values, Function<List<Expr>, Expr> form) {
+    return slots().holding(values, form);
   }
 }

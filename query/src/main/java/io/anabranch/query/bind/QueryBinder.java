@@ -166,6 +166,12 @@ public final class QueryBinder {
         value -> grouping.map(groups -> groups.overGroups(value)).orElse(value);
     List<Expr> values = outputs.values().stream().map(overGroups).toList();
     List<Expr> ofGroups = having.stream().map(overGroups).toList();
+    if (paging.limit() != null && sortsBeforeEffects(order, values)) {
+      Node found =
+          from.rowsThrough(rows -> sorted(rows, order, key -> (Expr.Parameter) values.get(key)));
+      List<Expr> shown = values.subList(0, outputs.columns().size());
+      return new BoundQuery(outputs.columns(), paged(found.projected(shown, slots), paging));
+    }
     UnaryOperator<Node> laterSteps = scope.steps(overGroups);
     Node rows =
         laterSteps.apply(
@@ -192,6 +198,20 @@ public final class QueryBinder {
         paging.offset() != null && results.stream().anyMatch(slots::hasEffect)
             ? paged(finished(chosen, results), paging)
             : finished(paged(chosen, paging), results));
+  }
+
+  /** A queue that locks its next job in WHERE must not lock those that its LIMIT leaves out. */
+  private boolean sortsBeforeEffects(RowOrder order, List<Expr> values) {
+    return !order.keys().isEmpty()
+        && from.hasEffectForEachRow()
+        && grouping.isEmpty()
+        && scope.isPlain()
+        && !query.distinct()
+        && query.distinctOn().isEmpty()
+        && order.keys().stream()
+            .allMatch(key ->
+                values.get(key.column()) instanceof Expr.Parameter column
+                    && from.rows().columns().contains(column));
   }
 
   private Node locked(Query.LockClause clause, Outputs outputs, RowOrder order, Paging paging) {

@@ -1,7 +1,7 @@
 package io.anabranch.query.bind;
 
-import com.google.common.base.Equivalence;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Expr;
@@ -11,11 +11,11 @@ import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.bind.Scope;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -27,7 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class SelectScope implements Scope {
   private final Scope rows;
   private final Windows windows;
-  private final Map<Equivalence.Wrapper<Term>, Expr> supplied = new HashMap<>();
+
+  /** Calls that read alike may each draw their own values, so they are told apart by identity. */
+  private final IdentityHashMap<Term, Expr> supplied = new IdentityHashMap<>();
+
   private final Optional<Node> multiplier;
 
   /** Takes the scope of the query's rows, or of its groups. */
@@ -41,17 +44,15 @@ final class SelectScope implements Scope {
                 query.resultTerms().filter(Predicate.not(Set.copyOf(outputs)::contains)))
             .flatMap(SelectScope::subterms)
             .filter(SetFunctions::returnsRows)
-            .map(SelectScope::mention)
-            .distinct()
-            .map(call -> (Term.Call) call.get())
+            .filter(Sets.newIdentityHashSet()::add)
+            .map(Term.Call.class::cast)
             .toList();
     this.multiplier =
         calls.isEmpty()
             ? Optional.empty()
             : Optional.of(new SetFunctions(names).bindAsValues(calls));
-    multiplier.ifPresent(node ->
-        Streams.forEachPair(
-            calls.stream().map(SelectScope::mention), node.columns().stream(), supplied::put));
+    multiplier.ifPresent(
+        node -> Streams.forEachPair(calls.stream(), node.columns().stream(), supplied::put));
   }
 
   @Override
@@ -65,10 +66,9 @@ final class SelectScope implements Scope {
       if (window.contains(SetFunctions::returnsRows)) {
         throw SqlException.unsupported("a set-returning function in a window");
       }
-      return supplied.computeIfAbsent(mention(window), _ -> windows.bind(window));
+      return supplied.computeIfAbsent(window, _ -> windows.bind(window));
     }
-    Expr known =
-        multiplier.isPresent() && term instanceof Term.Call ? supplied.get(mention(term)) : null;
+    Expr known = multiplier.isPresent() && term instanceof Term.Call ? supplied.get(term) : null;
     return known != null ? known : rows.intercept(term, binder);
   }
 
@@ -90,11 +90,6 @@ final class SelectScope implements Scope {
             : new Node.Join(JoinKind.EXPAND, windowed.apply(input), multiplier.get(), List.of());
   }
 
-  /** Calls that read alike share their results, unless each draws its own. */
-  private static Equivalence.Wrapper<Term> mention(Term call) {
-    return (call.draws() ? Equivalence.identity() : Equivalence.equals()).wrap(call);
-  }
-
   private static Stream<Term> subterms(Term term) {
     return Stream.concat(Stream.of(term), term.children().stream().flatMap(SelectScope::subterms));
   }
@@ -102,5 +97,10 @@ final class SelectScope implements Scope {
   @Override
   public boolean isVolatile(Expr value) {
     return rows.isVolatile(value);
+  }
+
+  @Override
+  public Expr holding(List<Expr> values, Function<List<Expr>, Expr> form) {
+    return rows.holding(values, form);
   }
 }

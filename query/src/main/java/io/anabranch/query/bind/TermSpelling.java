@@ -26,6 +26,9 @@ record TermSpelling(ViewText out, Schema schema, QuerySpelling queries, Names na
   }
 
   void write(Term term) {
+    if (ViewVersions.isNewerForm(term)) {
+      ViewVersions.requireAllowed();
+    }
     switch (term) {
       case Term.Null _ -> out.add("NULL");
       case Term.Truth truth -> out.add(String.valueOf(truth.value()));
@@ -95,6 +98,7 @@ record TermSpelling(ViewText out, Schema schema, QuerySpelling queries, Names na
           case Term.Numeral numeral -> numeral.digits().startsWith("-");
           case Term.Form(var kind, _) ->
               kind != Term.Form.Kind.CASE
+                  && kind != Term.Form.Kind.CASE_OF
                   && kind != Term.Form.Kind.ROW
                   && kind != Term.Form.Kind.ARRAY;
           default -> false;
@@ -186,10 +190,12 @@ record TermSpelling(ViewText out, Schema schema, QuerySpelling queries, Names na
         out.list(" IN (", operands.subList(1, operands.size()), this::write);
         out.add(")");
       }
-      case CASE -> {
+      case CASE, CASE_OF -> {
         out.add("CASE");
-        for (int i = 0; i + 1 < operands.size(); i++) {
-          clause(i % 2 == 0 ? " WHEN " : " THEN ", operands.get(i));
+        int first = form.kind() == Term.Form.Kind.CASE ? 0 : 1;
+        out.list(" ", operands.subList(0, first), this::operand);
+        for (int i = first; i + 1 < operands.size(); i++) {
+          clause(i % 2 == first ? " WHEN " : " THEN ", operands.get(i));
         }
         clause(" ELSE ", operands.getLast());
         out.add(" END");

@@ -36,6 +36,9 @@ public final class ViewDefinitions {
           ? SqlException.unsupported("a view that reads two columns of one name from a subquery")
           : e;
     }
+    if (again.hasNewerForm()) {
+      ViewVersions.requireAllowed();
+    }
     return new ViewBinder.Bound(
         names,
         again.bound().types(),
@@ -43,7 +46,8 @@ public final class ViewDefinitions {
         again.keys());
   }
 
-  private record Spelled(BoundQuery bound, ViewText text, List<View.Key> keys) {}
+  private record Spelled(
+      BoundQuery bound, ViewText text, List<View.Key> keys, boolean hasNewerForm) {}
 
   private static Spelled spell(Query query, Schema schema) {
     Binding binding = SchemaOnly.binding(schema, 0);
@@ -55,6 +59,7 @@ public final class ViewDefinitions {
         text,
         binding.groupedByKey().stream()
             .map(table -> new View.Key(table, schema.table(table).primaryKey().columns()))
-            .toList());
+            .toList(),
+        binding.hasNewerForm());
   }
 }

@@ -43,6 +43,7 @@ final class Windows {
 
   private final Names names;
   private final Binder binder;
+  private final Map<Term, Expr> shared = new HashMap<>();
   private final Map<String, WindowSpec> named = new HashMap<>();
   private final ListMultimap<Ordering, WindowCall> calls = LinkedListMultimap.create();
 
@@ -57,6 +58,10 @@ final class Windows {
   }
 
   Expr bind(Term.Window term) {
+    Expr known = shared.get(term);
+    if (known != null) {
+      return known;
+    }
     WindowSpec window = resolve(term.over());
     WindowCall call = call(term.call(), frame(window));
     calls.put(
@@ -66,6 +71,12 @@ final class Windows {
                 .map(key -> new Index.Part(key(key.value()), key.descending(), key.nullsFirst()))
                 .toList()),
         call);
+    if (!names
+        .binding()
+        .variables()
+        .differFromCopies(Node.concat(call.arguments(), List.of(call.filter())))) {
+      shared.put(term, call.result());
+    }
     return call.result();
   }
 

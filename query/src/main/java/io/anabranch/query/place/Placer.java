@@ -337,14 +337,21 @@ public final class Placer {
         : new Step(name + ", keeping the second side", joiner::kept, sides);
   }
 
-  /** Returns whether reading ahead would lock rows that no LIMIT of the node's own bounds. */
-  private static boolean locksInTurn(Node node) {
+  /**
+   * Returns whether reading ahead would lock rows, or test them with an effect, that no LIMIT of
+   * the node's own bounds.
+   */
+  private boolean locksInTurn(Node node) {
     return switch (node) {
       case Node.Scan scan -> scan.reading() instanceof Node.Locking locking && locking.inTurn();
       case Node.Lock lock -> lock.locking().inTurn();
+      case Node.Filter filter
+          when filter.conditions().stream()
+              .anyMatch(each -> slots.hasEffect(each) && slots.isVolatile(each)) ->
+          true;
       case Node.Limit _ -> false;
       case Node.Mention mention -> locksInTurn(mention.common().query());
-      default -> node.inputs().stream().anyMatch(Placer::locksInTurn);
+      default -> node.inputs().stream().anyMatch(this::locksInTurn);
     };
   }
 

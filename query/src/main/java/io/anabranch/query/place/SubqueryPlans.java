@@ -1,15 +1,11 @@
 package io.anabranch.query.place;
 
-import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
-import io.anabranch.model.expr.Typing;
-import io.anabranch.model.type.Type;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.StoredRow;
 import io.anabranch.query.algebra.Subquery;
 import io.anabranch.query.algebra.Variables;
-import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.Formula;
 import io.anabranch.query.run.Input;
 import io.anabranch.query.run.Paging;
@@ -22,11 +18,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Plans the subqueries of expressions, and gives their slots the means to compute them. */
 final class SubqueryPlans {
-  private record Called(@Nullable Object result) {}
 
   private final Variables variables;
   private final ParameterSlots slots;
@@ -77,11 +71,7 @@ final class SubqueryPlans {
   /** A read asks for a value several times: for its filter, for its keys, and for each request. */
   private Expr calledOnce(Expr.Parameter call) {
     return slots.computed(
-        call.type(),
-        execution ->
-            execution
-                .once(call, Called.class, () -> new Called(execution.get(call.index())))
-                .result());
+        call.type(), execution -> execution.valueOnce(call, () -> execution.get(call.index())));
   }
 
   /**
@@ -94,7 +84,7 @@ final class SubqueryPlans {
         ? read
         : read.map(rows ->
             execution -> {
-              calls.forEach(call -> execution.forget(call, Called.class));
+              calls.forEach(execution::forgetValue);
               return rows.open(execution);
             });
   }
@@ -104,24 +94,9 @@ final class SubqueryPlans {
     Expr known = forShards.get(slot);
     if (known == null) {
       ParameterSlots.Computation value = plan(slot);
-      Function<Execution, SubqueryValues.Attempt> attempt =
-          execution -> SubqueryValues.Attempt.once(value, execution);
-      Expr succeeded =
-          Typing.function(
-              "anabranch_unless_failed",
-              List.of(
-                  slots.computed(
-                      Type.TEXT,
-                      execution -> attempt.apply(execution).ofFailure(e -> e.state().code())),
-                  slots.computed(
-                      Type.TEXT,
-                      execution -> attempt.apply(execution).ofFailure(SqlException::getMessage))));
-      Expr found = slots.computed(slot.type(), execution -> attempt.apply(execution).value());
       known =
-          new Expr.Case(
-              slot.type(),
-              List.of(new Expr.When(succeeded, found)),
-              new Expr.Constant(slot.type(), null));
+          SubqueryValues.Attempt.onShard(
+              slot.type(), slots, execution -> SubqueryValues.Attempt.once(value, execution));
       forShards.put(slot, known);
     }
     return known;

@@ -41,7 +41,8 @@ public final class Rewriter {
 
   /** Rewrites a whole query, whose columns stay as they are. */
   public Node rewrite(Node query) {
-    return new Pruner(variables).prune(push(query, List.of()), Set.copyOf(query.columns()));
+    Node pruned = new Pruner(variables).prune(push(query, List.of()), Set.copyOf(query.columns()));
+    return new LateColumns(variables).moved(pruned);
   }
 
   /** Returns whether a join has taken the place of a subquery. */

@@ -1,10 +1,11 @@
 package io.anabranch.query.run;
 
+import io.anabranch.base.SqlException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts rows into batches that are worth a request to the shards. */
 public final class Batches {
@@ -19,24 +20,58 @@ public final class Batches {
       int largestSize,
       Function<List<List<Object>>, RowSource> results) {
     var size = new AtomicInteger(firstSize);
-    var ended = new AtomicBoolean();
-    RowSource source =
-        rows.feeding(() -> {
-          List<Object> row = ended.get() ? null : rows.next();
-          ended.set(row == null);
-          return row;
+    var ahead = new Ahead(rows);
+    return rows.feeding(ahead)
+        .flatMap(first -> {
+          int most = size.getAndUpdate(last -> Math.min(largestSize, 4 * last));
+          List<List<Object>> batch = new ArrayList<>();
+          long bytes = 0;
+          for (List<Object> row = first;
+              row != null;
+              row =
+                  batch.size() < most && bytes < execution.bufferBytes()
+                      ? ahead.nextUnlessFailed()
+                      : null) {
+            batch.add(row);
+            bytes += RowSizes.of(row);
+          }
+          return results.apply(batch);
         });
-    return source.flatMap(first -> {
-      int most = size.getAndUpdate(last -> Math.min(largestSize, 4 * last));
-      List<List<Object>> batch = new ArrayList<>();
-      long bytes = 0;
-      for (List<Object> row = first;
-          row != null;
-          row = batch.size() < most && bytes < execution.bufferBytes() ? source.next() : null) {
-        batch.add(row);
-        bytes += RowSizes.of(row);
+  }
+
+  /**
+   * Keeps the error of a row that was read ahead until the rows before it have been used, since a
+   * LIMIT may end the reading first.
+   */
+  private static final class Ahead implements RowSource {
+    private final RowSource rows;
+    private boolean ended;
+    private @Nullable SqlException failure;
+
+    Ahead(RowSource rows) {
+      this.rows = rows;
+    }
+
+    @Override
+    public @Nullable List<Object> next() {
+      if (failure != null) {
+        throw failure;
       }
-      return results.apply(batch);
-    });
+      List<Object> row = ended ? null : rows.next();
+      ended = row == null;
+      return row;
+    }
+
+    @Nullable List<Object> nextUnlessFailed() {
+      try {
+        return next();
+      } catch (SqlException e) {
+        if (!e.state().blamesValues()) {
+          throw e;
+        }
+        failure = e;
+        return null;
+      }
+    }
   }
 }

@@ -190,6 +190,17 @@ public final class Execution implements AutoCloseable {
     return type.cast(known);
   }
 
+  private record Value(@Nullable Object value) {}
+
+  /** Does the same for a value of SQL, which may be NULL. */
+  public @Nullable Object valueOnce(Object key, Supplier<@Nullable Object> computation) {
+    return once(key, Value.class, () -> new Value(computation.get())).value();
+  }
+
+  public void forgetValue(Object key) {
+    forget(key, Value.class);
+  }
+
   /** Removes, and returns, what {@link #once} has computed for the key. */
   public <T> Optional<T> forget(Object key, Class<T> type) {
     return Optional.ofNullable(remembered == null ? null : type.cast(remembered.remove(key)));

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +84,35 @@ public final class ParameterSlots {
   }
 
   /**
+   * Adds the value of a form, in which each of some values is computed when it is first read, and
+   * not again.
+   *
+   * @param form is given what stands for each value
+   */
+  public Expr.Parameter holding(List<Expr> values, Function<List<Expr>, Expr> form) {
+    List<Formula> held = Formula.all(values);
+    var whole =
+        new Formula(
+            form.apply(
+                held.stream()
+                    .<Expr>map(value ->
+                        computed(
+                            value.type(),
+                            List.of(value),
+                            execution ->
+                                execution.valueOnce(value, () -> value.evaluate(execution))))
+                    .toList()));
+    return derived(
+        whole.type(),
+        List.of(whole.expr()),
+        Set.of(Trait.FOR_EACH_ROW),
+        execution -> {
+          held.forEach(execution::forgetValue);
+          return whole.evaluate(execution);
+        });
+  }
+
+  /**
    * Adds the value of a subquery with these inputs, which is {@linkplain #define defined} once it
    * is planned.
    */
@@ -128,9 +158,27 @@ public final class ParameterSlots {
   private boolean mayPassOverEffect(Expr expr) {
     return hasEffect(expr)
         && Exprs.walk(expr)
-            .filter(part -> part instanceof Expr.Case || part instanceof Expr.Coalesce)
-            .flatMap(choice -> Exprs.children(choice).stream().skip(1))
-            .anyMatch(this::hasEffect);
+            .anyMatch(part ->
+                switch (part) {
+                  case Expr.Case _, Expr.Coalesce _ ->
+                      Exprs.children(part).stream().skip(1).anyMatch(this::hasEffect);
+                  // A call that stands in a condition itself is made once for the table, whatever
+                  // the rows.
+                  case Expr.And _, Expr.Or _ ->
+                      Exprs.children(part).stream()
+                          .skip(1)
+                          .flatMap(Exprs::walk)
+                          .anyMatch(this::hasEffectOnce);
+                  default -> false;
+                });
+  }
+
+  /**
+   * Returns whether it is a slot whose effect comes only when it is first read, as a subquery's
+   * does.
+   */
+  public boolean hasEffectOnce(Expr expr) {
+    return expr instanceof Expr.Parameter && hasEffect(expr) && !isVolatile(expr);
   }
 
   /** Returns whether it reads no slot but the client's parameters. */

@@ -2,6 +2,8 @@ package io.anabranch.query.run;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Typing;
 import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Values;
@@ -31,7 +33,25 @@ public final class SubqueryValues {
           });
     }
 
-    public @Nullable String ofFailure(Function<SqlException, String> part) {
+    /** Returns what gives a shard an attempt's value, or its error if the shard reads that. */
+    public static Expr onShard(
+        Type type, ParameterSlots slots, Function<Execution, Attempt> attempt) {
+      Expr succeeded =
+          Typing.function(
+              "anabranch_unless_failed",
+              List.of(
+                  slots.computed(
+                      Type.TEXT,
+                      execution -> attempt.apply(execution).ofFailure(e -> e.state().code())),
+                  slots.computed(
+                      Type.TEXT,
+                      execution -> attempt.apply(execution).ofFailure(SqlException::getMessage))));
+      Expr found = slots.computed(type, execution -> attempt.apply(execution).value());
+      return new Expr.Case(
+          type, List.of(new Expr.When(succeeded, found)), new Expr.Constant(type, null));
+    }
+
+    private @Nullable String ofFailure(Function<SqlException, String> part) {
       return failure == null ? null : part.apply(failure);
     }
 

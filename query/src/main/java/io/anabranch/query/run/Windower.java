@@ -29,7 +29,13 @@ public final class Windower implements RowSource {
   private final List<Running> calls;
   private final RowSource rows;
   private RowStore partition;
+  private @Nullable List<Object> first;
+
+  /** The first row of the next partition, once it has been read. */
   private @Nullable List<Object> ahead;
+
+  private boolean ended;
+  private boolean hasAllPeers;
   private long position;
   private long firstPeer;
   private long afterPeers;
@@ -44,23 +50,20 @@ public final class Windower implements RowSource {
     this.partition = new RowStore(execution, input.types());
     this.rows = input.rows().open(execution);
     this.calls = calls.stream().map(Running::new).toList();
-    this.ahead = rows.next();
   }
 
   @Override
   public @Nullable List<Object> next() {
     execution.checkCancelled();
-    if (position == partition.size() && !readPartition()) {
+    if (!has(position) && !startPartition()) {
       return null;
     }
     List<Object> row = partition.get(position);
-    if (position == afterPeers) {
+    if (position == 0 || order.compare(partition.get(position - 1), row) != 0) {
       firstPeer = position;
+      afterPeers = position + 1;
+      hasAllPeers = false;
       peerGroups++;
-      while (afterPeers < partition.size() && order.compare(row, partition.get(afterPeers)) == 0) {
-        execution.checkCancelled();
-        afterPeers++;
-      }
     }
     List<Object> result = new ArrayList<>(row);
     calls.forEach(call -> result.add(call.result()));
@@ -75,20 +78,56 @@ public final class Windower implements RowSource {
     calls.forEach(Running::close);
   }
 
-  private boolean readPartition() {
-    List<Object> first = ahead;
-    if (first == null) {
+  private boolean startPartition() {
+    if (ahead == null) {
       return false;
     }
     partition.close();
     partition = new RowStore(execution, input.types());
-    for (; ahead != null && partitioning.compare(first, ahead) == 0; ahead = rows.next()) {
-      partition.add(ahead);
-    }
+    partition.add(ahead);
+    first = ahead;
+    ahead = null;
     position = 0;
-    afterPeers = 0;
     peerGroups = 0;
     return true;
+  }
+
+  private boolean has(long row) {
+    return upTo(row + 1) > row;
+  }
+
+  /**
+   * Returns a count of rows, or the partition's size if that is less. It reads no further, since
+   * the input may have no end.
+   */
+  private long upTo(long count) {
+    while (partition.size() < count && ahead == null && !ended) {
+      List<Object> row = rows.next();
+      if (row == null) {
+        ended = true;
+      } else if (first != null && partitioning.compare(first, row) == 0) {
+        partition.add(row);
+      } else {
+        ahead = row;
+      }
+    }
+    return Math.min(count, partition.size());
+  }
+
+  private long size() {
+    return upTo(Long.MAX_VALUE);
+  }
+
+  private long afterPeers() {
+    if (!hasAllPeers) {
+      List<Object> row = partition.get(position);
+      while (has(afterPeers) && order.compare(row, partition.get(afterPeers)) == 0) {
+        execution.checkCancelled();
+        afterPeers++;
+      }
+      hasAllPeers = true;
+    }
+    return afterPeers;
   }
 
   /** A call, with what it keeps from one row to the next. */
@@ -111,33 +150,40 @@ public final class Windower implements RowSource {
     }
 
     @Nullable Object result() {
-      long size = partition.size();
-      boolean byPeers = call.frame().byPeers();
-      long from =
-          Math.clamp(LongMath.saturatedAdd(byPeers ? firstPeer : position, toStart), 0, size);
-      long to =
-          Math.clamp(LongMath.saturatedAdd(byPeers ? afterPeers : position + 1, toEnd), from, size);
       return switch (call.function()) {
         case WindowFunction.Folded(Fold fold) ->
             toEnd == Long.MAX_VALUE && toStart != -Long.MAX_VALUE && fold.ignoresOrder()
-                ? ofTail(fold, from)
-                : folded(fold, from, to);
+                ? ofTail(fold, from())
+                : folded(fold, from(), to());
         case WindowFunction.BuiltIn function ->
             switch (function) {
               case ROW_NUMBER -> position + 1;
               case RANK -> firstPeer + 1;
               case DENSE_RANK -> peerGroups;
-              case PERCENT_RANK -> (double) firstPeer / Math.max(1, size - 1);
-              case CUME_DIST -> (double) afterPeers / size;
-              case NTILE -> argument(0, 0) instanceof Long tiles ? tile(tiles, size) : null;
+              case PERCENT_RANK -> (double) firstPeer / Math.max(1, size() - 1);
+              case CUME_DIST -> (double) afterPeers() / size();
+              case NTILE -> argument(0, 0) instanceof Long tiles ? tile(tiles, size()) : null;
               case LAG -> shifted(-1);
               case LEAD -> shifted(1);
-              case FIRST_VALUE -> from < to ? argument(0, from) : null;
-              case LAST_VALUE -> from < to ? argument(0, to - 1) : null;
+              case FIRST_VALUE -> from() < to() ? argument(0, from()) : null;
+              case LAST_VALUE -> from() < to() ? argument(0, to() - 1) : null;
               case NTH_VALUE ->
-                  argument(1, position) instanceof Long nth ? nth(nth, from, to) : null;
+                  argument(1, position) instanceof Long nth ? nth(nth, from(), to()) : null;
             };
       };
+    }
+
+    private long from() {
+      return upTo(
+          Math.max(
+              0, LongMath.saturatedAdd(call.frame().byPeers() ? firstPeer : position, toStart)));
+    }
+
+    private long to() {
+      return upTo(
+          Math.max(
+              from(),
+              LongMath.saturatedAdd(call.frame().byPeers() ? afterPeers() : position + 1, toEnd)));
     }
 
     /** While the frame's start stays, only the rows that it has gained are added. */
@@ -162,7 +208,7 @@ public final class Windower implements RowSource {
         room.clear();
         Fold.State backward = fold.start(execution, room);
         tails.add(Collections.singletonList(backward.result()));
-        for (long row = partition.size() - 1; row >= from; row--) {
+        for (long row = size() - 1; row >= from; row--) {
           add(fold, backward, row);
           tails.add(Collections.singletonList(backward.result()));
         }
@@ -199,7 +245,7 @@ public final class Windower implements RowSource {
         return null;
       }
       long other = position + direction * offset;
-      return other >= 0 && other < partition.size() ? argument(0, other) : argument(2, position);
+      return other >= 0 && has(other) ? argument(0, other) : argument(2, position);
     }
 
     private @Nullable Object nth(long nth, long from, long to) {

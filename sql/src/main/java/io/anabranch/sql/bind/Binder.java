@@ -5,6 +5,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Aggregate;
 import io.anabranch.model.expr.ArrayTyping;
+import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
@@ -16,11 +17,15 @@ import io.anabranch.model.type.Type;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.TypeName;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -56,6 +61,11 @@ public final class Binder {
   private final Enums enums;
   private final AtomicInteger termsBound;
 
+  /** By identity, the terms that the form at hand mentions several times. */
+  private final Map<Term, Repeated> repeated;
+
+  private record Repeated(Expr value, int terms) {}
+
   /** Finds the schema's enums and domains by name. */
   public interface Enums {
     Optional<EnumType> findType(String name);
@@ -70,10 +80,16 @@ public final class Binder {
   }
 
   public Binder(Scope scope, Parameters parameters, Enums enums) {
-    this(scope, parameters, enums, new AtomicInteger());
+    this(scope, parameters, enums, new AtomicInteger(), Map.of());
   }
 
-  private Binder(Scope scope, Parameters parameters, Enums enums, AtomicInteger termsBound) {
+  private Binder(
+      Scope scope,
+      Parameters parameters,
+      Enums enums,
+      AtomicInteger termsBound,
+      Map<Term, Repeated> repeated) {
+    this.repeated = repeated;
     this.enums = enums;
     this.scope = scope;
     this.parameters = parameters;
@@ -94,7 +110,7 @@ public final class Binder {
 
   /** Returns a binder for another scope of the same statement. */
   public Binder in(Scope other) {
-    return new Binder(other, parameters, enums, termsBound);
+    return new Binder(other, parameters, enums, termsBound, Map.of());
   }
 
   /** Binds a term whose place gives it no type. A bare string or parameter becomes text. */
@@ -200,6 +216,11 @@ public final class Binder {
 
   /** Binds a term, and leaves a bare string, NULL or parameter of the UNKNOWN type. */
   public Expr bindOpen(Term term) {
+    Repeated known = repeated.isEmpty() ? null : repeated.get(term);
+    if (known != null) {
+      count(known.terms());
+      return known.value();
+    }
     count(1);
     Expr intercepted = scope.intercept(term, this);
     if (intercepted != null) {
@@ -213,7 +234,10 @@ public final class Binder {
       case Term.Parameter parameter -> parameters.reference(parameter.index());
       case Term.Name name -> scope.column(name);
       case Term.Operator operator when Expansions.isRow(operator.operands().getFirst()) ->
-          bindOpen(Expansions.rowComparison(operator));
+          repeating(
+              Expansions.repeatedFields(operator),
+              this::draws,
+              binder -> binder.bindOpen(Expansions.rowComparison(operator)));
       case Term.Operator operator ->
           apply(operator.operands(), operands -> Typing.operator(operator.symbol(), operands));
       case Term.Form form -> form(form);
@@ -300,6 +324,11 @@ public final class Binder {
               ? bindOpen(Expansions.rowMembership(terms))
               : apply(terms, operands -> in(terms, operands));
       case CASE -> apply(terms, Retyping::caseOf);
+      case CASE_OF ->
+          repeating(
+              terms.size() > 4 ? Expansions.fields(terms.getFirst()) : List.of(),
+              scope::isVolatile,
+              binder -> binder.bindOpen(Expansions.searchedCase(form)));
       case ROW -> throw SqlException.unsupported("a row value");
       case ARRAY -> apply(terms, elements -> Typing.function(ArrayTyping.CONSTRUCTOR, elements));
     };
@@ -355,11 +384,18 @@ public final class Binder {
     if (elements.isEmpty()) {
       return term.all() ? Exprs.TRUE : Exprs.FALSE;
     }
+    return repeating(
+        Expansions.repeatsValue(term) ? Expansions.fields(term.value()) : List.of(),
+        this::draws,
+        binder -> binder.quantified(term, elements));
+  }
+
+  private Expr quantified(Term.Quantified term, List<Term> elements) {
     if (Expansions.isRow(term.value())) {
       Term.Form.Kind joined = term.all() ? Term.Form.Kind.AND : Term.Form.Kind.OR;
       return bindOpen(Expansions.each(term.symbol(), term.value(), elements, joined));
     }
-    boolean membership = term.symbol().equals(term.all() ? "<>" : "=");
+    boolean membership = Expansions.isMembership(term);
     int before = termsBound.get();
     Expr given = bindOpen(term.value());
     // Such an array is text, whose trailing blanks count. A pattern meets a char as it is.
@@ -372,9 +408,7 @@ public final class Binder {
             ? Typing.cast(given, Type.TEXT)
             : given;
     if (!membership && elements.size() > 1) {
-      if (scope.isVolatile(value)) {
-        term.value().requireNotRandom("this comparison with a list");
-      }
+
       count((long) (termsBound.get() - before) * (elements.size() - 1));
     }
     List<Expr> candidates =
@@ -389,6 +423,51 @@ public final class Binder {
             .map(test -> Typing.condition(test, "ANY or ALL"))
             .toList();
     return parameters.learn(term.all() ? new Expr.And(tests) : new Expr.Or(tests));
+  }
+
+  /**
+   * Binds a form that mentions some terms several times. Each is bound once, so that a subquery in
+   * it is one subquery.
+   *
+   * @param mustBeHeld tells the values that may also be computed only once
+   */
+  private Expr repeating(
+      List<Term> terms, Predicate<Expr> mustBeHeld, Function<Binder, Expr> form) {
+    Map<Term, Repeated> bound = new IdentityHashMap<>();
+    List<Term> held = new ArrayList<>();
+    List<Expr> values = new ArrayList<>();
+    for (Term term : terms) {
+      if (!isUntyped(term) && !Expansions.isRow(term)) {
+        int before = termsBound.get();
+        Expr value = bindOpen(term);
+        bound.put(term, new Repeated(value, termsBound.getAndSet(before) - before));
+        if (mustBeHeld.test(value)) {
+          held.add(term);
+          values.add(value);
+        }
+      }
+    }
+    if (bound.isEmpty()) {
+      return form.apply(this);
+    }
+    bound.putAll(repeated);
+    var binder = new Binder(scope, parameters, enums, termsBound, bound);
+    return held.isEmpty()
+        ? form.apply(binder)
+        : scope.holding(
+            values,
+            standIns -> {
+              Streams.forEachPair(
+                  held.stream(),
+                  standIns.stream(),
+                  (term, value) -> bound.put(term, new Repeated(value, 1)));
+              return form.apply(binder);
+            });
+  }
+
+  /** The clock only rises, so comparisons of order may read it again, and a shard can make them. */
+  private boolean draws(Expr value) {
+    return scope.isVolatile(new Expr.Pinned(Environment.DEFAULT, value));
   }
 
   private static Expr is(Expr condition, Expr truth) {

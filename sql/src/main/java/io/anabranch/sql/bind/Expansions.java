@@ -16,10 +16,39 @@ public final class Expansions {
 
   private Expansions() {}
 
-  static boolean isRow(Term term) {
+  public static boolean isRow(Term term) {
     return term instanceof Term.Form form && form.kind() == Kind.ROW;
   }
 
+  /** Returns a row's fields, or else the one value. */
+  static List<Term> fields(Term term) {
+    return isRow(term) ? term.children() : List.of(term);
+  }
+
+  /** Returns the fields that {@link #rowComparison} mentions more than once. */
+  public static List<Term> repeatedFields(Term.Operator operator) {
+    return operator.symbol().equals("=") || operator.symbol().equals("<>")
+        ? List.of()
+        : operator.operands().stream()
+            .map(Expansions::fields)
+            .flatMap(row -> row.stream().limit(row.size() - 1))
+            .toList();
+  }
+
+  /** Writes {@code CASE value WHEN} with a condition in each branch. */
+  public static Term searchedCase(Term.Form form) {
+    List<Term> terms = form.operands();
+    return new Term.Form(
+        Kind.CASE,
+        IntStream.range(1, terms.size())
+            .mapToObj(i ->
+                i % 2 == 1 && i < terms.size() - 1
+                    ? compare("=", terms.getFirst(), terms.get(i))
+                    : terms.get(i))
+            .toList());
+  }
+
+  /** As in PostgreSQL, the row is computed anew for each of the list. */
   static Term rowMembership(List<Term> terms) {
     return each("=", terms.getFirst(), terms.subList(1, terms.size()), Kind.OR);
   }
@@ -52,8 +81,7 @@ public final class Expansions {
 
   /** The result starts with a bound on the first field, which an index can use. */
   private static Term ordered(String symbol, List<Term> left, List<Term> right) {
-    Stream.concat(left.stream().limit(left.size() - 1), right.stream().limit(right.size() - 1))
-        .forEach(field -> field.requireNotRandom("ordering rows"));
+
     Term result = compare(symbol, left.getLast(), right.getLast());
     String strict = symbol.substring(0, 1);
     for (int i = left.size() - 2; i >= 0; i--) {
@@ -66,11 +94,21 @@ public final class Expansions {
   }
 
   static Term each(String symbol, Term value, List<Term> others, Kind joined) {
-    if (others.size() > 1) {
-      value.requireNotRandom("this comparison with a list");
-    }
+
     return new Term.Form(
         joined, others.stream().map(other -> compare(symbol, value, other)).toList());
+  }
+
+  /** Returns whether ANY or ALL says no more than IN or NOT IN. */
+  static boolean isMembership(Term.Quantified test) {
+    return test.symbol().equals(test.all() ? "<>" : "=");
+  }
+
+  /** Returns whether ANY or ALL is written out as several comparisons. */
+  public static boolean repeatsValue(Term.Quantified test) {
+    return (isRow(test.value()) || !isMembership(test))
+        && isWrittenOut(test.array())
+        && elements(test.array()).size() > 1;
   }
 
   /** Returns whether the text shows an array's elements. */

@@ -9,6 +9,7 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
 import io.anabranch.sql.syntax.Term;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What the names in an expression stand for. */
@@ -62,5 +63,14 @@ public interface Scope {
   /** Returns whether a value that was bound here may differ each time that it is read. */
   default boolean isVolatile(Expr value) {
     return Exprs.volatility(value) == Volatility.VOLATILE;
+  }
+
+  /**
+   * Makes a form that reads volatile values several times, yet computes each at most once.
+   *
+   * @param form is given what stands for each value
+   */
+  default Expr holding(List<Expr> values, Function<List<Expr>, Expr> form) {
+    throw SqlException.unsupported("comparing a random value several times, in DDL,");
   }
 }

@@ -21,7 +21,9 @@ public final class OutputNames {
             Optional.ofNullable(
                 switch (term) {
                   case Term.Cast cast -> cast.type().name();
-                  case Term.Form form when form.kind() == Term.Form.Kind.CASE -> "case";
+                  case Term.Form(var kind, _)
+                      when kind == Term.Form.Kind.CASE || kind == Term.Form.Kind.CASE_OF ->
+                      "case";
                   default -> null;
                 }));
   }
@@ -44,7 +46,7 @@ public final class OutputNames {
                   : use.name().toLowerCase(Locale.ROOT));
       case Term.Form(var kind, List<Term> operands) ->
           switch (kind) {
-            case CASE -> own(operands.getLast());
+            case CASE, CASE_OF -> own(operands.getLast());
             case ARRAY -> Optional.of("array");
             case ROW -> Optional.of("row");
             default -> Optional.empty();

@@ -8,6 +8,7 @@ import io.anabranch.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Reads the operands of an expression: literals, names, calls and bracketed forms. */
 final class PrimaryParser {
@@ -184,26 +185,16 @@ final class PrimaryParser {
     Term subject = in.at("when") ? null : terms.term();
     long subjectSize = in.size() - start;
 
-    List<Term> operands = new ArrayList<>();
+    List<Term> operands = new ArrayList<>(Stream.ofNullable(subject).toList());
     do {
       in.expect("when");
       in.grow(subjectSize);
-      Term condition = terms.inner();
-      operands.add(
-          subject == null ? condition : new Term.Operator("=", List.of(subject, condition)));
+      operands.add(terms.inner());
       in.expect("then");
       operands.add(terms.inner());
     } while (in.at("when"));
-    if (subject != null && operands.size() > 2) {
-      // The subject is repeated in each comparison, and even a clock could slip between two
-      // branches.
-      subject.requireNotRandom("CASE");
-      if (subject.calls("clock_timestamp")) {
-        throw SqlException.unsupported("CASE on a changing value");
-      }
-    }
     operands.add(in.accept("else") ? terms.inner() : new Term.Null());
     in.expect("end");
-    return new Term.Form(Kind.CASE, List.copyOf(operands));
+    return new Term.Form(subject == null ? Kind.CASE : Kind.CASE_OF, List.copyOf(operands));
   }
 }

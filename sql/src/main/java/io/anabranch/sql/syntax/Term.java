@@ -3,7 +3,6 @@ package io.anabranch.sql.syntax;
 import com.google.common.collect.ImmutableSet;
 import io.anabranch.base.SqlException;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,21 +17,6 @@ public sealed interface Term {
   /** Returns whether this term, or any inside it, passes the test. */
   default boolean contains(Predicate<Term> test) {
     return test.test(this) || children().stream().anyMatch(child -> child.contains(test));
-  }
-
-  /** Refuses a term that is about to be repeated, if each mention would be drawn anew. */
-  default void requireNotRandom(String construct) {
-    if (draws()) {
-      throw SqlException.unsupported(construct + " on a random value");
-    }
-  }
-
-  /** Returns whether each evaluation gives a value of its own, here or in a subquery. */
-  default boolean draws() {
-    return contains(term ->
-        (term instanceof Call call && Call.DRAWING.contains(call.name()))
-            || (term instanceof Subquery subquery
-                && subquery.query().terms().anyMatch(Term::draws)));
   }
 
   default boolean calls(String function) {
@@ -95,6 +79,8 @@ public sealed interface Term {
       IN,
       /** Pairs of condition and result, then the ELSE result. */
       CASE,
+      /** A value, then pairs of what it may equal and result, then the ELSE result. */
+      CASE_OF,
       /** A parenthesized list. */
       ROW,
       /** The elements of ARRAY[...]. */
@@ -133,8 +119,6 @@ public sealed interface Term {
     /** The aggregates whose order is written after them, in WITHIN GROUP. */
     public static final ImmutableSet<String> WITHIN_GROUP =
         ImmutableSet.of("percentile_cont", "percentile_disc", "mode");
-
-    private static final Set<String> DRAWING = Set.of("random", "gen_random_uuid", "nextval");
 
     public static final ImmutableSet<String> WITHOUT_PARENTHESES =
         ImmutableSet.of(

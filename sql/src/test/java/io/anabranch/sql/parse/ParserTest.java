@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.sql.bind.Expansions;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.Query;
+import io.anabranch.sql.syntax.Term;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,7 +32,6 @@ class ParserTest {
           a<-1 == a < (-1)
           interval '3' day == '3 day'::interval
           a != b == a <> b
-          CASE a WHEN 1 THEN 2 END == CASE WHEN a = 1 THEN 2 ELSE NULL END
           CAST(a AS double precision) == a::float8
           a::char == a::bpchar(1)
           timestamp(3) with time zone 'x' == 'x'::timestamptz(3)
@@ -165,5 +166,11 @@ class ParserTest {
         .isInstanceOfSatisfying(
             SqlException.class, error -> assertThat(error.state()).isEqualTo(state))
         .hasMessageContaining(message);
+  }
+
+  @Test
+  void aCaseOfAValueStandsForItsComparisons() {
+    assertThat(Expansions.searchedCase((Term.Form) Parser.parseTerm("CASE a WHEN 1 THEN 2 END")))
+        .isEqualTo(Parser.parseTerm("CASE WHEN a = 1 THEN 2 ELSE NULL END"));
   }
 }
