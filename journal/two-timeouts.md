@@ -1,9 +1,16 @@
-# Two timeouts, one of them not traced
+# Tests that failed now and then
 
-Both came in one whole run of b9265b6c, and neither in that of e8f4b5b4. Between the two, `.ci/seconds` had been renewed from a run that shared its machine, which changed the order of the jobs.
-The earlier order is back. That mends neither cause, and no test was changed.
+The first two came in one whole run of b9265b6c, and neither in that of e8f4b5b4. Between the two, `.ci/seconds` had been renewed from a run that shared its machine, which changed the order of the jobs.
+The earlier order is back. That mends neither cause.
 
 **`BackfillTest.itOutlivesAMergeUnlessThatMovesItsRows`, `widened`.** It ran while all the first clusters started. Five seconds after the backfill began, shard 0 elected another leader.
 That was [a bug](bugs/backfill-waits-for-an-inherited-transaction.md), and is fixed.
 
-**`DamagedFilesTest.aLoneReplicaFailsTheBranchWithTheCauseAndWorksOn`.** Its wait for "only the rows' file and the log's" took over two minutes. A guess is that compactions got no processor time.
+**`DamagedFilesTest.aLoneReplicaFailsTheBranchWithTheCauseAndWorksOn`.** Its wait for "only the rows' file and the log's" took over two minutes. We guessed that compactions got no processor time. That was wrong.
+The test's steps, repeated on four shared cores, stuck in one of twelve clusters. It had three large files and no leftover: a flush had split the rows into 318 and 814 KB, and nothing needed to join them.
+The test now waits for the bytes of the rows and the log, whatever their files. Any leftover is as large as either.
+
+The listings showed one more thing. A sweep waits only for the reads that began before it looked, so later moments still hold the dead rows, and its compaction copies them. RocksDB's own drops them five seconds later. That costs a rewrite, and nothing else.
+
+**`StreamedFilesTest`** failed once on starved cores, and its output is lost. It asked the system for a free port, closed it, and listened there a moment later. Those ports also go to outgoing connections, of which a whole run makes thousands.
+It and `TcpTransportTest` now take ports that nothing else gets. The other candidate is a stream that is silent for 3 s, after which the node fetches the file by design. Neither was seen again.

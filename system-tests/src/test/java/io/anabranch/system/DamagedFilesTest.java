@@ -33,6 +33,9 @@ class DamagedFilesTest {
   private static final String WHOLE = "100000|5000050000";
   private static final long LARGE_FILE_BYTES = 256 << 10;
 
+  /** Each takes 1.1 MB, as does a leftover. A flush may split one, so files cannot be counted. */
+  private static final long ROWS_AND_LOG_BYTES = 2_400_000;
+
   @Test
   void aDamagedLeaderAndAnEmptyFollowerAreBothFilledByTheThird() throws Exception {
     try (var cluster = TestCluster.start(1, 3)) {
@@ -146,10 +149,10 @@ class DamagedFilesTest {
         NodeStatus lone = cluster.leader("production", 0);
         // Its writes go on only until a compaction meets damage, and one is due for the load's
         // leftovers.
-        await("only the rows' file and the log's")
+        await("only the rows and the log")
             .atMost(Duration.ofMinutes(2))
             .ignoreExceptions()
-            .until(() -> largeTables(lone).size() == 2);
+            .until(() -> largeBytes(lone) < ROWS_AND_LOG_BYTES);
         damage(lone);
         for (int attempt = 0; attempt < 2; attempt++) {
           Outcome outcome = cluster.run("branch", "create", "b");
@@ -258,6 +261,10 @@ class DamagedFilesTest {
       }
     }
     return !tables.isEmpty();
+  }
+
+  private static long largeBytes(NodeStatus node) throws IOException {
+    return largeTables(node).stream().mapToLong(table -> table.toFile().length()).sum();
   }
 
   private static List<Path> largeTables(NodeStatus node) throws IOException {

@@ -204,9 +204,7 @@ class StreamedFilesTest {
     Path own = folder.resolve(id.name());
     Authority.open(folder.resolve("authority"))
         .issue(new Identity(new Peer(id, kind), 1), List.of("127.0.0.1"), own);
-    try (var probe = new ServerSocket(0)) {
-      addresses.put(id, new AddressBook.Entry("127.0.0.1", probe.getLocalPort(), 1));
-    }
+    addresses.put(id, new AddressBook.Entry("127.0.0.1", FreePorts.next(), 1));
     var transport =
         new TcpTransport(
             Credentials.read(own),

@@ -79,9 +79,7 @@ class TcpTransportTest {
     Path own = folder.resolve("node" + started.size());
     Authority.open(folder.resolve(authority))
         .issue(new Identity(new Peer(id, kind), generation), List.of("127.0.0.1"), own);
-    try (var probe = new ServerSocket(0)) {
-      addresses.put(id, new AddressBook.Entry("127.0.0.1", probe.getLocalPort(), generation));
-    }
+    addresses.put(id, new AddressBook.Entry("127.0.0.1", FreePorts.next(), generation));
     var transport =
         new TcpTransport(
             Credentials.read(own),
