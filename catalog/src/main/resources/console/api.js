@@ -8,6 +8,7 @@ const RETRY_MS = 500;
 let signedIn = new AbortController();
 
 function endCommands() {
+  sessionStorage.clear();
   signedIn.abort();
   signedIn = new AbortController();
 }
@@ -19,11 +20,14 @@ export const session = {
     endCommands();
     sessionStorage.setItem(TOKEN, token);
   },
-  close() {
-    endCommands();
-    sessionStorage.removeItem(TOKEN);
-  },
+  close: endCommands,
 };
+
+/** Gives a function for a map that is empty again whenever another user signs in. */
+export function userMap() {
+  const maps = new WeakMap();
+  return () => maps.get(signedIn) ?? maps.set(signedIn, new Map()).get(signedIn);
+}
 
 export class Problem extends Error {
   constructor({ kind, message, waivers, misfits }) {
@@ -85,10 +89,12 @@ export function post(path, body) {
 }
 
 /** Waits for an operation to end, and throws its problem if it has one. */
-export async function follow(started) {
-  let operation = started;
-  while (!operation.finished) operation = await persistently(() => get("operations", started.id));
-  if (operation.problem) throw new Problem(operation.problem);
+export async function follow(id) {
+  for (;;) {
+    const operation = await persistently(() => get("operations", id));
+    if (operation.problem) throw new Problem(operation.problem);
+    if (operation.finished) return;
+  }
 }
 
 /** Resolves to null if the answer is one of the given kinds of problem. */

@@ -1,6 +1,7 @@
 // Signs in, picks the page from the address, and keeps it fresh.
 
 import { get, session } from "./api.js";
+import { failedClosings } from "./closings.js";
 import { h, render } from "./dom.js";
 import { sampleLatency } from "./latency.js";
 import { backupPage, nodesInTrouble, sessionsPage } from "./operations.js";
@@ -43,20 +44,10 @@ async function act(command) {
   await refresh();
 }
 
-/** Shows the failure of a long operation, which leaves the buttons free meanwhile. */
-function watch(operation) {
-  const ending = session.ending();
-  operation.catch((problem) => {
-    if (ending.aborted) return;
-    commandError = problem.message;
-    statesAtError = null;
-    refresh();
-  });
-}
-
-/** An error is about the merge's state just after it, and goes when that changes. */
+/** An error is about the state of the merge and the lock just after it, and goes when that changes. */
 function forgetOutdatedError() {
-  const states = [...document.querySelectorAll("#merge .badge:not(#latency *)")].map((badge) => badge.textContent);
+  const badges = document.querySelectorAll("#merge .badge:not(#latency *), #lock .badge");
+  const states = [...badges].map((badge) => badge.textContent);
   statesAtError ??= states.join();
   if (statesAtError !== states.join()) commandError = null;
 }
@@ -130,7 +121,7 @@ async function load(section, name) {
     if (section === "cluster") identified.catch(() => {});
     else await identified;
     sampleLatency().catch(() => {});
-    const context = { me: user?.name, may, act, watch, busy: () => acting };
+    const context = { me: user?.name, may, act, busy: () => acting };
     return { content: await SECTIONS[section].page(context, name) };
   } catch (problem) {
     return { problem };
@@ -159,12 +150,8 @@ async function refresh() {
   const replaced = !problem || ["not_found", "forbidden"].includes(problem.kind);
   if (replaced) show("page", content);
   forgetOutdatedError();
-  show(
-    "alert",
-    [commandError, problem?.message, !replaced && "What is shown below is out of date."]
-      .filter(Boolean)
-      .map((text) => note("bad", text)),
-  );
+  const errors = [commandError, problem?.message, !replaced && "What is shown below is out of date."];
+  show("alert", [errors.map((text) => text && note("bad", text)), failedClosings()]);
   // What is left standing is from before the problem, and must not pass for the present.
   document.getElementById("page").classList.toggle("stale", Boolean(problem));
   timer = setTimeout(refresh, REFRESH_MS);

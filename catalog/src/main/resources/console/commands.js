@@ -1,12 +1,11 @@
 // The commands that a merge's state and the user's roles allow, and the questions that guard them.
 
-import { follow, post } from "./api.js";
+import { post, userMap } from "./api.js";
+import { watchClosing } from "./closings.js";
 import { h } from "./dom.js";
-import { code, hasKey, note, quiet, scrolling } from "./widgets.js";
+import { code, note, quiet, scrolling } from "./widgets.js";
 
 const ENDED = ["merged", "reverted", "cancelled", "refused"];
-
-const NAMED_ROWS = 10;
 
 const WAIVERS = {
   without_rows: "Request the merge without those rows? Production will not get them.",
@@ -14,13 +13,13 @@ const WAIVERS = {
 };
 
 /** The revision of each branch that this tab has shown for review. */
-const reviewed = new Map();
+const reviewed = userMap();
 
 /** The newer revision that the reviewer was asked to read, which may be outdated in its turn. */
-const toRead = new Map();
+const toRead = userMap();
 
-/** The fills last typed for each merge's revert, which a refusal must not lose. */
-const typedFills = new Map();
+/** What was last entered for each merge's revert, which a refusal must not lose. */
+const entered = userMap();
 
 /** The safe answer has the focus, so that a second press of Enter changes nothing. */
 export function confirmed(...question) {
@@ -69,11 +68,11 @@ async function requestMerge(name) {
   }
 }
 
-/** Asks how to revert, and shows the rows that block it. */
-async function revertMerge(name, merge, watch) {
+/** Asks how to revert. */
+async function revertMerge(name, merge) {
   const fills = h("textarea", { name: "fill", rows: 2, placeholder: "column = expression" });
-  fills.value = typedFills.get(merge.id) ?? "";
   const discard = h("input", { type: "checkbox", name: "discard" });
+  [fills.value, discard.checked] = entered().get(merge.id) ?? ["", false];
   const agreed = await confirmed(
     h("p", {}, `Revert the merge of ${name}? Production gets its old schema back, and keeps the writes made since.`),
     h("h3", {}, "This is undone"),
@@ -81,32 +80,22 @@ async function revertMerge(name, merge, watch) {
     merge.migration_tables.map((table) =>
       note("warn", `Once recorded, its migrations stay listed as run in production's ${table}. Delete them there.`),
     ),
-    h("label", {}, "Values for dropped columns in rows inserted since, one column a line", fills),
+    h("label", {}, "Values for dropped columns in rows inserted since, and for rewritten values that have no way back, one column a line", fills),
     h("label", {}, discard, " Discard what was written to added columns and tables"),
   );
   if (!agreed) return;
-  typedFills.set(merge.id, fills.value);
+  entered().set(merge.id, [fills.value, discard.checked]);
   const fill = fills.value.split("\n").filter((line) => line.trim());
   const body = { id: merge.id, fill, discard_new_data: discard.checked };
-  watch(follow(await post(["branches", name, "merge", "revert"], body)).catch(explainRevert));
-}
-
-function explainRevert(problem) {
-  const rows = (problem.misfits ?? [])
-    .slice(0, NAMED_ROWS)
-    .map(({ table, key, reason }) => `\n${table}${hasKey(key) ? ` ${JSON.stringify(key)}` : ""}: ${reason}`);
-  const message = problem.message
-    .replace("with --fill 'column = expression'", "under “Values for dropped columns”")
-    .replace("use --discard-new-data", "tick “Discard what was written”");
-  throw new Error(message + rows.join(""));
+  watchClosing("revert", name, merge, await post(["branches", name, "merge", "revert"], body));
 }
 
 export const hasEnded = (merge) => !merge || ENDED.includes(merge.state);
 
-async function finishMerge(name, merge, watch) {
+async function finishMerge(name, merge) {
   const question = `Finish the merge of ${name}? It can then never be reverted, and what it dropped is gone.`;
   if (await confirmed(h("p", {}, question), about(merge))) {
-    watch(follow(await post(["branches", name, "merge", "finish"], { id: merge.id })));
+    watchClosing("finish", name, merge, await post(["branches", name, "merge", "finish"], { id: merge.id }));
   }
 }
 
@@ -118,19 +107,19 @@ export function command(label, run, kind, busy) {
 }
 
 /** The buttons of a merge that can still be reverted. In a list, they give its number. */
-export function revertOrFinish(name, merge, { act, watch, busy }, suffix = "") {
+export function revertOrFinish(name, merge, { act, busy }, suffix = "") {
   if (merge.closing) return null;
   return (
     merge.revertible_until && [
-      command(`Revert${suffix}`, () => act(() => revertMerge(name, merge, watch)), undefined, busy),
-      command(`Finish${suffix}`, () => act(() => finishMerge(name, merge, watch)), undefined, busy),
+      command(`Revert${suffix}`, () => act(() => revertMerge(name, merge)), undefined, busy),
+      command(`Finish${suffix}`, () => act(() => finishMerge(name, merge)), undefined, busy),
     ]
   );
 }
 
 export function commands(name, merge, diff, context) {
-  const { me, may, act, busy } = context;
-  if (!reviewed.has(name)) reviewed.set(name, diff.revision);
+  const { me, may, act, busy, locked } = context;
+  if (!reviewed().has(name)) reviewed().set(name, diff.revision);
 
   const button = (label, onclick, kind) => command(label, onclick, kind, busy);
   const path = (verb) => ["branches", name, "merge", verb];
@@ -160,16 +149,16 @@ export function commands(name, merge, diff, context) {
     if (merge.authors.includes(me) && !may("administrator")) {
       return quiet("It waits for another approver, since you created, edited or requested it.");
     }
-    if (reviewed.get(name) === diff.revision) {
-      toRead.delete(name);
+    if (reviewed().get(name) === diff.revision) {
+      toRead().delete(name);
       const body = { revision: diff.revision };
       return button("Approve", () => act(() => post(path("approve"), body)), "primary");
     }
-    if (!toRead.has(name)) toRead.set(name, { revision: diff.revision });
-    const { revision, again } = toRead.get(name);
+    if (!toRead().has(name)) toRead().set(name, { revision: diff.revision });
+    const { revision, again } = toRead().get(name);
     async function acknowledge() {
-      reviewed.set(name, revision);
-      toRead.set(name, { revision: diff.revision, again: true });
+      reviewed().set(name, revision);
+      toRead().set(name, { revision: diff.revision, again: true });
     }
     return [
       note(
@@ -190,10 +179,11 @@ export function commands(name, merge, diff, context) {
     return quiet(`Only ${merge.owner}, who owns the branch, its requester or an approver can move it on.`);
   }
   const conflict = diff.conflicts.length > 0 && quiet("It conflicts with production.");
+  const lock = locked && quiet("It can be applied once the branch is unlocked.");
   const pause = button("Pause", () => send("pause", {}));
   const next = {
     requested: conflict || approve(),
-    approved: conflict || [
+    approved: conflict || lock || [
       button("Apply", apply(false), "primary"),
       button("Apply, postpone swap", apply(true)),
     ],

@@ -1,7 +1,7 @@
-// Shows the three-way diff: its SQL, its conflicts, and each table side by side.
+// Shows the three-way diff: its SQL, its conflicts, and each table and view side by side.
 
 import { h } from "./dom.js";
-import { card, code, count, note, quiet } from "./widgets.js";
+import { card, code, note, quiet, rowCount } from "./widgets.js";
 
 const SIDES = { base: "Base", production: "Production now", branch: "Branch" };
 const lines = (sql) => sql.split("\n").filter((line) => line.trim() && line !== "(absent)");
@@ -46,7 +46,7 @@ export function diffCard(diff) {
     diff.conflicts.map(conflictView),
     diff.warnings.map((warning) => note("warn", warning)),
     diff.own_rows.map(({ table, rows }) =>
-      quiet(`${count(rows)} rows written to ${table} on the branch stay behind.`),
+      quiet(`What the branch wrote to ${table} stays behind: ${rowCount(rows)}.`),
     ),
     diff.changes.length > 0 &&
       h(
@@ -55,5 +55,6 @@ export function diffCard(diff) {
         diff.changes.map((change) => h("div", {}, code(change.sql))),
       ),
     diff.tables.map((sides) => [h("strong", {}, sides.table), sideBySide(sides)]),
+    diff.views?.map((sides) => [h("strong", {}, sides.view), sideBySide(sides)]),
   );
 }

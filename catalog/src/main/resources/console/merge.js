@@ -14,6 +14,7 @@ import {
   misfitTable,
   note,
   quiet,
+  rowCount,
   scrolling,
   table,
 } from "./widgets.js";
@@ -25,7 +26,7 @@ function summary(merge) {
     "Approved by": merge.approved_by ?? "–",
     Copies: estimate.rebuilt_tables.map((rebuild) => rebuild.table).join(", ") || "nothing",
     Scans: estimate.scanned_tables?.join(", ") ?? "nothing",
-    "Rows copied": `${count(merge.rows_copied)} of ${count(merge.rows_total)}`,
+    [estimate.rebuilt_tables.length === 0 && estimate.scanned_tables ? "Rows scanned" : "Rows copied"]: `${count(merge.rows_copied)} of ${count(merge.rows_total)}`,
     "Disk needed": bytes(estimate.disk_bytes),
     "Expected time": millis(estimate.expected_seconds * 1000),
     "Swap attempts": merge.swap_attempts,
@@ -54,7 +55,7 @@ function outlook({ slowest_shard: slowest, seconds_left: seconds }) {
 
 function obstacles({ state, problem, misfits, misfit_rows: rows }) {
   if (!problem) {
-    return rows > 0 && [note("warn", `${count(rows)} rows of production would block it.`), misfits.length > 0 && misfitTable(misfits, rows)];
+    return rows > 0 && [note("warn", `${rowCount(rows)} of production would block it.`), misfits.length > 0 && misfitTable(misfits, rows)];
   }
   if (state === "blocked" && problem.misfits.length > 0 && rows === 0) {
     return note("good", "The rows that blocked it have been fixed. It can be applied again.");

@@ -69,7 +69,7 @@ export async function backupPage() {
     "Backup",
     backup.problem && note("bad", backup.problem),
     figures({
-      State: badge(backup.state),
+      State: badge(backup.state === "running" && backup.problem ? "failing" : backup.state),
       Location: code(backup.location),
       "Restores from": time(backup.earliest) || "no time",
       "Restores up to": time(backup.latest) || "no time",

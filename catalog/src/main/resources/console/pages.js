@@ -1,6 +1,6 @@
 // Each page fetches what it shows and returns its nodes. It is run again every second.
 
-import { get, unless } from "./api.js";
+import { get, unless, userMap } from "./api.js";
 import { revertOrFinish } from "./commands.js";
 import { diffCard } from "./diff.js";
 import { h } from "./dom.js";
@@ -27,6 +27,7 @@ import {
 } from "./widgets.js";
 
 const AUDIT_ROWS = 500;
+const FEED_PATIENCE_MS = 2500;
 const known = (format, value) => (typeof value === "number" ? format(value) : "unknown");
 const lock = (branch) => branch.locked && badge("locked");
 const worstLag = (status) => millis(Math.max(...status.shards.map((shard) => shard.lag_ms)));
@@ -70,22 +71,44 @@ function feedCard(status) {
   return card("Feed", problem, copy, rebased, figures(totals), scrolling(table(columns, status.shards)), reset);
 }
 
+async function readFeed(name) {
+  const status = await get("branches", name);
+  return { status, misfits: status.misfit_rows > 0 && (await get("branches", name, "misfits")) };
+}
+
+/** By branch, the request for its feed whose answer has yet to be shown. */
+const awaited = userMap();
+addEventListener("hashchange", () => awaited().clear());
+
+/** Gives null while the branch cluster is silent, so that the last page does not stand for the present. */
+async function promptFeed(name) {
+  if (!awaited().has(name)) {
+    const answer = unless(["unavailable"], readFeed(name));
+    const late = new Promise((resolve) => setTimeout(resolve, FEED_PATIENCE_MS, false));
+    awaited().set(name, { answer, late, ended: Promise.allSettled([answer]) });
+  }
+  const { answer, late, ended } = awaited().get(name);
+  if (!(await Promise.race([ended, late]))) return null;
+  awaited().delete(name);
+  return answer;
+}
+
 export async function branchPage(context, name) {
-  const [status, diff, merge] = await Promise.all([
-    unless(["unavailable"], get("branches", name)),
+  const [feed, diff, merge] = await Promise.all([
+    promptFeed(name),
     unless(["refused"], get("branches", name, "diff")),
     unless(["not_found"], get("branches", name, "merge")),
   ]);
-  const misfits = status?.misfit_rows > 0 && (await get("branches", name, "misfits"));
+  const { status, misfits } = feed ?? {};
   const about = status && [
     badge(status.state),
-    lock(status),
+    status.locked && h("span", { id: "lock" }, lock(status)),
     status.at && h("span", { class: "quiet" }, `production as of ${status.at}`),
     h("span", { class: "quiet" }, `owned by ${status.owner}`),
   ];
   return [
     h("div", { class: "row" }, h("h1", {}, name), about),
-    diff && [mergeCard(name, merge, diff, context), diffCard(diff)],
+    diff && [mergeCard(name, merge, diff, { ...context, locked: status?.locked }), diffCard(diff)],
     feedCard(status),
     misfits && card(`Misfits (${count(misfits.total)})`, misfitTable(misfits.misfits, misfits.total)),
   ];
@@ -99,12 +122,17 @@ function withoutRetries(newestFirst) {
   );
 }
 
+function changes(merge) {
+  if (merge.conflicts) return quiet("They conflict with production. The branch's page shows both sides.");
+  return merge.changes.map((change) => h("div", {}, code(change.sql)));
+}
+
 export async function mergesPage(context) {
   const merges = withoutRetries((await get("merges")).merges);
   const columns = [
     ["Branch", (merge) => branchLink(merge.branch)],
     ["State", (merge) => [badge(merge.conflicts ? "conflicts" : merge.closing?.reverts ? "reverting" : merge.state), closingNote(merge)]],
-    ["Changes", (merge) => merge.changes.map((change) => h("div", {}, code(change.sql)))],
+    ["Changes", changes],
     ["Requested by", (merge) => merge.requested_by],
     ["Approved by", (merge) => merge.approved_by],
     ["Applied by", (merge) => merge.applied_by],

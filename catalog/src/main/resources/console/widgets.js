@@ -6,7 +6,7 @@ const TONES = {
   good: ["live", "merged", "approved", "up", "running"],
   busy: ["seeding", "queued", "building", "verifying", "swapping", "ready", "reverting"],
   warn: ["paused", "needs_rebase", "requested"],
-  bad: ["blocked", "conflicts", "refused", "down"],
+  bad: ["blocked", "conflicts", "refused", "down", "failing", "cut_short"],
 };
 
 export function badge(state) {
@@ -17,7 +17,7 @@ export function badge(state) {
 /** Says what a revert or a finish that is under way does, or waits for. */
 export function closingNote({ closing }) {
   if (!closing) return null;
-  const rows = closing.total > 0 ? `, ${count(closing.done)} of ${count(closing.total)} rows` : "";
+  const rows = closing.total > 0 ? `, ${count(closing.done)} of ${rowCount(closing.total)}` : "";
   return note("busy", `It is ${closing.reverts ? "reverting" : "finishing"}: ${closing.activity}${rows}`);
 }
 
@@ -68,6 +68,7 @@ export function branchLink(name) {
 }
 
 export const count = (value) => value.toLocaleString("en-US");
+export const rowCount = (rows) => (rows === 1 ? "1 row" : `${count(rows)} rows`);
 export const time = (iso) => (iso ? new Date(iso).toLocaleString() : "");
 export const millis = (ms) =>
   ms >= 1000 ? `${count(Math.round(ms / 100) / 10)} s` : `${+ms.toFixed(1)} ms`;

@@ -1,5 +1,6 @@
 package io.anabranch.api;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /**
@@ -7,6 +8,7 @@ import java.util.List;
  *
  * @param revision names this diff and no other, so that an approval can name it
  * @param ownRows the rows written on the branch, which stay behind
+ * @param views null from a catalog of 0.4.0
  */
 public record Diff(
     List<Change> changes,
@@ -14,7 +16,8 @@ public record Diff(
     List<String> warnings,
     List<TableSides> tables,
     long revision,
-    List<MergeStatus.OwnRows> ownRows) {
+    List<MergeStatus.OwnRows> ownRows,
+    @Nullable List<ViewSides> views) {
   /** One statement that the merge amounts to. */
   public record Change(String object, String sql) {}
 
@@ -24,4 +27,7 @@ public record Diff(
 
   /** The DDL of a table that either side changed; empty on a side that lacks it. */
   public record TableSides(String table, String base, String production, String branch) {}
+
+  /** The same for a view. */
+  public record ViewSides(String view, String base, String production, String branch) {}
 }

@@ -1,5 +1,6 @@
 package io.anabranch.cli;
 
+import io.anabranch.base.IoFailures;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Json;
 import io.anabranch.api.Problem;
@@ -162,9 +163,7 @@ public final class Main {
       case ConfigException e ->
           new Problem(Problem.Kind.BAD_REQUEST, String.valueOf(e.getMessage()));
       case UncheckedIOException e -> problemOf(Objects.requireNonNull(e.getCause()));
-      case FileSystemException e ->
-          new Problem(Problem.Kind.FAILED, e.getClass().getSimpleName() + ": " + e.getMessage());
-      case IOException e -> new Problem(Problem.Kind.FAILED, String.valueOf(e.getMessage()));
+      case IOException e -> new Problem(Problem.Kind.FAILED, IoFailures.describe(e));
       default -> throw failure;
     };
   }

@@ -1,5 +1,6 @@
 package io.anabranch.system;
 
+import io.anabranch.testkit.cluster.TestCluster;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.security.auth.module.UnixSystem;
@@ -46,6 +47,14 @@ final class Browser implements AutoCloseable {
             options);
   }
 
+  /** Signs in as the administrator. */
+  static Browser onClusterPage(TestCluster cluster) {
+    var browser = new Browser();
+    browser.open(cluster.ok("console").get("url").asText());
+    browser.click("Cluster");
+    return browser;
+  }
+
   private static File onPath(String program) {
     return Stream.of(System.getenv("PATH").split(File.pathSeparator))
         .map(folder -> new File(folder, program))
@@ -67,6 +76,10 @@ final class Browser implements AutoCloseable {
 
   void back() {
     driver.navigate().back();
+  }
+
+  void reload() {
+    driver.navigate().refresh();
   }
 
   String text(String selector) {

@@ -1,5 +1,8 @@
 package io.anabranch.system;
 
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,13 +59,74 @@ class ConsoleOperationsTest {
   }
 
   @Test
-  void theBackupIsShownOrItsLack() {
+  void aLockHidesApplyAndAFinishTellsOfAnothersRevert() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE kids (id int PRIMARY KEY, parent int)",
+        "CREATE VIEW few AS SELECT id FROM kids WHERE id < 77",
+        "INSERT INTO kids VALUES (1, 1)");
+    cluster.ok("branch", "create", "held");
+    cluster.execute(
+        "held",
+        "ALTER TABLE kids ADD FOREIGN KEY (parent) REFERENCES t",
+        "CREATE OR REPLACE VIEW few AS SELECT id FROM kids");
+    cluster.ok("merge", "request", "held");
+    cluster.ok("merge", "approve", "held");
+    browser.click("Branches");
+    browser.click("held");
+    browser.see("#page .changed.bad", "77");
+    browser.see("#merge", "Rows scanned");
+
+    browser.click("Apply");
+    cluster.ok("branch", "lock", "held");
+    browser.see("#merge", "once the branch is unlocked");
+    browser.click("Confirm");
+    browser.see("#alert", "is locked");
+    cluster.ok("branch", "unlock", "held");
+    browser.see("#merge", "Apply");
+    assertThat(browser.text("#alert")).isEmpty();
+
+    cluster.ok("merge", "apply", "held");
+    browser.click("Finish");
+    cluster.ok("merge", "revert", "held");
+    browser.click("Confirm");
+    browser.see("#alert", "had been reverted meanwhile");
+    browser.click("Dismiss");
+    cluster.ok("branch", "drop", "held");
+  }
+
+  @Test
+  void aBranchThatConflictsIsNotToldToRebase() throws SQLException {
+    cluster.execute(PRODUCTION, "CREATE TABLE prices (id int PRIMARY KEY, amount int)");
+    for (int factor : List.of(10, 100)) {
+      cluster.ok("branch", "create", "by" + factor);
+      cluster.execute("by" + factor, "ALTER TABLE prices ALTER amount TYPE int USING amount * " + factor);
+    }
+    cluster.ok("merge", "request", "by10");
+    cluster.merge("by100");
+    browser.click("Branches");
+    browser.see("#page", "cannot be rebased while it conflicts");
+    browser.click("Merges");
+    browser.see("#page", "They conflict with production");
+    cluster.ok("branch", "drop", "by10");
+  }
+
+  @Test
+  void theBackupIsShownOrItsLack() throws IOException {
     browser.click("Backup");
     browser.see("#page", "Production has no backup");
     Path folder = cluster.folder().resolve("backup");
     cluster.ok("backup", "start", "--to", folder.toString());
     browser.see("#page", "running");
     assertThat(browser.text("#page")).contains(folder.toString()).doesNotContain("no time");
+
+    Path away = Files.move(folder, folder.resolveSibling("away"));
+    Files.writeString(folder, "no folder");
+    browser.see("#page .badge", "failing");
+    assertThat(browser.text("#page")).doesNotContain("Exception");
+    Files.delete(folder);
+    Files.move(away, folder);
+    browser.see("#page .badge", "running");
   }
 
   @Test

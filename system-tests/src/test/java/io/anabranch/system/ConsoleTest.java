@@ -122,7 +122,13 @@ class ConsoleTest {
     browser.click("Confirm");
     browser.see("#merge .badge", "blocked");
     assertThat(browser.text("#merge")).doesNotContain("would block it", "are shown");
-    cluster.execute(PRODUCTION, "UPDATE drafts SET body = 'text'");
+    cluster.execute(
+        PRODUCTION,
+        "INSERT INTO drafts VALUES (2, NULL, 7)",
+        "UPDATE drafts SET body = 'text' WHERE id = 1");
+    await().atMost(Duration.ofMinutes(2)).ignoreExceptions().untilAsserted(() ->
+        assertThat(browser.text("#merge")).contains("id = 2").doesNotContain("id = 1"));
+    cluster.execute(PRODUCTION, "DELETE FROM drafts WHERE id = 2");
     browser.see("#merge", "have been fixed");
     browser.click("Apply again");
     browser.click("Confirm");
@@ -171,11 +177,18 @@ class ConsoleTest {
     browser.see("#merge", "It can be reverted until");
     browser.click("Revert");
     browser.click("Confirm");
-    browser.see("body", "memos {\"id\":2}");
+    browser.click("Merges");
+    browser.see("#alert", "The revert of regret");
+    browser.reload();
+    browser.see("#alert", "memos {\"id\":2}");
+    browser.back();
+    browser.see("#merge", "are destroyed");
     browser.click("Revert");
     browser.fill("dialog textarea", "body = 'memo ' || id");
     browser.click("Confirm");
     browser.see("#merge .badge", "reverted");
+    assertThat(browser.text("#merge")).doesNotContain("are destroyed");
+    assertThat(browser.text("#alert")).isEmpty();
     assertThat(cluster.query(PRODUCTION, "SELECT * FROM memos ORDER BY id"))
         .containsExactly("1|kept", "2|memo 2");
 
@@ -519,6 +532,15 @@ class ConsoleTest {
       browser.see("#page", "The branch cluster does not answer");
       cluster.up();
 
+      browser.see("#page", "Applied position P");
+      NodeStatus silent = cluster.leader("branch", 0);
+      cluster.pause(silent);
+      try {
+        browser.see("#page", "The branch cluster does not answer");
+        browser.see("#health", silent.id());
+      } finally {
+        cluster.resume(silent);
+      }
       browser.see("#page", "Applied position P");
       browser.click("Apply");
       cluster.kill(production);

@@ -82,6 +82,18 @@ class MovingReplicasTest {
         cluster.ok("merge", "revert", "b");
       }
       assertBranchIsFed(cluster, "b");
+      assertConsoleWorksWithoutALeader(cluster);
+    }
+  }
+
+  private static void assertConsoleWorksWithoutALeader(TestCluster cluster) {
+    try (var browser = Browser.onClusterPage(cluster)) {
+      cluster.nodes().stream()
+          .filter(node -> node.cluster().equals("control") && !node.id().equals("catalog-1"))
+          .forEach(cluster::kill);
+      browser.reload();
+      browser.see("#page .card:last-child .badge.bad", "down");
+      browser.see("#page", "production-4");
     }
   }
 
@@ -113,7 +125,13 @@ class MovingReplicasTest {
         assertThat(replicasOn(cluster, "production-9"))
             .as("what its own file would give it")
             .isZero();
-        apply(cluster, without(without(both, "production-1"), "branch-1"));
+        String drained = without(without(both, "production-1"), "branch-1");
+        try (var browser = Browser.onClusterPage(cluster);
+            Failpoint _ = cluster.freezeAt("move.posting")) {
+          apply(cluster, drained, "--no-wait");
+          browser.see("#page", "Replicas that move");
+        }
+        apply(cluster, drained);
         await()
             .atMost(PATIENCE)
             .until(

@@ -39,6 +39,9 @@ class RollingUpgradeTest {
         cluster.ok("restart", old);
         cluster.ok("branch", "create", "b");
         assertThat(state(cluster, "status")).isEqualTo("mixed");
+        try (var browser = Browser.onClusterPage(cluster)) {
+          browser.see("#page", "mixed");
+        }
         Outcome early = cluster.run("upgrade", "finish");
         assertThat(early.exitCode()).isEqualTo(3);
         assertThat(early.toString()).contains(old);

@@ -1,5 +1,6 @@
 package io.anabranch.backup.archive;
 
+import io.anabranch.base.IoFailures;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -300,7 +301,7 @@ public final class Archive {
       throw new SqlException(
           SqlState.IO_ERROR,
           "could not %s %s%s: %s"
-              .formatted(verb, name.isEmpty() ? "" : name + " in ", location, e));
+              .formatted(verb, name.isEmpty() ? "" : name + " in ", location, IoFailures.describe(e)));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import java.util.Objects;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Problem;
 import io.anabranch.catalog.state.Branch;
@@ -214,15 +215,16 @@ final class MergeDriver implements SwitchDriver.Owner {
           if (!merge().equals(before)) {
             return false;
           }
-          if (after.state() != before.state()) {
+          if (after.state() != before.state()
+              || !Objects.equals(after.standing().failure(), before.standing().failure())) {
             draft.put(after);
-            if (after.state() == State.BLOCKED) {
-              draft.audit(
-                  task.user(),
-                  "merge.blocked",
-                  after.branchName(),
-                  "misfit rows: " + built.misfitCount());
-            }
+          }
+          if (after.state() == State.BLOCKED && before.state() != State.BLOCKED) {
+            draft.audit(
+                task.user(),
+                "merge.blocked",
+                after.branchName(),
+                "misfit rows: " + built.misfitCount());
           }
           return true;
         });
@@ -245,11 +247,12 @@ final class MergeDriver implements SwitchDriver.Owner {
   }
 
   private static Merge next(Merge merge, SwitchDriver.Built built) {
+    if (merge.state() != State.PAUSED && built.misfitCount() > 0) {
+      // Also if it is blocked already, since other rows may block it by now.
+      return merge.built(State.BLOCKED, built.report(), Refusals.blocked(merge, built));
+    }
     if (merge.state() == State.BLOCKED || merge.state() == State.PAUSED) {
       return merge;
-    }
-    if (built.misfitCount() > 0) {
-      return merge.built(State.BLOCKED, built.report(), Refusals.blocked(merge, built));
     }
     return merge.built(
         merge.standing().postponeSwap() ? State.READY : State.SWAPPING, built.report(), null);

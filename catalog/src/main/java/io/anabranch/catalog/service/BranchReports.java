@@ -164,8 +164,8 @@ final class BranchReports {
     if (fed == BranchState.NEEDS_REBASE) {
       String tables =
           String.join(", ", state.production().convertedSince(branch.definition().baseVersion()));
-      return "production has changed %s in a way that this branch cannot follow; run: anabranch branch rebase %s"
-          .formatted(tables.isEmpty() ? "its schema" : "the rows of " + tables, branch.name());
+      return "production has changed %s in a way that this branch cannot follow; %s"
+          .formatted(tables.isEmpty() ? "its schema" : "the rows of " + tables, wayToRebase(state, branch));
     }
     Optional<String> shed = BranchReport.firstShed(reportsOn(branch, shards));
     if (shed.isPresent() && fed != BranchState.PAUSED) {
@@ -183,6 +183,12 @@ final class BranchReports {
                     .productionsRefusal()
                     .map(why -> "it may show halves of transactions, since production " + why))
             .orElse(null);
+  }
+
+  private static String wayToRebase(CatalogState state, Branch branch) {
+    return state.diff(branch).isClean()
+        ? "run: anabranch branch rebase " + branch.name()
+        : "it cannot be rebased while it conflicts with production; see: anabranch diff " + branch.name();
   }
 
   /** A resume takes a number first, so none came while the shards were asked if none was taken. */
@@ -303,7 +309,7 @@ final class BranchReports {
                 new BranchRequests.Await(branch.id(), positions.get(shard), Shards.POLL_MILLIS));
     if (stateOf(state, branch, reports) == BranchState.NEEDS_REBASE) {
       throw Guards.refused(
-          "branch " + name + " is not being fed; run: anabranch branch rebase " + name);
+          "branch " + name + " is not being fed; " + wayToRebase(state, branch));
     }
     boolean reached =
         IntStream.range(0, reports.size())

@@ -1,5 +1,9 @@
 package io.anabranch.catalog.service;
 
+import io.anabranch.sql.print.ViewPrinter;
+import io.anabranch.model.schema.View;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeHistory;
@@ -86,7 +90,25 @@ final class MergeReports {
             .toList(),
         tables,
         Approvals.revision(branch, Approvals.scope(state, branch, diff), review),
-        Objects.requireNonNullElse(review.rows(), Review.Rows.NONE).own());
+        Objects.requireNonNullElse(review.rows(), Review.Rows.NONE).own(),
+        changedViews(sides));
+  }
+
+  private static List<Diff.ViewSides> changedViews(List<Schema> sides) {
+    Map<Long, String> names = new LinkedHashMap<>();
+    sides.forEach(side -> side.all(View.class).forEach(view -> names.putIfAbsent(view.id(), view.name())));
+    List<Diff.ViewSides> changed = new ArrayList<>();
+    names.forEach((id, name) -> {
+      if (sides.stream().map(side -> side.findDefinition(id)).distinct().count() > 1) {
+        List<String> sql = sides.stream().map(side -> viewSql(side, id)).toList();
+        changed.add(new Diff.ViewSides(name, sql.get(0), sql.get(1), sql.get(2)));
+      }
+    });
+    return changed;
+  }
+
+  private static String viewSql(Schema schema, long id) {
+    return schema.findDefinition(id).map(view -> new ViewPrinter(schema).create((View) view)).orElse("");
   }
 
   private static Diff.TableSides sideBySide(TableId id, List<Schema> sides) {
@@ -305,7 +327,8 @@ final class MergeReports {
   }
 
   private static List<String> warnings(CatalogState state, Merge merge) {
-    List<String> warnings = new ArrayList<>(merge.proposal().warnings());
+    List<String> warnings =
+        new ArrayList<>(merge.state() == State.REVERTED ? List.of() : merge.proposal().warnings());
     warnings.addAll(merge.review().warnings());
     Review.Rows rows = merge.review().rows();
     if (rows != null) {
