@@ -1,7 +1,7 @@
 package io.anabranch.api;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The three-way diff of a branch.

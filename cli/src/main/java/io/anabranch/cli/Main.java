@@ -1,18 +1,17 @@
 package io.anabranch.cli;
 
-import io.anabranch.base.IoFailures;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Json;
 import io.anabranch.api.Problem;
 import io.anabranch.api.config.ClusterFile;
 import io.anabranch.api.config.ConfigException;
 import io.anabranch.api.config.Size;
+import io.anabranch.base.IoFailures;
 import io.anabranch.bench.BenchCommand;
 import io.anabranch.bench.DemoCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
-import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.anabranch.system;
 
-import io.anabranch.testkit.cluster.TestCluster;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.security.auth.module.UnixSystem;
+import io.anabranch.testkit.cluster.TestCluster;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,16 +1,16 @@
 package io.anabranch.system;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.testkit.cluster.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -100,7 +100,8 @@ class ConsoleOperationsTest {
     cluster.execute(PRODUCTION, "CREATE TABLE prices (id int PRIMARY KEY, amount int)");
     for (int factor : List.of(10, 100)) {
       cluster.ok("branch", "create", "by" + factor);
-      cluster.execute("by" + factor, "ALTER TABLE prices ALTER amount TYPE int USING amount * " + factor);
+      cluster.execute(
+          "by" + factor, "ALTER TABLE prices ALTER amount TYPE int USING amount * " + factor);
     }
     cluster.ok("merge", "request", "by10");
     cluster.merge("by100");

@@ -126,8 +126,11 @@ class ConsoleTest {
         PRODUCTION,
         "INSERT INTO drafts VALUES (2, NULL, 7)",
         "UPDATE drafts SET body = 'text' WHERE id = 1");
-    await().atMost(Duration.ofMinutes(2)).ignoreExceptions().untilAsserted(() ->
-        assertThat(browser.text("#merge")).contains("id = 2").doesNotContain("id = 1"));
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> assertThat(browser.text("#merge")).contains("id = 2").doesNotContain("id = 1"));
     cluster.execute(PRODUCTION, "DELETE FROM drafts WHERE id = 2");
     browser.see("#merge", "have been fixed");
     browser.click("Apply again");

@@ -1,6 +1,5 @@
 package io.anabranch.backup.archive;
 
-import io.anabranch.base.IoFailures;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -9,6 +8,7 @@ import io.anabranch.backup.store.Location;
 import io.anabranch.backup.store.ObjectStore;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
+import io.anabranch.base.IoFailures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.Wire;
@@ -301,7 +301,8 @@ public final class Archive {
       throw new SqlException(
           SqlState.IO_ERROR,
           "could not %s %s%s: %s"
-              .formatted(verb, name.isEmpty() ? "" : name + " in ", location, IoFailures.describe(e)));
+              .formatted(
+                  verb, name.isEmpty() ? "" : name + " in ", location, IoFailures.describe(e)));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import java.util.Objects;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Problem;
 import io.anabranch.catalog.state.Branch;
@@ -21,6 +20,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -165,7 +165,9 @@ final class BranchReports {
       String tables =
           String.join(", ", state.production().convertedSince(branch.definition().baseVersion()));
       return "production has changed %s in a way that this branch cannot follow; %s"
-          .formatted(tables.isEmpty() ? "its schema" : "the rows of " + tables, wayToRebase(state, branch));
+          .formatted(
+              tables.isEmpty() ? "its schema" : "the rows of " + tables,
+              wayToRebase(state, branch));
     }
     Optional<String> shed = BranchReport.firstShed(reportsOn(branch, shards));
     if (shed.isPresent() && fed != BranchState.PAUSED) {
@@ -188,7 +190,8 @@ final class BranchReports {
   private static String wayToRebase(CatalogState state, Branch branch) {
     return state.diff(branch).isClean()
         ? "run: anabranch branch rebase " + branch.name()
-        : "it cannot be rebased while it conflicts with production; see: anabranch diff " + branch.name();
+        : "it cannot be rebased while it conflicts with production; see: anabranch diff "
+            + branch.name();
   }
 
   /** A resume takes a number first, so none came while the shards were asked if none was taken. */
@@ -308,8 +311,7 @@ final class BranchReports {
             .askEach(shard ->
                 new BranchRequests.Await(branch.id(), positions.get(shard), Shards.POLL_MILLIS));
     if (stateOf(state, branch, reports) == BranchState.NEEDS_REBASE) {
-      throw Guards.refused(
-          "branch " + name + " is not being fed; " + wayToRebase(state, branch));
+      throw Guards.refused("branch " + name + " is not being fed; " + wayToRebase(state, branch));
     }
     boolean reached =
         IntStream.range(0, reports.size())

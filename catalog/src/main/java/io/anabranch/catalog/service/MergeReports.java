@@ -1,9 +1,5 @@
 package io.anabranch.catalog.service;
 
-import io.anabranch.sql.print.ViewPrinter;
-import io.anabranch.model.schema.View;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeHistory;
@@ -34,11 +30,15 @@ import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.schema.View;
 import io.anabranch.sql.print.SqlPrinter;
+import io.anabranch.sql.print.ViewPrinter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -96,7 +96,8 @@ final class MergeReports {
 
   private static List<Diff.ViewSides> changedViews(List<Schema> sides) {
     Map<Long, String> names = new LinkedHashMap<>();
-    sides.forEach(side -> side.all(View.class).forEach(view -> names.putIfAbsent(view.id(), view.name())));
+    sides.forEach(
+        side -> side.all(View.class).forEach(view -> names.putIfAbsent(view.id(), view.name())));
     List<Diff.ViewSides> changed = new ArrayList<>();
     names.forEach((id, name) -> {
       if (sides.stream().map(side -> side.findDefinition(id)).distinct().count() > 1) {
@@ -108,7 +109,10 @@ final class MergeReports {
   }
 
   private static String viewSql(Schema schema, long id) {
-    return schema.findDefinition(id).map(view -> new ViewPrinter(schema).create((View) view)).orElse("");
+    return schema
+        .findDefinition(id)
+        .map(view -> new ViewPrinter(schema).create((View) view))
+        .orElse("");
   }
 
   private static Diff.TableSides sideBySide(TableId id, List<Schema> sides) {

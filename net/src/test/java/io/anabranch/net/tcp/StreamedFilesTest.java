@@ -26,7 +26,6 @@ import io.anabranch.net.tls.Credentials;
 import io.anabranch.net.tls.Identity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;

@@ -28,7 +28,6 @@ import io.anabranch.net.tls.Credentials;
 import io.anabranch.net.tls.Identity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
