@@ -21,4 +21,4 @@
 | Pass again whenever no `SET` reads its own column | `SET token = gen_random_uuid()` would change a row twice |
 
 Marking at the statement has two costs. A change of key that is rolled back counts too, and a pass must wait for open transactions whose mark came before its own first reading.
-A backup does not hold the marks, so a restored cluster cannot know whether keys changed after the last batch. A backfill that does not leave out its done rows now exits 3 there, where 0.4.0 carried on.
+At first backups did not hold the marks, which was [a bug of its own](backfill-loses-its-place-at-a-restore.md).

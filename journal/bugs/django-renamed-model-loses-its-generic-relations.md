@@ -8,6 +8,6 @@ Found by independent model-run testing of 70dcf0bd. After `RenameModel` every co
 
 **A first try failed.** An edit reports `UPDATE 0`, on which Django's `save()` raises "did not affect any rows". The gateway now counts the matching rows of this one small table first.
 
-**What stays.** A permission that a data migration inserts cannot be told from those that `migrate` inserts, and stays on the branch.
+**What it left.** [Inserted permissions](django-migration-is-recorded-without-its-permission.md) stayed on the branch, and [a second rename](django-cannot-rename-two-models.md) failed.
 
 **Tests.** `DataMigrationTest.aMigrationRenamesAContentTypeInProductionAndCannotDeleteOne`, and the script of this name.

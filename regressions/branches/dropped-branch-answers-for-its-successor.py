@@ -4,7 +4,7 @@ Trigger: branch x is dropped and made again after a copy of the branch node's fo
 Right: once the catalog lists the old branch under another name, a connection to x no longer reads or writes it.
 The control connects only then.
 
-Status: open, unchecked
+Status: fixed
 """
 import shutil
 import signal

@@ -5,80 +5,29 @@ copies, as a table of many gigabytes would.
 Right: the small table, which had arrived, answers with its own write during the new copy. So does a branch that is
 `needs_rebase`, afterwards too. With `control` the first copy ends before the node stops.
 
-Status: open, unchecked
+Status: fixed
 """
 import base64
 import io
 import os
-import re
 import signal
-import socket
 import threading
 import time
 
 import psycopg2
 
-from lib import CONTROL, PORT, Bug, Cluster, rows, run
+from lib import CONTROL, Bug, rows, run
+from proxies import Proxied
 
 slow = threading.Event()
 
 
-def pump(source, sink, limited):
-    try:
-        while data := source.recv(1 << 16):
-            sink.sendall(data)
-            if limited and slow.is_set():
-                time.sleep(len(data) / 2e6)
-            elif limited:
-                time.sleep(len(data) / 2e7)
-    except OSError:
-        pass
-    for end in (source, sink):
-        try:
-            end.shutdown(socket.SHUT_RDWR)
-        except OSError:
-            pass
-
-
-def listen(port):
-    """An earlier run's closed connections may hold the port for a minute."""
-    for _ in range(70):
-        try:
-            return socket.create_server(("127.0.0.1", port))
-        except OSError:
-            time.sleep(1)
-    raise TimeoutError(f"port {port} is in use")
-
-
-def forward(listener, port):
-    while True:
-        near, _ = listener.accept()
-        try:
-            far = socket.create_connection(("127.0.0.2", port))
-        except OSError:
-            near.close()
-            continue
-        for source, sink in ((near, far), (far, near)):
-            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            threading.Thread(target=pump, args=(source, sink, source is far), daemon=True).start()
-
-
-class Proxied(Cluster):
-    """Production's shard nodes listen on 127.0.0.2, and are reached through 127.0.0.1."""
-
-    def must(self, *words, **options):
-        if words == ("up",):
-            with open(f"{self.dir}/cluster.toml", "r+") as file:
-                text = re.sub(r"(id = 'production-\d'\n)", r"\1bind = '127.0.0.2'\n", file.read())
-                file.seek(0)
-                file.write(text)
-        return super().must(*words, **options)
+def pace(data):
+    time.sleep(len(data) / (2e6 if slow.is_set() else 2e7))
 
 
 def main():
-    for port in range(PORT + 20, PORT + 22):
-        threading.Thread(target=forward, args=(listen(port), port), daemon=True).start()
-    cluster = Proxied(shards=1, retention="4MB")
+    cluster = Proxied(pace, shards=1, retention="4MB")
     production, wrong = cluster.connect(), []
 
     def load(megabytes):

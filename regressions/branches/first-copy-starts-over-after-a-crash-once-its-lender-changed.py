@@ -4,71 +4,34 @@ Trigger: production's node restarts cleanly just after `branch create`. When 80%
 branch node is killed and started again. A proxy holds the copy to 8 MB/s, and counts its bytes.
 Right: over half of the table is kept from before the crash. The control leaves out the early restart.
 
-Status: open, unchecked
+Status: fixed
 """
 import base64
 import io
 import os
 import re
 import signal
-import socket
 import threading
 import time
 
-from lib import CONTROL, PORT, Bug, Cluster, expect, rows, run, until
+from lib import CONTROL, Bug, expect, rows, run, until
+from proxies import Proxied
 
 ROWS, BYTES = 70_000, 70_000_000
 sent, allowed, turn = 0, float("inf"), threading.Lock()
 
 
-def pump(source, sink, limited):
+def pace(data):
     global sent
-    try:
-        while data := source.recv(1 << 16):
-            if limited and len(data) > 4000:
-                with turn:
-                    sent += len(data)
-                    time.sleep(len(data) / (8e6 if sent < allowed else 4e5))
-            sink.sendall(data)
-    except OSError:
-        pass
-    for end in (source, sink):
-        try:
-            end.shutdown(socket.SHUT_RDWR)
-        except OSError:
-            pass
-
-
-def forward(listener, port):
-    while True:
-        near, _ = listener.accept()
-        try:
-            far = socket.create_connection(("127.0.0.2", port))
-        except OSError:
-            near.close()
-            continue
-        for source, sink in ((near, far), (far, near)):
-            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            threading.Thread(target=pump, args=(source, sink, source is far), daemon=True).start()
-
-
-class Proxied(Cluster):
-    """Production's shard node listens on 127.0.0.2, and is reached through 127.0.0.1."""
-
-    def must(self, *words, **options):
-        if words == ("up",):
-            with open(f"{self.dir}/cluster.toml", "r+") as file:
-                text = re.sub(r"(id = 'production-\d'\n)", r"\1bind = '127.0.0.2'\n", file.read())
-                file.seek(0)
-                file.write(text)
-        return super().must(*words, **options)
+    if len(data) > 4000:
+        with turn:
+            sent += len(data)
+            time.sleep(len(data) / (8e6 if sent < allowed else 4e5))
 
 
 def main():
     global sent, allowed
-    for port in (PORT + 20, PORT + 21):
-        threading.Thread(target=forward, args=(socket.create_server(("127.0.0.1", port)), port), daemon=True).start()
-    cluster = Proxied(shards=1)
+    cluster = Proxied(pace, shards=1)
     production = cluster.connect()
     rows(production, "CREATE TABLE events (id int PRIMARY KEY, pad text)")
     for start in range(0, ROWS, 1000):

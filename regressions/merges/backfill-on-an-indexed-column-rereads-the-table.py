@@ -1,7 +1,7 @@
 """If a backfill's WHERE fixes an indexed column, each batch of at most 250 rows scans that index on all shards in place of its range of keys.
 Two backfills of the same rows get 15 s each, one by a plain column and one by an indexed column. The control has no index.
 
-Status: open, unchecked
+Status: fixed
 """
 import subprocess
 

@@ -4,7 +4,7 @@ Trigger: the command is killed just after its commit; a lock and a stopped catal
 back on production, whose table is empty. The first command, which had failed, is then repeated.
 Right: the history stays empty. In the control the first command ends by itself.
 
-Status: open, unchecked
+Status: fixed
 """
 import subprocess
 

@@ -1,7 +1,7 @@
 """Two teams merge one after the other. A row from the second team's tests does not fit the first team's NOT NULL, and the second
 migration has an UPDATE. Its merge prints no warning, and its history cannot be recorded. The control's test row fits.
 
-Status: open, unchecked
+Status: fixed
 """
 import subprocess
 

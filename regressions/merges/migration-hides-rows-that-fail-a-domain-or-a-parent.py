@@ -1,6 +1,6 @@
 """A migration session takes statements that hide a row on which PostgreSQL fails half way, so the merge passes it.
 
-Status: open, unchecked
+Status: fixed
 """
 import psycopg2
 from lib import CONTROL, Bug, Cluster, run

@@ -3,7 +3,7 @@
 Trigger: `tax` is merged. An older branch then upgrades to tax, downgrades, and upgrades to its sibling `memo`. Both are recorded.
 Right: production, which has the column tax, still lists tax. In the control the branch does that before the merge, and is refused.
 
-Status: open, unchecked
+Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
 

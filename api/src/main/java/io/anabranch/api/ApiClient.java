@@ -234,12 +234,8 @@ public final class ApiClient {
     return call(Endpoint.RECORDINGS, branch);
   }
 
-  public void recorded(String branch, long merge, List<Recordings.Mark> marks) {
-    call(
-        Endpoint.RECORDED,
-        branch,
-        new Recordings.Done(
-            merge, marks.subList(Math.max(0, marks.size() - Recordings.MOST_MARKS), marks.size())));
+  public void recorded(String branch, Recordings.Done done) {
+    call(Endpoint.RECORDED, branch, done);
   }
 
   public MergeStatus mergeStatus(String branch) {

@@ -54,6 +54,9 @@ public record MergeStatus(
     @Nullable String revertibleUntil,
     boolean buildingAhead,
     @Nullable Closing closing) {
+  /** Starts the one warning that comes after the review. */
+  public static final String NOT_ADOPTED =
+      "production is merged, but the branch could not take its schema";
 
   /** A revert, or else a finish, that is under way, with what it does or waits for and its rows. */
   public record Closing(boolean reverts, String activity, long done, long total) {}

@@ -1,6 +1,7 @@
 package io.anabranch.api;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param leftBehind where the rows of migrations that it has yet to record did not reach production
  * @param unordered groups of tables that it wrote in an unknown order, and that no request named as
  *     a history
+ * @param takesBeginnings whether the catalog can be told of a recording ahead of its commit
+ * @param ownKeys by table and then by column, the keys that a merged branch has written or deleted
+ *     in each history where those are known
  */
 public record Recordings(
     List<Mark> marks,
@@ -27,7 +31,9 @@ public record Recordings(
     Set<String> lostTables,
     Set<Long> rolledBack,
     List<LeftBehind> leftBehind,
-    List<Set<String>> unordered) {
+    List<Set<String>> unordered,
+    @Nullable Boolean takesBeginnings,
+    @Nullable Map<String, List<Map<String, String>>> ownKeys) {
   /** A branch keeps this many. A rollback takes the newest migrations first. */
   public static final int MOST_MARKS = 256;
 
@@ -44,6 +50,18 @@ public record Recordings(
   /** A merge, and the branch that it was of. */
   public record Reverted(long id, String branch) {}
 
-  /** Says that the history of a branch's merge is in production. */
-  public record Done(long id, @Nullable List<Mark> marks) {}
+  /**
+   * Says that the history of a branch's merge is in production.
+   *
+   * @param begins true if it is only about to be, which a beginning without marks takes back
+   */
+  public record Done(long id, @Nullable List<Mark> marks, @Nullable Boolean begins) {
+    /** Keeps the marks that the catalog would. */
+    public static Done of(long id, List<Mark> marks, boolean begins) {
+      return new Done(
+          id,
+          marks.subList(Math.max(0, marks.size() - MOST_MARKS), marks.size()),
+          begins ? true : null);
+    }
+  }
 }

@@ -5,10 +5,12 @@ import io.anabranch.backup.archive.Generation;
 import io.anabranch.backup.archive.LogEnd;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Request;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Every request may be repeated, and holds all that its work needs. */
@@ -70,10 +72,13 @@ public final class BackupRequests {
 
   /** The tables are on the replica's disk. Replicas agree on the number of their entries. */
   @WireTag(0xbac014)
-  public record Rebuilt(Schema schema, long entries) implements Report {}
+  public record Rebuilt(Schema schema, long entries, @Nullable Map<TableId, Long> keyMarks)
+      implements Report {}
 
   /**
    * Has an empty shard take the tables that its replicas have rebuilt, at a position of its log.
    */
-  public record TakeTables(long restoreId, Schema schema, long position) implements Request<Done> {}
+  public record TakeTables(
+      long restoreId, Schema schema, long position, @Nullable Map<TableId, Long> keyMarks)
+      implements Request<Done> {}
 }

@@ -66,7 +66,8 @@ public final class BranchRole implements ShardRole {
       Quota quota,
       BuildWatch builds,
       FeedDeletes deletes,
-      Rewinder rewinder) {}
+      Rewinder rewinder,
+      FillNotes fills) {}
 
   private record Decoded(Bytes bytes, MirrorCommand command) {}
 
@@ -127,6 +128,7 @@ public final class BranchRole implements ShardRole {
   public int unfinishedWork() {
     Store store = data().store();
     return copier.unfinishedWork()
+        + (hasLostRows() && !data().lost().isOfSomeTables() ? SeedCopier.WORK_OF_ALL_TABLES : 0)
         + (int)
             data()
                 .branches()
@@ -142,7 +144,12 @@ public final class BranchRole implements ShardRole {
 
   @Override
   public boolean mayLackTables() {
-    return data().seedInParts() != null;
+    return data().seedInParts() != null || data().lost().isOfSomeTables();
+  }
+
+  @Override
+  public boolean lacksTables() {
+    return !data().store().absentTrees().isEmpty() || data().lost().isOfSomeTables();
   }
 
   @Override
@@ -210,7 +217,7 @@ public final class BranchRole implements ShardRole {
       throw new CallException.NotDelivered(
           "the branch's own writes are being converted after an upgrade");
     }
-    if (data().lost().awaitsRowsOf(branch)) {
+    if (data().lost().awaitsRowsOf(branch) && !data().lost().isOfSomeTables()) {
       throw new CallException.NotDelivered(LostMirror.REASON);
     }
     // A pause stands at a cut, and shards make none while one of them is torn.
@@ -272,12 +279,16 @@ public final class BranchRole implements ShardRole {
   @Override
   public void admit(DatabaseId id, long bytes) {
     Branch branch = data().started(id);
-    if (data().lost().awaitsRowsOf(branch)) {
-      // The transaction's next run waits for the new copy.
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE, LostMirror.REASON, null, "Run the transaction again.");
+    LostRows lost = data().lost();
+    // No statement has got into a table that never arrived here.
+    if (!lost.isOfSomeTables()) {
+      if (lost.awaitsRowsOf(branch)) {
+        // The transaction's next run waits for the new copy.
+        throw new SqlException(
+            SqlState.SERIALIZATION_FAILURE, LostMirror.REASON, null, "Run the transaction again.");
+      }
+      lost.requireRowsOf(branch);
     }
-    data().lost().requireRowsOf(branch);
     leadership().quota().admit(id, bytes, branch, data().store());
   }
 
@@ -289,6 +300,9 @@ public final class BranchRole implements ShardRole {
   @Override
   public long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis) {
     machine().commit(batch, id, changes);
+    if (leadership != null) {
+      leadership.fills().rowsWritten();
+    }
     return position(id);
   }
 
@@ -425,7 +439,9 @@ public final class BranchRole implements ShardRole {
             new Quota(),
             new BuildWatch(host),
             new FeedDeletes(lastFedPosition()),
-            new Rewinder(host, production));
+            new Rewinder(host, production),
+            new FillNotes(host));
+    leadership.fills().rowsWritten();
     feeder.start();
     leadership.builds().stateChanged();
     clashes.stateChanged();
@@ -457,6 +473,7 @@ public final class BranchRole implements ShardRole {
       leadership.feeder().stop();
       leadership.builds().stop();
       leadership.rewinder().stop();
+      leadership.fills().stop();
       leadership.deletes().close();
       leadership = null;
       copier.setLeading(false);

@@ -211,7 +211,9 @@ final class BranchService {
         Stream.of(
                 feeder.problem(),
                 copier.failure(),
-                host.data().lost().mirror() ? LostMirror.REASON : null)
+                host.data().lost().mirror() && !host.data().lost().isOfSomeTables()
+                    ? LostMirror.REASON
+                    : null)
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null),

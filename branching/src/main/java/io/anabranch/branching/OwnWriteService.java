@@ -14,6 +14,8 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.OwnWriteRequests.NoteHistory;
 import io.anabranch.protocol.OwnWriteRequests.NoteUpdates;
+import io.anabranch.protocol.OwnWriteRequests.OwnKeys;
+import io.anabranch.protocol.OwnWriteRequests.ReadOwnKeys;
 import io.anabranch.protocol.OwnWriteRequests.Summarize;
 import io.anabranch.protocol.OwnWriteRequests.Summary;
 import io.anabranch.protocol.OwnWriteRequests.TableWrites;
@@ -38,6 +40,15 @@ final class OwnWriteService {
         Set.of(NodeKind.BRANCH_GATEWAY),
         note -> log(new MirrorCommand.NoteHistory(note.branch(), note.write())));
     handlers.serveAsLeader(Summarize.class, Set.of(NodeKind.CATALOG), this::summarize);
+    handlers.serveAsLeader(ReadOwnKeys.class, Set.of(NodeKind.CATALOG), this::readKeys);
+  }
+
+  private CompletableFuture<OwnKeys> readKeys(ReadOwnKeys request) {
+    Branch branch = host.data().started(request.branch());
+    Snapshot snapshot = host.data().store().snapshot();
+    return host.scheduler()
+        .offload(() -> OwnHistories.keys(branch, request.tables(), snapshot))
+        .whenComplete((_, _) -> snapshot.close());
   }
 
   private CompletableFuture<Done> note(NoteUpdates note) {

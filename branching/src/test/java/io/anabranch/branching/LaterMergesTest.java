@@ -3,7 +3,10 @@ package io.anabranch.branching;
 import static io.anabranch.branching.ShardPair.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.Release;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Table;
@@ -12,6 +15,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -50,6 +54,29 @@ class LaterMergesTest {
     return IntStream.range(0, arms)
         .mapToObj(n -> "WHEN code = " + n + " THEN " + (n + 1))
         .collect(Collectors.joining(" ", "CASE ", " ELSE 0 END"));
+  }
+
+  /** The way back from text to a time is one on which a replica of 0.4.0 would halt. */
+  @ParameterizedTest
+  @CsvSource({"5, true", "6, false"})
+  void aBranchThatTheLastReleaseCouldNotFeedIsShedUntilTheUpgradeIsFinished(
+      int version, boolean expected) {
+    pair.alterProduction("ALTER TABLE t ADD at time");
+    DatabaseId older = pair.branch();
+    pair.alterProduction("ALTER TABLE t ALTER at TYPE text");
+    pair.await(older);
+    var shed = new AtomicBoolean();
+    new VersionGate(Release.VERSIONS, VersionGate.Level.of(version), _ -> {}).install();
+    Failpoints.listen(point -> shed.compareAndSet(false, point.equals("feed.shedding")));
+    try {
+      pair.put(PRODUCTION, "1,4,40,p,12:30:00");
+      pair.await(older);
+      assertThat(shed.get()).isEqualTo(expected);
+      assertThat(pair.rows(older)).hasSize(4);
+    } finally {
+      Failpoints.listen(null);
+      VersionGate.unsaved(Release.VERSIONS).install();
+    }
   }
 
   @Test

@@ -3,6 +3,8 @@ package io.anabranch.branching;
 import static io.anabranch.branching.ShardPair.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.base.version.Release;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.branch.Hold;
 import io.anabranch.branching.mirror.LostRows;
 import io.anabranch.branching.mirror.MirrorData;
@@ -60,7 +62,7 @@ final class StoredBranchesTest {
     shard.run(shard.role::stopLeading);
     shard.step(batch ->
         MetaKey.named("lost", LostRows.class)
-            .write(batch, new LostRows(1L, Set.of(), false, Set.of())));
+            .write(batch, new LostRows(1L, Set.of(), false, Set.of(), null)));
     shard.run(shard.role::load);
     assertThat(shard.get(() -> digests.note(2, trees, shard.store(), shard.role))).isFalse();
 
@@ -73,10 +75,25 @@ final class StoredBranchesTest {
   void aCatalogOfTheLastReleaseIsToldThatAnyRowFilledANewColumn() {
     DatabaseId branch = pair.branch();
     pair.ddl(branch, "ALTER TABLE t ADD cents int");
+    new VersionGate(Release.VERSIONS, VersionGate.Level.of(6), _ -> {}).install();
+    try {
+      pair.put(branch, "1,100");
+
+      assertThat(pair.ask(new Summarize(branch)).writes().getFirst().filled())
+          .containsExactly("cents");
+      assertThat(pair.ask(new Summarize(branch, Set.of())).writes().getFirst().filled()).isEmpty();
+    } finally {
+      VersionGate.unsaved(Release.VERSIONS).install();
+    }
+  }
+
+  @Test
+  void aShardThatMayGoBackToTheLastReleaseStoresThatToo() {
+    DatabaseId branch = pair.branch();
+    pair.ddl(branch, "ALTER TABLE t ADD cents int");
     pair.put(branch, "1,100");
 
-    assertThat(pair.ask(new Summarize(branch)).writes().getFirst().filled())
-        .containsExactly("cents");
-    assertThat(pair.ask(new Summarize(branch, Set.of())).writes().getFirst().filled()).isEmpty();
+    pair.until(() ->
+        pair.ask(new Summarize(branch, Set.of())).writes().getFirst().filled().contains("cents"));
   }
 }

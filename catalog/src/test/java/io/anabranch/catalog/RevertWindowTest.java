@@ -7,6 +7,7 @@ import io.anabranch.api.MergeHistory;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
+import io.anabranch.api.Recordings;
 import io.anabranch.api.Role;
 import java.time.Duration;
 import java.time.Instant;
@@ -104,7 +105,7 @@ class RevertWindowTest extends CatalogFixture {
     owner.awaitMerge("b", _ -> {});
     owner.applyMerge("b", false, Duration.ofHours(1));
     owner.awaitMerge("b", _ -> {});
-    owner.recorded("b", owner.mergeStatus("b").id(), List.of());
+    owner.recorded("b", Recordings.Done.of(owner.mergeStatus("b").id(), List.of(), false));
     owner.await(owner.dropBranch("b"), _ -> {});
     owner.await(owner.revertMerge("b", Messages.Revert.PLAIN), _ -> {});
     assertThat(admin.audit().entries())

@@ -3,6 +3,7 @@ package io.anabranch.cli;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.BranchList;
+import io.anabranch.api.BranchState;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Problem;
@@ -13,6 +14,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -54,7 +57,7 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
     Diff diff = requireMerged(client);
     try (Connection production = connect(productionUrl);
         Connection source = connect(client.url(branch).url())) {
-      var copy = new HistoryCopy(production, source, tables, () -> client.waitForBranch(branch));
+      var copy = new HistoryCopy(production, source, tables, feed(client));
       HistoryCopy.Plan plan = copy.plan(diff);
       // A migration may have begun on the branch while its history was read.
       requireMerged(client);
@@ -64,9 +67,11 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
       requireRows(past, plan);
       requireSure(past, plan);
       if (!dryRun) {
-        copy.run(plan);
-        if (merge != null) {
-          client.recorded(branch, merge.id(), plan.marks());
+        if (merge == null) {
+          copy.write(plan);
+          copy.commit();
+        } else {
+          runAndNote(client, merge.id(), Boolean.TRUE.equals(past.takesBeginnings()), copy, plan);
         }
         copy.removeDoubles();
       }
@@ -78,6 +83,42 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
           Problem.Kind.FAILED,
           "the history may not be recorded; it is safe to try again. " + e.getMessage());
     }
+  }
+
+  private HistoryCopy.Feed feed(ApiClient client) {
+    return new HistoryCopy.Feed() {
+      @Override
+      public void catchUp() {
+        client.waitForBranch(branch);
+      }
+
+      @Override
+      public Optional<Map<String, List<Map<String, String>>>> ownKeysIfStopped() {
+        return listing(client).state() == BranchState.NEEDS_REBASE
+            ? Optional.ofNullable(client.recordings(branch).ownKeys())
+            : Optional.empty();
+      }
+    };
+  }
+
+  /** The catalog hears of it beforehand too, since this command may die just after its commit. */
+  private void runAndNote(
+      ApiClient client, long merge, boolean announces, HistoryCopy copy, HistoryCopy.Plan plan)
+      throws SQLException {
+    boolean begins = announces && !plan.marks().isEmpty();
+    if (begins) {
+      client.recorded(branch, Recordings.Done.of(merge, plan.marks(), true));
+    }
+    try {
+      copy.write(plan);
+    } catch (SQLException e) {
+      if (begins) {
+        client.recorded(branch, Recordings.Done.of(merge, List.of(), true));
+      }
+      throw e;
+    }
+    copy.commit();
+    client.recorded(branch, Recordings.Done.of(merge, plan.marks(), false));
   }
 
   private Diff requireMerged(ApiClient client) {

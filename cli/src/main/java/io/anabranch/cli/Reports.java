@@ -211,7 +211,12 @@ final class Reports {
         merge.state() == MergeStatus.State.REQUESTED || merge.state() == MergeStatus.State.APPROVED;
     return underReview
         ? changes(merge.changes(), merge.warnings()) + rows(merge) + standing(merge)
-        : standing(merge);
+        : changes(
+                List.of(),
+                merge.warnings().stream()
+                    .filter(text -> text.startsWith(MergeStatus.NOT_ADOPTED))
+                    .toList())
+            + standing(merge);
   }
 
   private static String headStart(MergeStatus merge) {

@@ -12,6 +12,8 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.net.memory.MemoryNetwork;
+import io.anabranch.protocol.BranchRequests;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.control.ScramVerifier;
 import io.anabranch.protocol.control.SqlUsers;
@@ -30,10 +32,12 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -51,12 +55,13 @@ class LoginTest {
   private static final AtomicReference<ShardRequests.Notice> NOTICE =
       new AtomicReference<>(ShardRequests.Notice.NONE);
   private static final AtomicInteger LISTS_SENT = new AtomicInteger();
+  private static final Map<String, DatabaseId> BRANCHES = new ConcurrentHashMap<>();
   private static final String STORE_PASSWORD = "only a test";
   private static final int CANCEL_REQUEST = 80877102;
   private static final int TLS_REQUEST = 80877103;
   private static final int TLS_ALERT = 21;
   private static MemoryNetwork network;
-  private static Supplier<Gateway> starter;
+  private static Function<Boolean, Gateway> starter;
   private Gateway gateway;
 
   @BeforeAll
@@ -83,16 +88,24 @@ class LoginTest {
         ShardRequests.ReadSchema.class,
         NodeKind.ANY,
         (_, _) -> CompletableFuture.completedFuture(Schema.EMPTY));
-    var settings =
-        new Gateway.Settings(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            selfSigned(folder),
-            false,
-            folder);
+    shard.serve(
+        0,
+        BranchRequests.ListNames.class,
+        NodeKind.ANY,
+        (_, _) ->
+            CompletableFuture.completedFuture(
+                new BranchRequests.Names(List.copyOf(BRANCHES.keySet()))));
+    shard.serve(
+        0,
+        BranchRequests.Resolve.class,
+        NodeKind.ANY,
+        (_, resolve) -> CompletableFuture.completedFuture(BRANCHES.get(resolve.name())));
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    var tls = selfSigned(folder);
     starter =
-        () ->
+        branches ->
             Gateway.start(
-                settings,
+                new Gateway.Settings(address, tls, branches, folder),
                 new Topology(shards, shards, List.of(new NodeId("catalog"))),
                 network.join(new NodeId("gateway"), NodeKind.PRODUCTION_GATEWAY),
                 scheduler);
@@ -106,7 +119,7 @@ class LoginTest {
   @BeforeEach
   void startGateway() {
     allow("ada");
-    gateway = starter.get();
+    gateway = starter.apply(false);
   }
 
   @Test
@@ -149,6 +162,27 @@ class LoginTest {
     }
     while (gateway.problem() != null) {
       Thread.sleep(50);
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void aConnectionEndsWhenItsBranchHasToGiveItsNameUp() throws Exception {
+    gateway.close();
+    gateway = starter.apply(true);
+    // The third has such a name by chance.
+    BRANCHES.putAll(
+        Map.of("x", new DatabaseId(7), "y", new DatabaseId(8), "forgotten-8", new DatabaseId(9)));
+    try (Connection x = connect("x?sslmode=require", "ada", "secret");
+        Connection y = connect("y?sslmode=require", "ada", "secret")) {
+      BRANCHES.put("forgotten-7", BRANCHES.remove("x"));
+      try (Connection renamed = connect("forgotten-7?sslmode=require", "ada", "secret")) {
+        while (x.isValid(0)) {
+          Thread.sleep(50);
+        }
+        assertThat(y.isValid(0)).isTrue();
+        assertThat(renamed.isValid(0)).isTrue();
+      }
     }
   }
 

@@ -81,7 +81,12 @@ public final class BranchRequests {
   }
 
   /** Gives these names to those of the branches that the shard has. */
-  public record Rename(Map<DatabaseId, String> names) implements Request<Done> {}
+  public record Rename(Map<DatabaseId, String> names) implements Request<Done> {
+    /** Returns what a branch is called that has returned to find its name taken. */
+    public static String forgottenName(DatabaseId id) {
+      return "forgotten-" + id.value();
+    }
+  }
 
   /** Removes the branch, and whatever only it used. */
   public record Drop(DatabaseId branch, long step) implements Request<Done> {}

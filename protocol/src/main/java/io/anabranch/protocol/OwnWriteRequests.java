@@ -50,6 +50,15 @@ public final class OwnWriteRequests {
     }
   }
 
+  /** Sent by the catalog from version 6, for the recording of a branch that is not fed. */
+  public record ReadOwnKeys(DatabaseId branch, Set<String> tables) implements Request<OwnKeys> {}
+
+  /**
+   * The primary keys that a branch has written or deleted, each as texts by column. A table is left
+   * out if it has no such key, or too many.
+   */
+  public record OwnKeys(Map<String, List<Map<String, String>>> byTable) {}
+
   /**
    * What a branch has done to one history, as hashes of the migrations' names.
    *

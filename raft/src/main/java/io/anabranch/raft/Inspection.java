@@ -29,6 +29,7 @@ final class Inspection {
   private int restTicks = FIRST_REST_TICKS;
   private int ticksUntilNext = FIRST_REST_TICKS;
   private @Nullable String damage;
+  private @Nullable CompletableFuture<Void> doubt;
 
   Inspection(Replica replica, StateMachine<?> machine) {
     this.replica = replica;
@@ -52,7 +53,8 @@ final class Inspection {
       wanted = false;
       start();
     }
-    if (damage == null) {
+    // No inspection can tell a wrong state, so a doubt stands for as long as a peer may lend one.
+    if (damage == null || (doubt != null && !replica.leads())) {
       ticksUntilNext = restTicks;
     } else if (!running && --ticksUntilNext <= 0) {
       restTicks = Math.min(2 * restTicks, LONGEST_REST_TICKS);
@@ -98,8 +100,7 @@ final class Inspection {
     switch (failure) {
       case null -> {
         LOG.info("Group {} found this replica's files sound", group);
-        damage = null;
-        restTicks = FIRST_REST_TICKS;
+        clear();
       }
       case DamagedStateException fault -> found(String.valueOf(fault.getMessage()));
       default -> LOG.warn("Group {} could not inspect this replica's files", group, failure);
@@ -113,6 +114,11 @@ final class Inspection {
     }
   }
 
+  void doubt(String reason, CompletableFuture<Void> ended) {
+    doubt = ended;
+    found(reason);
+  }
+
   boolean running() {
     return running;
   }
@@ -124,8 +130,16 @@ final class Inspection {
   void installed() {
     installs++;
     wanted = false;
+    clear();
+  }
+
+  private void clear() {
     restTicks = FIRST_REST_TICKS;
     damage = null;
+    if (doubt != null) {
+      doubt.complete(null);
+      doubt = null;
+    }
   }
 
   /** Completes when no checkpoint is being taken. */

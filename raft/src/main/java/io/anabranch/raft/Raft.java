@@ -256,6 +256,13 @@ public final class Raft<R> implements RaftGroup<R> {
   }
 
   @Override
+  public CompletableFuture<Void> doubt(String reason) {
+    var ended = new CompletableFuture<Void>();
+    strand.execute(() -> replica.inspection.doubt(reason, ended));
+    return ended;
+  }
+
+  @Override
   public CompletableFuture<Void> handOver() {
     var done = new CompletableFuture<Void>();
     strand.execute(() -> replica.handOver(done), () -> done.complete(null));

@@ -76,6 +76,12 @@ public interface RaftGroup<R> extends AutoCloseable {
   void damaged(String finding);
 
   /**
+   * Like {@link #damaged}, for a state that may be wrong though its files are sound. Completes when
+   * a peer's has replaced it, or this replica has led for some time for lack of a better one.
+   */
+  CompletableFuture<Void> doubt(String reason);
+
+  /**
    * Finishes the proposals in flight and passes leadership to the best placed peer. Completes when
    * another replica leads or the attempt has timed out, and at once on a follower.
    */

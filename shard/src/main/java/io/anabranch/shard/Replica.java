@@ -159,6 +159,10 @@ final class Replica implements ShardHost, LocalShard {
             config.founded(),
             config.tuning());
     raft = opener.open(raftConfig, transport, scheduler, loop, machine);
+    if (folders.isDoubted()) {
+      raft.doubt("under the last release, its trees differed from those of a majority")
+          .thenRun(() -> scheduler.offload(folders::endDoubt));
+    }
   }
 
   /** Opening a store reads only some of its records, so damage to the others shows here. */

@@ -26,6 +26,7 @@ final class StoreFolders {
   private static final Logger LOG = LoggerFactory.getLogger(StoreFolders.class);
   private static final String PREFIX = "store-";
   private static final String DISCARDED = "discarded";
+  private static final String DOUBTED = "doubted";
   private static final String DAMAGED = "damaged-store";
 
   private final Path parent;
@@ -134,7 +135,8 @@ final class StoreFolders {
 
   /**
    * Returns to a store that 0.4.0 gave up, unless another has come as far. That release let branch
-   * replicas without rows outvote sound ones, and its marks give no reason.
+   * replicas without rows outvote sound ones, and its marks give no reason. It may have been right,
+   * so the store is {@linkplain #isDoubted doubted}.
    */
   void takeBackOutvoted() {
     try {
@@ -147,11 +149,29 @@ final class StoreFolders {
       Path newest = folder(newestIn(parent));
       if (hasEmptyMark(newest)) {
         LOG.warn("{} is used again, though an earlier release gave it up", newest);
-        DurableFiles.delete(newest.resolve(DISCARDED));
+        DurableFiles.move(newest.resolve(DISCARDED), newest.resolve(DOUBTED));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns whether the present store is to serve only for lack of another. */
+  boolean isDoubted() {
+    try {
+      return Files.exists(folder(newestIn(parent)).resolve(DOUBTED));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  Done endDoubt() {
+    try {
+      Files.deleteIfExists(folder(newestIn(parent)).resolve(DOUBTED));
+    } catch (IOException e) {
+      LOG.warn("The next start will doubt the store in {} again", parent, e);
+    }
+    return Done.DONE;
   }
 
   private static boolean hasEmptyMark(Path store) throws IOException {

@@ -116,6 +116,10 @@ class StoreFoldersTest {
     try (Store store = folders.open()) {
       assertThat(store.appliedIndex()).isEqualTo(APPLIED);
     }
+    folders.takeBackOutvoted();
+    assertThat(folders.isDoubted()).isTrue();
+    folders.endDoubt();
+    assertThat(folders.isDoubted()).isFalse();
     folders.markDiscarded("outvoted");
     folders.takeBackOutvoted();
     try (Store store = folders.open()) {

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
 
 /** A backfill changes each row exactly once, whatever stops it on the way. */
 class BackfillTest {
@@ -127,6 +128,51 @@ class BackfillTest {
       assertThat(process.exitValue()).isZero();
     }
     assertThat(counts("busy")).containsExactly("1|1", "11|2999");
+  }
+
+  @Test
+  void aSecondCommandDoesNotJudgeTheEndByTheKeysThatItSawAtItsStart() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE shared (id int PRIMARY KEY, n int) WITH (placement = 'single')",
+        "INSERT INTO shared SELECT g, 0 FROM generate_series(1, 20) g");
+    String add = "UPDATE shared SET n = n + 1";
+    String ofThis = " FROM anabranch.anabranch_backfills WHERE statement LIKE 'UPDATE shared%'";
+    try (Connection mover = cluster.connect(PRODUCTION);
+        Connection timer = cluster.connect(PRODUCTION);
+        Statement moves = mover.createStatement();
+        Statement times = timer.createStatement()) {
+      moves.execute("BEGIN; SELECT 1 FROM shared WHERE id = 20 FOR UPDATE");
+      Process first = start(add);
+      await().atMost(PATIENCE).until(() -> counts("shared").contains("0|1"));
+      times.execute("BEGIN; SELECT 1" + ofThis + " AND part = -1 FOR UPDATE");
+      Process second = start(add);
+      String waiters =
+          "SELECT 1 FROM pg_stat_activity WHERE pg_blocking_pids(pid)::text = '{%d}'"
+              .formatted(timer.unwrap(PGConnection.class).getBackendPID());
+      await().atMost(PATIENCE).until(() -> !cluster.query(PRODUCTION, waiters).isEmpty());
+      moves.execute("UPDATE shared SET id = 0 WHERE id = 20; COMMIT");
+      await()
+          .atMost(PATIENCE)
+          .until(() -> cluster.query(PRODUCTION, "SELECT finished" + ofThis).contains("t"));
+      times.execute("ROLLBACK");
+      assertThat(List.of(first.waitFor(), second.waitFor())).containsOnly(3);
+    }
+  }
+
+  @Test
+  void itTakesNoIndexForItsConditionInPlaceOfABatchsKeys() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE indexed (id int PRIMARY KEY, status text, n int, place int) WITH (placement = 'single')",
+        "CREATE INDEX ON indexed (status, n)",
+        "CREATE SEQUENCE turns",
+        "INSERT INTO indexed SELECT g, 'x', -g FROM generate_series(1, 40) g");
+    // The index has the rows in the opposite order.
+    changedBy("UPDATE indexed SET place = nextval('turns') WHERE status = 'x'");
+    assertThat(cluster.query(PRODUCTION, "SELECT id FROM indexed ORDER BY place"))
+        .map(Integer::valueOf)
+        .isSorted();
   }
 
   @Test

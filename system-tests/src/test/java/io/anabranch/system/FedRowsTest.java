@@ -114,6 +114,19 @@ class FedRowsTest {
     }
   }
 
+  @Test
+  void itDoesNotSkipADeletedRowThatItsHolderCommits() throws Exception {
+    create("held", false);
+    try (Connection holder = open("held", "UPDATE held SET paid = 10 WHERE id = 1")) {
+      Future<List<Integer>> update = waiting("held", PAY_ALL.formatted("held"));
+      cluster.execute(PRODUCTION, "DELETE FROM held WHERE id <= 2");
+      cluster.ok("branch", "wait", "held");
+      holder.commit();
+      assertThat(update.get()).containsExactly(1, 3, 4);
+    }
+    assertThat(rows("held")).containsExactly("1|10|11", "3|30|1", "4|40|1");
+  }
+
   /** A transaction of 20,000 rows is staged. */
   @ParameterizedTest
   @ValueSource(ints = {3, 20_000})

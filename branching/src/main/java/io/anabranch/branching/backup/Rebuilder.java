@@ -9,6 +9,7 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Wire;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.log.LogRun;
@@ -51,10 +52,10 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
     long replaying;
     Path result = folder.resolve("result");
     Tables tables;
-    long entries;
+    BackupRequests.Rebuilt rebuilt;
     try (Loop loop = host.scheduler().loop("restore-" + host.shard());
         var replay = new Replay(store, folder.resolve("replay"), loop, host.scheduler(), heed)) {
-      replay.begin(base, exported.tables());
+      replay.begin(base, exported);
       long opened = millis();
       LogTail tail = exported.tail();
       for (LogFile file : log) {
@@ -71,7 +72,9 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
       }
       replaying = millis() - opened;
       tables = replay.export(result);
-      entries = replay.entries();
+      rebuilt =
+          new BackupRequests.Rebuilt(
+              tables.schema(), replay.entries(), VersionGate.allows(6) ? replay.keyMarks() : null);
     }
     heed.run();
     host.scheduler().await(CompletableFuture.runAsync(store::discardStaged, host.loop()));
@@ -86,7 +89,7 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
         fetched - began,
         replaying,
         millis() - began);
-    return new BackupRequests.Rebuilt(tables.schema(), entries);
+    return rebuilt;
   }
 
   private long millis() {

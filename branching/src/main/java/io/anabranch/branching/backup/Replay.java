@@ -10,6 +10,7 @@ import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.branching.support.Checkpoints;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.shard.state.Trees;
 import io.anabranch.store.Batch;
@@ -21,11 +22,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store of its own, in which a base is carried forward by the log, as a mirror is. Swaps build
@@ -41,6 +44,7 @@ final class Replay implements AutoCloseable {
   private final Store store;
   private final List<RowChange> unwritten = new ArrayList<>();
   private ProductionTables tables = ProductionTables.NONE;
+  private Map<TableId, Long> keyMarks = Map.of();
   private long nextId = 1;
 
   Replay(Store own, Path folder, Loop loop, Scheduler scheduler, Runnable heed) {
@@ -54,7 +58,9 @@ final class Replay implements AutoCloseable {
    * Takes the trees of a base, and starts again the builds that were under way in it. Its sender
    * checked every block, and the pieces' checksums have covered them since.
    */
-  void begin(Path base, ProductionTables source) {
+  void begin(Path base, Exported exported) {
+    ProductionTables source = exported.tables();
+    keyMarks = Objects.requireNonNullElse(exported.keyMarks(), Map.of());
     var draft = new ForestDraft(Forest.EMPTY, nextId);
     Tables local = Tables.create(draft, source.current().schema());
     Checkpoints.stageSound(store, base, source.current().treesIn(local));
@@ -65,6 +71,7 @@ final class Replay implements AutoCloseable {
     for (LogEvent event : events) {
       switch (event) {
         case LogEvent.Commit(List<RowChange> changes) -> unwritten.addAll(changes);
+        case LogEvent.KeyMarked marked -> keyMarks = marked.applyTo(keyMarks);
         case LogEvent.Marker _, LogEvent.LargeBegun _, LogEvent.LargeEnded _ -> {}
         case LogEvent.BuildStarted _, LogEvent.BuildCancelled _ -> change(event);
         case LogEvent.Swapped swapped -> {
@@ -87,6 +94,11 @@ final class Replay implements AutoCloseable {
     awaitBuilt(tables.trees());
     store.export(folder, List.of());
     return tables.current();
+  }
+
+  /** Returns null if there are none, which the last release can read too. */
+  @Nullable Map<TableId, Long> keyMarks() {
+    return keyMarks.isEmpty() ? null : keyMarks;
   }
 
   /** Returns the number of all rows and index entries. */

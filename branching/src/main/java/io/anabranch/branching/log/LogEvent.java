@@ -3,7 +3,10 @@ package io.anabranch.branching.log;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.TableId;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What one position of a shard's change log records. */
@@ -11,6 +14,20 @@ public sealed interface LogEvent {
   /** One transaction's changes on this shard, or a slice of a large one's. */
   @WireTag(0xf6a88b)
   record Commit(List<RowChange> changes) implements LogEvent {}
+
+  /**
+   * A backfill has begun to rely on a table's key mark, or that has changed since. Only a restore
+   * needs to know.
+   */
+  @WireTag(0x6b3d02)
+  record KeyMarked(TableId table, @Nullable Long mark) implements LogEvent {
+    /** Returns the marks that stand after this. */
+    public Map<TableId, Long> applyTo(Map<TableId, Long> marks) {
+      Map<TableId, Long> next = new HashMap<>(marks);
+      next.compute(table, (_, _) -> mark);
+      return Map.copyOf(next);
+    }
+  }
 
   /** This shard's place in a cut. */
   @WireTag(0x0fc330)

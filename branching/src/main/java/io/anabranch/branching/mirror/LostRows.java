@@ -5,6 +5,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.Hold;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.sql.LostMirror;
 import io.anabranch.shard.role.BuildQuorum;
@@ -29,23 +30,39 @@ import org.jspecify.annotations.Nullable;
  *     merge changed a key, so a new key means that production had emptied the table.
  * @param hiddenKeys lists of replaced rows that could not be carried over a change of production's
  *     key after such a loss, for lack of the rows that relate the two keys
+ * @param tables those that had yet to arrive, if the mirror and the freezes have all the others
  */
 public record LostRows(
-    @Nullable Long since, Set<FreezeId> freezes, boolean byMajority, Set<TreeId> hiddenKeys) {
-  static final LostRows NONE = new LostRows(null, Set.of(), false, Set.of());
+    @Nullable Long since,
+    Set<FreezeId> freezes,
+    boolean byMajority,
+    Set<TreeId> hiddenKeys,
+    @Nullable Set<TableId> tables) {
+  static final LostRows NONE = new LostRows(null, Set.of(), false, Set.of(), null);
 
   public boolean mirror() {
     return since != null;
   }
 
-  /** Returns whether production's rows are missing from what the branch reads. */
+  /** Returns whether a table is among what is missing, wherever anything is. */
+  public boolean includes(TableId table) {
+    return tables == null || tables.contains(table);
+  }
+
+  /** Returns whether the other tables can be read and written meanwhile. */
+  public boolean isOfSomeTables() {
+    return tables != null;
+  }
+
+  /** Returns whether any of production's rows are missing from what the branch reads. */
   public boolean rowsOf(Branch branch) {
     return mirror() || (branch.hold() != null && freezes.contains(branch.hold().freeze()));
   }
 
   /** Returns whether they are missing, and will come back without anybody's help. */
   public boolean awaitsRowsOf(Branch branch) {
-    return mirror() || (rowsOf(branch) && branch.feeding() != BranchRequests.Feeding.NEEDS_REBASE);
+    return (mirror() && !isOfSomeTables())
+        || (rowsOf(branch) && branch.feeding() != BranchRequests.Feeding.NEEDS_REBASE);
   }
 
   /** Throws unless this store can say which rows a branch shows. */
@@ -56,8 +73,22 @@ public record LostRows(
     if (rowsOf(branch)) {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW,
-          "the only copy of the branch's old rows on one shard was lost; rebase the branch");
+          isOfSomeTables()
+              ? "the branch's old rows of some tables had not been copied when production ceased to have them; rebase the branch"
+              : "the only copy of the branch's old rows on one shard was lost; rebase the branch");
     }
+    requireHiddenKeysOf(branch);
+  }
+
+  /** Throws unless this store can say which rows a branch shows in a table. */
+  public void requireRowsOf(Branch branch, TableId table) {
+    if (includes(table)) {
+      requireRowsOf(branch);
+    }
+    requireHiddenKeysOf(branch);
+  }
+
+  private void requireHiddenKeysOf(Branch branch) {
     if (hiddenKeysOf(branch)) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -85,15 +116,17 @@ public record LostRows(
         withRows ? null : nextId,
         empty,
         byMajority || (!withRows && quorum == BuildQuorum.MAJORITY),
-        hiddenKeys);
+        hiddenKeys,
+        withRows && !empty.isEmpty() ? tables : null);
   }
 
-  LostRows withMirrorSince(long id) {
-    return new LostRows(id, freezes, byMajority, hiddenKeys);
+  /** Takes the tables that the mirror lacks, or null if it is to count as empty. */
+  LostRows withMirrorSince(long id, @Nullable Set<TableId> lacking) {
+    return new LostRows(id, freezes, byMajority, hiddenKeys, freezes.isEmpty() ? lacking : null);
   }
 
   LostRows withHiddenKeys(TreeId tree) {
     return new LostRows(
-        since, freezes, byMajority, Set.copyOf(Sets.union(hiddenKeys, Set.of(tree))));
+        since, freezes, byMajority, Set.copyOf(Sets.union(hiddenKeys, Set.of(tree))), tables);
   }
 }

@@ -32,9 +32,16 @@ public sealed interface MirrorCommand {
   @WireTag(0x2523ac)
   record Want(long step, boolean wanted) implements MirrorCommand {}
 
-  /** Starts a new generation, with the schema changes that the old one missed. */
+  /**
+   * Starts a new generation, with the schema changes that the old one missed.
+   *
+   * @param keepsArrived true if an old one that lacks tables goes on answering from the others
+   */
   @WireTag(0xa9b497)
-  record BeginSeed(FeedRequests.Checkpoint checkpoint, NavigableMap<Long, SchemaChange> history)
+  record BeginSeed(
+      FeedRequests.Checkpoint checkpoint,
+      NavigableMap<Long, SchemaChange> history,
+      @Nullable Boolean keepsArrived)
       implements MirrorCommand {}
 
   /** Makes the copied files the mirror. */

@@ -7,9 +7,12 @@ import io.anabranch.branching.branch.History;
 import io.anabranch.branching.branch.Rules;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.ProductionTables;
+import io.anabranch.branching.placement.Tables;
 import io.anabranch.branching.support.MetaKey;
 import io.anabranch.branching.written.WriteRecords;
 import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.role.BuildQuorum;
@@ -17,10 +20,13 @@ import io.anabranch.store.Batch;
 import io.anabranch.store.FreezeId;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
+import io.anabranch.store.TreeId;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -135,11 +141,23 @@ public final class MirrorData {
     inParts = seed;
   }
 
-  /** Counts this store's mirror as lost if it still lacks tables, since they will not come. */
-  public void giveUpAbsentTables(Batch batch) {
-    if (adoption != null && !store.absentTrees().isEmpty()) {
-      put(batch, lost.withMirrorSince(adoption.generation()));
+  /**
+   * Counts this store's mirror as lost if it still lacks tables, since they will not come.
+   *
+   * @param keepsOthers whether those that have arrived go on answering, which needs version 6
+   */
+  public void giveUpAbsentTables(Batch batch, boolean keepsOthers) {
+    Set<TreeId> absent = store.absentTrees();
+    if (adoption == null || absent.isEmpty() || lost.mirror()) {
+      return;
     }
+    Tables current = tables().current();
+    Set<TableId> lacking =
+        current.schema().tables().stream()
+            .map(Table::id)
+            .filter(table -> current.hasAny(table, absent))
+            .collect(Collectors.toSet());
+    put(batch, lost.withMirrorSince(adoption.generation(), keepsOthers ? lacking : null));
   }
 
   /** Returns false while the loss of one replica could lose the mirror's rows. */

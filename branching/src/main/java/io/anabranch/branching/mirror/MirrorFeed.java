@@ -99,14 +99,18 @@ final class MirrorFeed {
     advance(batch, applied);
   }
 
-  /** A mirror that was lost stays empty, since a change needs the row that it replaces. */
+  /** A table that was lost stays empty, since a change needs the row that it replaces. */
   private void write(Batch batch, LogTail commit, List<RowChange> changes) {
     if (deletes != null) {
       deletes.add(commit.position(), changes);
     }
-    if (!data.lost().mirror()) {
-      data.tables().write(batch, changes);
-    }
+    LostRows lost = data.lost();
+    data.tables()
+        .write(
+            batch,
+            lost.mirror()
+                ? changes.stream().filter(change -> !lost.includes(change.table())).toList()
+                : changes);
   }
 
   private void advance(Batch batch, LogTail applied) {

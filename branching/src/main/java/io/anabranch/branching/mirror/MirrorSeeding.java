@@ -58,7 +58,7 @@ final class MirrorSeeding {
     }
     feed.clearSpool(batch);
     data.setDiverged(batch, false);
-    data.giveUpAbsentTables(batch);
+    data.giveUpAbsentTables(batch, Boolean.TRUE.equals(begin.keepsArrived()));
     data.setSeedInParts(batch, null);
     begin.history().forEach((version, change) -> data.remember(batch, version, change));
     data.put(batch, new MirrorData.FeedPosition(data.feed().applied(), begin.checkpoint().tail()));

@@ -85,6 +85,7 @@ public record ProductionTables(
           with(
               pending(swapped.switchId()).swapInto(current).promote(draft),
               shadowsBut(swapped.switchId()));
+      case LogEvent.KeyMarked _ -> this;
       case LogEvent.LargeBegun _ -> withLargeCommits(largeCommitsOpen() + 1);
       case LogEvent.LargeEnded _ -> withLargeCommits(largeCommitsOpen() - 1);
     };

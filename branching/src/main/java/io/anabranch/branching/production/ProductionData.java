@@ -15,6 +15,7 @@ import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.support.MetaKey;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.role.Origin;
 import io.anabranch.store.Batch;
@@ -91,6 +92,9 @@ final class ProductionData {
     }
   }
 
+  /** Those that the log has given, and not taken back. */
+  private record KeyMarks(Map<TableId, Long> byTable) {}
+
   /** What an event makes of a state. It takes long with many tables, and any thread can do it. */
   private record Transition(
       State from,
@@ -135,6 +139,7 @@ final class ProductionData {
 
   static final MetaKey<State> STATE = MetaKey.named("production", State.class);
   static final MetaKey<LogTail> TAIL = MetaKey.named("tail", LogTail.class);
+  private static final MetaKey<KeyMarks> KEY_MARKS = MetaKey.named("key-marks", KeyMarks.class);
   static final MetaKey<SchemaChange> HISTORY = MetaKey.named("history", SchemaChange.class);
 
   private final Store store;
@@ -142,6 +147,7 @@ final class ProductionData {
   private State state;
   private PendingSwitches pending;
   private LogTail tail;
+  private Map<TableId, Long> keyMarks;
   private @Nullable Origin origin;
 
   ProductionData(Store store) {
@@ -149,6 +155,7 @@ final class ProductionData {
     state = STATE.read(store).orElse(State.NONE);
     pending = new PendingSwitches(state.tables());
     tail = TAIL.read(store).orElse(LogTail.START);
+    keyMarks = KEY_MARKS.read(store).map(KeyMarks::byTable).orElse(Map.of());
   }
 
   /** Copies a store's trees into a new folder. Blocks. */
@@ -157,13 +164,17 @@ final class ProductionData {
   }
 
   static Store.Exported exportInParts(Store store, Path folder) {
-    return store.exportInParts(folder, List.of(TAIL.key(), STATE.key()));
+    return store.exportInParts(folder, List.of(TAIL.key(), STATE.key(), KEY_MARKS.key()));
   }
 
   static Exported exported(Map<Bytes, Bytes> meta) {
     return new Exported(
         Optional.ofNullable(meta.get(TAIL.key())).map(TAIL::decode).orElse(LogTail.START),
-        Optional.ofNullable(meta.get(STATE.key())).map(STATE::decode).orElse(State.NONE).tables());
+        Optional.ofNullable(meta.get(STATE.key())).map(STATE::decode).orElse(State.NONE).tables(),
+        Optional.ofNullable(meta.get(KEY_MARKS.key()))
+            .map(KEY_MARKS::decode)
+            .map(KeyMarks::byTable)
+            .orElse(null));
   }
 
   /** Returns the tables that a restore gives, unless the shard already holds anything. */
@@ -184,8 +195,20 @@ final class ProductionData {
           tail = new LogTail(restored.position(), 0, 0);
           STATE.write(batch, state);
           TAIL.write(batch, tail);
+          if (restored.keyMarks() != null) {
+            putKeyMarks(batch, restored.keyMarks());
+          }
           batch.reshape(taken.forest());
         });
+  }
+
+  @Nullable Long keyMark(TableId table) {
+    return keyMarks.get(table);
+  }
+
+  private void putKeyMarks(Batch batch, Map<TableId, Long> next) {
+    keyMarks = next;
+    KEY_MARKS.write(batch, new KeyMarks(next));
   }
 
   Store store() {
@@ -238,6 +261,8 @@ final class ProductionData {
     append(batch, LogEntry.after(tail, timeOf(epochMillis), origin, event));
     if (event instanceof LogEvent.Commit(List<RowChange> changes)) {
       tables().write(batch, changes);
+    } else if (event instanceof LogEvent.KeyMarked marked) {
+      putKeyMarks(batch, marked.applyTo(keyMarks));
     } else {
       reshape(batch, step);
     }

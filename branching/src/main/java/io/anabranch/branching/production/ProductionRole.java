@@ -9,6 +9,7 @@ import io.anabranch.branching.placement.ProductionTables;
 import io.anabranch.branching.support.Handlers;
 import io.anabranch.branching.support.Waiters;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeKind;
@@ -158,6 +159,18 @@ public final class ProductionRole implements ShardRole {
   @Override
   public long mark(Batch batch, long cutId, long epochMillis) {
     return data().record(batch, new LogEvent.Marker(cutId), epochMillis);
+  }
+
+  @Override
+  public @Nullable Long savedKeyMark(TableId table) {
+    return data().keyMark(table);
+  }
+
+  @Override
+  public void saveKeyMark(Batch batch, TableId table, @Nullable Long mark, long epochMillis) {
+    if (!Objects.equals(mark, savedKeyMark(table))) {
+      data().record(batch, new LogEvent.KeyMarked(table, mark), epochMillis);
+    }
   }
 
   @Override

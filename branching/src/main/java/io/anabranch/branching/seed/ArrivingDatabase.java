@@ -6,6 +6,7 @@ import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.UnprovenKeys;
 import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.ForwardingDatabase;
 import io.anabranch.store.TreeId;
@@ -24,6 +25,13 @@ record ArrivingDatabase(
       demand.ask(table);
     }
     return awaits;
+  }
+
+  /** A replica stalls at a swap until it has built these, so their tables come first. */
+  @Override
+  public Set<TreeId> switchTrees(SwitchPlan plan) {
+    plan.change().tables().forEach(table -> awaits(table.id()));
+    return below.switchTrees(plan);
   }
 
   /** A switch reads the tables that it changes, and those that its new foreign keys point to. */

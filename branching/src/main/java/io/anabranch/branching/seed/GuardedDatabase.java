@@ -30,8 +30,14 @@ public record GuardedDatabase(
 
   @Override
   public TableReader table(TableId table, StoreReader store) {
-    lost.requireRowsOf(branch);
+    lost.requireRowsOf(branch, table);
     return below.table(table, store);
+  }
+
+  /** Where all tables are lost, no statement gets this far. */
+  @Override
+  public boolean awaits(TableId table) {
+    return lost.isOfSomeTables() && lost.includes(table) && lost.awaitsRowsOf(branch);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.anabranch.branching.seed;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.MigrationTables;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogEntry;
@@ -56,6 +57,9 @@ public final class SeedCopier implements AutoCloseable {
 
   /** No number of builds outweighs a step, since a replica that lacks the seed lacks those too. */
   private static final int WORK_OF_A_STEP = 10_000;
+
+  /** Keeps the lead from a replica that has no old table, while another still has some. */
+  public static final int WORK_OF_ALL_TABLES = 2 * STEPS_OF_A_COPY * WORK_OF_A_STEP;
 
   private static final Set<TreeId> NEVER = Set.of(new TreeId(Long.MAX_VALUE));
 
@@ -181,7 +185,7 @@ public final class SeedCopier implements AutoCloseable {
     }
     if (copy != null && store.equals(copy.store) && copy.step() instanceof SeedSources.GoWithout) {
       Batch batch = store.batch();
-      data.get().giveUpAbsentTables(batch);
+      data.get().giveUpAbsentTables(batch, VersionGate.allows(6));
       batch.commit(store.appliedIndex());
     }
     if (data.get().lost().mirror()) {
@@ -419,7 +423,7 @@ public final class SeedCopier implements AutoCloseable {
   public int unfinishedWork() {
     SeedCopy present = copy;
     if (present == null) {
-      return lost ? 2 * STEPS_OF_A_COPY * WORK_OF_A_STEP : 0;
+      return lost ? WORK_OF_ALL_TABLES : 0;
     }
     if (present.isWhole()) {
       return 0;

@@ -92,6 +92,7 @@ final class SeedCopy {
   private volatile boolean stopped;
   private volatile boolean onlyHope;
   private volatile boolean wantsSnapshot;
+  private boolean recalled;
   private boolean lenderSpoiled;
   private int lenderFailures;
   private int mismatches;
@@ -265,6 +266,14 @@ final class SeedCopy {
 
   private void fetchAsLeader() {
     wantsSnapshot = false;
+    if (!recalled) {
+      recalled = true;
+      scheduler
+          .await(scheduler.offload(() -> files.recall(id())))
+          .map(checkpoint -> Loan.later(seed, files, checkpoint))
+          .filter(loan -> loan.covers(later.lacking()))
+          .ifPresent(this::borrow);
+    }
     Optional.ofNullable(faster.getAndSet(null)).ifPresent(this::borrow);
     if (lenderFailures >= FAILURES_OF_A_LENDER) {
       borrow(Loan.later(seed, files, lenders.leaseCheckpoint(later.loan().checkpoint().holder())));
@@ -295,6 +304,11 @@ final class SeedCopy {
       if (!old.equals(first)) {
         lenders.release(old.checkpoint());
       }
+      scheduler.await(
+          scheduler.offload(() -> {
+            files.remember(id(), next.equals(first) ? null : next.checkpoint());
+            return Done.DONE;
+          }));
       later.use(next);
     }
   }

@@ -1,7 +1,12 @@
 package io.anabranch.branching.seed;
 
+import io.anabranch.base.Bytes;
+import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Folders;
+import io.anabranch.base.Wire;
+import io.anabranch.base.WireException;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.support.CheckpointTrash;
 import io.anabranch.branching.support.Leases;
@@ -12,6 +17,8 @@ import io.anabranch.net.Transport;
 import io.anabranch.net.files.FetchListener;
 import io.anabranch.net.files.FileTransfer;
 import io.anabranch.shard.role.ShardHost;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,12 +29,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The folders of seeds on this replica, by checkpoint id. The one in use stays. Any other stays for
  * as long as a peer keeps asking for it. Any thread.
  */
 public final class SeedFiles implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SeedFiles.class);
   private static final Duration LINGER = Duration.ofSeconds(20);
   private static final int MAX_LINGERING = 2;
   private static final Pattern ID = Pattern.compile("\\w+");
@@ -62,6 +72,36 @@ public final class SeedFiles implements AutoCloseable {
 
   private Path laterPieces(String seed) {
     return root.resolve(seed + ".parts");
+  }
+
+  /** Notes the later checkpoint that a seed's tables come from, for after a crash. Blocks. */
+  void remember(String seed, FeedRequests.@Nullable Checkpoint later) {
+    try {
+      if (later == null) {
+        Files.deleteIfExists(loanFile(seed));
+      } else if (VersionGate.allows(6)) {
+        Folders.create(laterPieces(seed));
+        DurableFiles.write(
+            loanFile(seed), Wire.encode(FeedRequests.Checkpoint.class, later).array());
+      }
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("A crash would repeat the table under way: {}", e.toString());
+    }
+  }
+
+  /** Blocks. */
+  Optional<FeedRequests.Checkpoint> recall(String seed) {
+    try {
+      return Optional.of(
+          Wire.decode(
+              FeedRequests.Checkpoint.class, Bytes.wrap(Files.readAllBytes(loanFile(seed)))));
+    } catch (IOException | WireException _) {
+      return Optional.empty();
+    }
+  }
+
+  private Path loanFile(String seed) {
+    return laterPieces(seed).resolve("later.checkpoint");
   }
 
   private Optional<Path> served(String piece) {

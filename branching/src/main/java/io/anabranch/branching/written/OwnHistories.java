@@ -11,10 +11,14 @@ import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
+import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
+import io.anabranch.protocol.OwnWriteRequests.OwnKeys;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeReader;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +38,27 @@ public final class OwnHistories {
         .filter(table ->
             tables.contains(table.name()) && branch.overlay().entries(table.id(), store) > 0)
         .collect(Collectors.toMap(Table::name, table -> read(branch.overlay(), table, store)));
+  }
+
+  public static OwnKeys keys(Branch branch, Set<String> tables, StoreReader store) {
+    Map<String, List<Map<String, String>>> byTable = new HashMap<>();
+    for (Table table : branch.schema().tables()) {
+      if (!tables.contains(table.name()) || !table.hasPrimaryKey()) {
+        continue;
+      }
+      List<Map<String, String>> found = new ArrayList<>();
+      try (RowCursor keys = HiddenKeys.scan(branch.overlay(), table, store)) {
+        while (found.size() <= MOST_KEYS && keys.next()) {
+          found.add(
+              Misfit.keyOf(table, keys.key()).stream()
+                  .collect(Collectors.toMap(Misfit.KeyPart::column, Misfit.KeyPart::text)));
+        }
+      }
+      if (found.size() <= MOST_KEYS) {
+        byTable.put(table.name(), found);
+      }
+    }
+    return new OwnKeys(byTable);
   }
 
   private static OwnHistory read(Overlay overlay, Table table, StoreReader store) {

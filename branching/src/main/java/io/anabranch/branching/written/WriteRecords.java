@@ -66,6 +66,17 @@ public final class WriteRecords {
     return fills.with(updates, branch.anchor().edits()).equals(fills);
   }
 
+  /** Returns the updates that {@link #reportAsFills} assumes, and that are not stored. */
+  public List<KeylessUpdate> unnotedFills(DatabaseId id, Branch branch) {
+    Written known = of(id);
+    List<KeylessUpdate> all =
+        known
+            .fills()
+            .withEvery(known.order().unlisted().keySet(), branch.anchor().edits())
+            .updates();
+    return List.copyOf(all.subList(known.fills().updates().size(), all.size()));
+  }
+
   public void updates(Batch batch, DatabaseId id, Branch branch, List<KeylessUpdate> updates) {
     Written known = of(id);
     put(batch, id, known.order(), known.fills().with(updates, branch.anchor().edits()));

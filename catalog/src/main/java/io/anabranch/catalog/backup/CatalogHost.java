@@ -10,6 +10,7 @@ import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.HistoryId;
 import io.anabranch.catalog.state.Merge;
+import io.anabranch.catalog.state.ProductionHistory;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.SavedRecords;
 import io.anabranch.catalog.state.User;
@@ -36,7 +37,8 @@ final class CatalogHost implements BackupHost {
       SequencedMap<String, User> users,
       SequencedMap<Long, Merge> merges,
       SequencedMap<Long, RevertWindow> windows,
-      long lastAudited) {}
+      long lastAudited,
+      ProductionHistory.Ages ages) {}
 
   private record Encoded(Snapshot snapshot, Bytes bytes) {}
 
@@ -90,7 +92,11 @@ final class CatalogHost implements BackupHost {
     CatalogState state = term.state();
     var snapshot =
         new Snapshot(
-            state.users(), state.merges(), state.windows(), state.audit().lastEntry().getKey());
+            state.users(),
+            state.merges(),
+            state.windows(),
+            state.audit().lastEntry().getKey(),
+            state.production().ages());
     return state.production().current().version() == schemaVersion
         ? Optional.of(new Records(state.lastNumber(), () -> encode(snapshot)))
         : Optional.empty();
@@ -102,8 +108,10 @@ final class CatalogHost implements BackupHost {
           new LinkedHashMap<>(
               Maps.filterKeys(term.state().audit(), entry -> entry <= snapshot.lastAudited()));
       var records =
-          new SavedRecords(snapshot.users(), snapshot.merges(), snapshot.windows(), audit);
-      last = new Encoded(snapshot, Wire.encode(SavedRecords.class, records.settled()));
+          new SavedRecords(
+              snapshot.users(), snapshot.merges(), snapshot.windows(), audit, snapshot.ages());
+      last =
+          new Encoded(snapshot, Wire.encode(SavedRecords.class, records.settled().inUsedVersion()));
     }
     return last.bytes();
   }

@@ -29,12 +29,15 @@ import io.anabranch.catalog.state.SavedRecords;
 import io.anabranch.catalog.state.User;
 import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.MomentRequests;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -148,7 +151,7 @@ public final class RestoreDriver {
     Index.Counters counters =
         Wire.decode(Index.Counters.class, archive.blob(Names.RECORDS, point.counters()));
     List<Generation.Base> bases = archive.generation(file.generation()).bases();
-    Schema schema =
+    List<Rebuilt> shards =
         rebuildAll(
             restore,
             shard ->
@@ -160,15 +163,28 @@ public final class RestoreDriver {
                     point.stamp(),
                     point.positions().get(shard)));
     Failpoints.reach("restore.rebuilt");
+    Schema schema = shards.getFirst().schema();
+    Map<Integer, Map<TableId, Long>> keyMarks = new HashMap<>();
+    for (int shard = 0; shard < shards.size(); shard++) {
+      Map<TableId, Long> marks = shards.get(shard).keyMarks();
+      if (marks != null) {
+        keyMarks.put(shard, marks);
+      }
+    }
     term.skipNumbersThrough(point.lastNumber());
     advance(
         restore,
-        new Restore.Opening(point.time(), schema, point.positions(), counters.byId()),
+        new Restore.Opening(
+            point.time(),
+            schema,
+            point.positions(),
+            counters.byId(),
+            keyMarks.isEmpty() ? null : keyMarks),
         draft -> take(draft, schema, records));
   }
 
-  /** Returns the schema once every replica has its tables, or throws the first failure of any. */
-  private Schema rebuildAll(Restore restore, IntFunction<BackupRequests.Rebuild> orders) {
+  /** Returns what each shard made once every replica has, or throws the first failure of any. */
+  private List<Rebuilt> rebuildAll(Restore restore, IntFunction<BackupRequests.Rebuild> orders) {
     List<List<CompletableFuture<Rebuilt>>> shards =
         IntStream.range(0, leader.production().count())
             .mapToObj(shard ->
@@ -190,14 +206,16 @@ public final class RestoreDriver {
 
     Schema schema = all.getFirst().resultNow().schema();
     for (int shard = 0; shard < shards.size(); shard++) {
-      var expected = new Rebuilt(schema, shards.get(shard).getFirst().resultNow().entries());
-      if (!shards.get(shard).stream().allMatch(replica -> replica.resultNow().equals(expected))) {
+      long entries = shards.get(shard).getFirst().resultNow().entries();
+      if (!shards.get(shard).stream()
+          .map(CompletableFuture::resultNow)
+          .allMatch(made -> made.schema().equals(schema) && made.entries() == entries)) {
         throw new SqlException(
             SqlState.DATA_CORRUPTED,
             "a replica of shard " + shard + " made other tables than the rest");
       }
     }
-    return schema;
+    return shards.stream().map(replicas -> replicas.getFirst().resultNow()).toList();
   }
 
   private Rebuilt follow(Restore restore, NodeId node, int shard, BackupRequests.Rebuild order) {
@@ -224,7 +242,7 @@ public final class RestoreDriver {
   private void take(Draft draft, Schema schema, SavedRecords records) {
     List<AuditLog.Entry> own = List.copyOf(draft.state().audit().values());
     draft.nextNumber();
-    draft.add(new Edit.TakeRecords(Hidden.strip(schema), records));
+    draft.add(new Edit.TakeRecords(Hidden.strip(schema), records.inUsedVersion()));
     // This also gives the users a new version, so that the shards take them.
     draft.add(new Edit.PutUser(admin));
     long sequence = records.audit().isEmpty() ? 0 : records.audit().lastEntry().getKey();
@@ -245,10 +263,13 @@ public final class RestoreDriver {
     Schema schema = stage.stored();
     leader.production().askAll(new MomentRequests.RaiseCounters(stage.counters()));
     Failpoints.reach("restore.opening");
+    Map<Integer, Map<TableId, Long>> keyMarks =
+        Objects.requireNonNullElse(stage.keyMarksByShard(), Map.of());
     leader
         .production()
         .askEach(shard ->
-            new BackupRequests.TakeTables(restore.id(), schema, stage.positions().get(shard)));
+            new BackupRequests.TakeTables(
+                restore.id(), schema, stage.positions().get(shard), keyMarks.get(shard)));
     UserPublisher.forBothClusters(leader).forEach(publisher -> publisher.publish(term.state()));
     advance(
         restore,

@@ -98,7 +98,7 @@ final class BranchClusterCheck {
                     ? listed.name()
                     : isStray(before, state, id) ? strayName(state, id, name) : name;
             // A catalog that gets its later folders back knows the branch by its first name again.
-            if (!wanted.equals(name) && List.of(wanted, name).contains(forgottenName(id))) {
+            if (!wanted.equals(name) && List.of(wanted, name).contains(Rename.forgottenName(id))) {
               names.put(id, wanted);
             }
           });
@@ -120,11 +120,7 @@ final class BranchClusterCheck {
         CatalogState.NAME.matcher(name).matches()
             && !name.equalsIgnoreCase(CatalogState.PRODUCTION_NAME)
             && state.findBranch(name).isEmpty();
-    return free ? name : forgottenName(id);
-  }
-
-  private static String forgottenName(DatabaseId id) {
-    return "forgotten-" + id.value();
+    return free ? name : Rename.forgottenName(id);
   }
 
   /** Returns whether the next order will be above this one. */

@@ -110,6 +110,7 @@ final class MergeDriver implements SwitchDriver.Owner {
   }
 
   static void start(Draft draft, Merge merge, Merge.Proposal proposal, List<DatabaseId> apart) {
+    MigrationHistory.noteApart(draft);
     draft.put(
         merge
             .with(proposal)

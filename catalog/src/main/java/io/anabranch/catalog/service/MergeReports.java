@@ -351,7 +351,8 @@ final class MergeReports {
     Task.Result adoption = state.results().get(merge.adoptionId());
     if (adoption != null && adoption.failure() != null) {
       warnings.add(
-          "production is merged, but the branch could not take its schema ("
+          MergeStatus.NOT_ADOPTED
+              + " ("
               + adoption.failure().withPlainText().message()
               + "); record its migrations, fix or reset its rows, then rebase it");
     }

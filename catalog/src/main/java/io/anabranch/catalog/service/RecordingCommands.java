@@ -1,19 +1,29 @@
 package io.anabranch.catalog.service;
 
 import io.anabranch.api.ApiException;
+import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Recordings;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.RankDriver;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.CatalogTerm;
+import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.MigrationHistory;
+import io.anabranch.protocol.OwnWriteRequests.OwnKeys;
+import io.anabranch.protocol.OwnWriteRequests.ReadOwnKeys;
+import io.anabranch.protocol.OwnWriteRequests.Summarize;
 import io.anabranch.protocol.OwnWriteRequests.Summary;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog's part of {@code record-migrations}, which does the rest as an SQL client. */
 final class RecordingCommands {
@@ -28,10 +38,39 @@ final class RecordingCommands {
   Recordings show(String name) {
     CatalogState state = term.state();
     Branch branch = Guards.startedBranch(state, name);
-    List<Summary> shards = leader.branches().askAll(MigrationHistory.summarize(state, branch));
+    Summarize summarize = MigrationHistory.summarize(state, branch);
+    List<Summary> shards = leader.branches().askAll(summarize);
     var guard = new RowGuard(state, branch, shards);
     return MigrationHistory.of(
-        state, branch, guard.leftByRecording(), guard.unordered(), Summary.histories(shards));
+        state,
+        branch,
+        guard.leftByRecording(),
+        guard.unordered(),
+        Summary.histories(shards),
+        ownKeys(state, summarize));
+  }
+
+  /** These stand in for the feed, if a branch has lost that at its own merge. */
+  private @Nullable Map<String, List<Map<String, String>>> ownKeys(
+      CatalogState state, Summarize of) {
+    Set<String> histories = of.histories();
+    if (histories == null
+        || state
+            .latestMerge(of.branch())
+            .filter(merge -> merge.state() == State.MERGED)
+            .isEmpty()) {
+      return null;
+    }
+    List<OwnKeys> shards = leader.branches().askAll(new ReadOwnKeys(of.branch(), histories));
+    return histories.stream()
+        .filter(table -> shards.stream().allMatch(shard -> shard.byTable().containsKey(table)))
+        .collect(
+            Collectors.toMap(
+                table -> table,
+                table ->
+                    shards.stream()
+                        .flatMap(shard -> shard.byTable().getOrDefault(table, List.of()).stream())
+                        .toList()));
   }
 
   Messages.Empty recorded(Caller caller, String name, Recordings.Done done) {
@@ -48,9 +87,14 @@ final class RecordingCommands {
             throw new ApiException(
                 Kind.NOT_FOUND, "branch %s has no merge %d".formatted(name, done.id()));
           }
+          long version = draft.state().production().current().version();
+          if (Boolean.TRUE.equals(done.begins())) {
+            begin(draft, merge, marks, version);
+            return merge.id();
+          }
+          MigrationHistory.noteApart(draft);
           MigrationHistory.recorded(draft, merge, marks);
           draft.audit(caller.name(), "merge.recorded", name, "merge " + merge.id());
-          long version = draft.state().production().current().version();
           for (Branch other : List.copyOf(draft.state().branches().values())) {
             if (!other.id().equals(branch.id()) && other.definition().baseVersion() == version) {
               RankDriver.enqueue(draft, other);
@@ -59,5 +103,20 @@ final class RecordingCommands {
           return merge.id();
         });
     return Messages.Empty.EMPTY;
+  }
+
+  private static void begin(Draft draft, Merge merge, List<Recordings.Mark> marks, long version) {
+    if (!VersionGate.allows(6)) {
+      throw Guards.refused("a recording cannot be announced yet; run: anabranch upgrade finish");
+    }
+    List<Recordings.Mark> kept = Recordings.Done.of(merge.id(), marks, true).marks();
+    draft.put(
+        merge.with(
+            merge
+                .migrations()
+                .withBegun(
+                    marks.isEmpty()
+                        ? null
+                        : new Merge.Begun(Objects.requireNonNull(kept), version))));
   }
 }

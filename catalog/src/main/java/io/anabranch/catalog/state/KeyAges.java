@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 /**
  * Since which version of the schema each table's keys, written as text, have named the same rows.
  *
- * @param knownSince the version before which nothing is known, as after a restore
+ * @param knownSince the version before which nothing is known, as after the restore of an older
+ *     backup
  */
 public record KeyAges(long knownSince, Map<TableId, Long> changedAt) {
   static KeyAges from(long version) {

@@ -122,28 +122,34 @@ public record Merge(
    * @param recordedAt when its branch was first recorded after it, if so
    * @param apart the edited branches that shared none of its edits, if that was looked at
    * @param lost the tables whose own rows it went with, and a reset discarded before a recording
+   * @param begun a recording that may have committed, and has not said so
    */
   public record Migrations(
       @Nullable List<Recordings.Mark> recorded,
       List<DatabaseId> under,
       @Nullable Instant recordedAt,
       @Nullable List<DatabaseId> apart,
-      @Nullable List<String> lost) {
+      @Nullable List<String> lost,
+      @Nullable Begun begun) {
     Migrations withRecorded(@Nullable List<Recordings.Mark> marks, Instant now) {
-      return new Migrations(marks, under, recordedAt == null ? now : recordedAt, apart, lost);
+      return new Migrations(marks, under, recordedAt == null ? now : recordedAt, apart, lost, null);
     }
 
     Migrations withUnder(List<DatabaseId> branches) {
-      return new Migrations(recorded, branches, recordedAt, apart, lost);
+      return new Migrations(recorded, branches, recordedAt, apart, lost, begun);
     }
 
     public Migrations withApart(List<DatabaseId> branches) {
       return new Migrations(
-          recorded, under, recordedAt, branches.isEmpty() ? null : branches, lost);
+          recorded, under, recordedAt, branches.isEmpty() ? null : branches, lost, begun);
     }
 
     Migrations withLost(List<String> tables) {
-      return new Migrations(recorded, under, recordedAt, apart, tables);
+      return new Migrations(recorded, under, recordedAt, apart, tables, begun);
+    }
+
+    public Migrations withBegun(@Nullable Begun next) {
+      return new Migrations(recorded, under, recordedAt, apart, lost, next);
     }
 
     boolean isApart(DatabaseId other) {
@@ -155,8 +161,11 @@ public record Merge(
     }
   }
 
+  /** What a recording was about to do, and the version of production's schema then. */
+  public record Begun(List<Recordings.Mark> marks, long version) {}
+
   public Migrations migrations() {
-    return migrated == null ? new Migrations(null, List.of(), null, null, null) : migrated;
+    return migrated == null ? new Migrations(null, List.of(), null, null, null, null) : migrated;
   }
 
   public Merge with(Migrations next) {

@@ -1,15 +1,19 @@
 package io.anabranch.catalog.state;
 
 import com.google.common.collect.Sets;
+import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Recordings;
 import io.anabranch.api.Recordings.Mark;
 import io.anabranch.base.MigrationTables;
+import io.anabranch.base.SqlException;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.merge.MergeResult;
+import io.anabranch.merge.ThreeWayMerge;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.schema.TablePurpose;
 import io.anabranch.protocol.DatabaseId;
@@ -17,7 +21,9 @@ import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import io.anabranch.protocol.OwnWriteRequests.Summarize;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +31,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps track of whether a branch's list of migrations can be copied to production. Its rows alone
@@ -59,7 +66,8 @@ public final class MigrationHistory {
       Branch branch,
       List<Recordings.LeftBehind> left,
       List<Set<String>> unordered,
-      Map<String, OwnHistory> histories) {
+      Map<String, OwnHistory> histories,
+      @Nullable Map<String, List<Map<String, String>>> ownKeys) {
     List<Merge> own = mergesOf(state, branch.id());
     List<Merge> others =
         state.merges().values().stream()
@@ -67,7 +75,7 @@ public final class MigrationHistory {
             .filter(merge -> merge.isOpen() || ended(merge).isAfter(branch.created().time()))
             .toList();
     return new Recordings(
-        marksIn(own),
+        Stream.concat(marksIn(own).stream(), mayBeUndone(state, own)).toList(),
         rowsIn(others.stream()),
         state.merges().sequencedValues().reversed().stream()
             .filter(
@@ -79,7 +87,20 @@ public final class MigrationHistory {
         lostTables(own, histories),
         Sets.union(rolledBackSince(state, branch), builtOn(own, histories)),
         left,
-        unordered);
+        unordered,
+        VersionGate.allows(6),
+        ownKeys);
+  }
+
+  /**
+   * If production lacks what a recording began, that either never committed or was rolled back. It
+   * is taken for the first while production's schema has stayed as it was.
+   */
+  private static Stream<Mark> mayBeUndone(CatalogState state, List<Merge> own) {
+    return own.stream()
+        .flatMap(merge -> Stream.ofNullable(merge.migrations().begun()))
+        .filter(begun -> begun.version() != state.production().current().version())
+        .flatMap(begun -> begun.marks().stream());
   }
 
   /** Production was at each of these versions, so it has rolled back any that is above its own. */
@@ -125,17 +146,80 @@ public final class MigrationHistory {
         .toList();
   }
 
+  /**
+   * Adds to each merge that is yet to be recorded the older branches that have been edited since,
+   * and share none of its edits.
+   */
+  public static void noteApart(Draft draft) {
+    CatalogState state = draft.state();
+    Map<DatabaseId, Divergence> known = new HashMap<>();
+    for (Merge merge : state.merges().values()) {
+      if (merge.state() != State.MERGED
+          || merge.migrations().recordedAt() != null
+          || ownTables(merge).noneMatch(MigrationTables::keepsOnlyHeads)) {
+        continue;
+      }
+      Set<String> objects =
+          merge.proposal().changes().stream().map(Diff.Change::object).collect(Collectors.toSet());
+      List<DatabaseId> apart =
+          state.branches().values().stream()
+              .filter(branch ->
+                  merge.migrations().isApart(branch.id())
+                      || (!branch.definition().editors().isEmpty()
+                          && known
+                              .computeIfAbsent(branch.id(), _ -> Divergence.of(state, branch))
+                              .leavesToProduction(objects)))
+              .map(Branch::id)
+              .toList();
+      if (!apart.stream().allMatch(merge.migrations()::isApart)) {
+        draft.put(merge.with(merge.migrations().withApart(apart)));
+      }
+    }
+  }
+
+  /** The objects that each side has changed since a branch's base, alike or not. */
+  private record Divergence(Set<String> production, Set<String> branch) {
+    static Divergence of(CatalogState state, Branch branch) {
+      long version = branch.definition().baseVersion();
+      try {
+        Schema base = state.production().at(version);
+        return new Divergence(
+            objects(base, state.production().since(version)),
+            objects(base, branch.definition().edits()));
+      } catch (SqlException _) {
+        // Such a branch can be neither merged nor recorded, and must stop no other.
+        return new Divergence(Set.of(), Set.of());
+      }
+    }
+
+    private static Set<String> objects(Schema base, SchemaChange change) {
+      return ThreeWayMerge.merge(base, SchemaChange.NONE, change).changes().stream()
+          .map(MergeResult.Change::object)
+          .collect(Collectors.toSet());
+    }
+
+    boolean leavesToProduction(Set<String> objects) {
+      return !Collections.disjoint(production, objects) && Collections.disjoint(branch, objects);
+    }
+  }
+
   /** Notes that the branch's history was recorded after this merge had been requested. */
   public static void recorded(Draft draft, Merge merge, List<Mark> marks) {
     List<Merge> own = mergesOf(draft.state(), merge.branch());
     Set<Long> rows = marks.stream().map(Mark::row).collect(Collectors.toSet());
     List<Mark> all = new ArrayList<>(marksIn(own));
+    own.stream()
+        .flatMap(each -> Stream.ofNullable(each.migrations().begun()))
+        .forEach(begun -> all.addAll(begun.marks()));
     all.removeIf(mark -> rows.contains(mark.row()));
     all.addAll(marks);
     all.subList(0, Math.max(0, all.size() - Recordings.MOST_MARKS)).clear();
     for (Merge each : own) {
       boolean covered = each.id() < merge.id() && each.migrations().recordedAt() == null;
-      if (each.id() == merge.id() || covered || each.migrations().recorded() != null) {
+      if (each.id() == merge.id()
+          || covered
+          || each.migrations().recorded() != null
+          || each.migrations().begun() != null) {
         draft.put(
             each.with(
                 each.migrations()

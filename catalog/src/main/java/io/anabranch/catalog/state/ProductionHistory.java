@@ -29,10 +29,18 @@ public record ProductionHistory(
     Schema current,
     @Nullable KeyAges keys,
     @Nullable ValueAges values) {
-  static final ProductionHistory EMPTY = startingAt(Schema.EMPTY);
+  static final ProductionHistory EMPTY = startingAt(Schema.EMPTY, null);
 
-  static ProductionHistory startingAt(Schema schema) {
-    return new ProductionHistory(schema, List.of(), schema, KeyAges.from(schema.version()), null);
+  /** What a backfill must know of the changes that a restore forgets. */
+  public record Ages(KeyAges keys, @Nullable ValueAges values) {}
+
+  static ProductionHistory startingAt(Schema schema, @Nullable Ages saved) {
+    Ages ages = saved == null ? new Ages(KeyAges.from(schema.version()), null) : saved;
+    return new ProductionHistory(schema, List.of(), schema, ages.keys(), ages.values());
+  }
+
+  public Ages ages() {
+    return new Ages(keyAges(), values);
   }
 
   /** Returns the version since which no change can have given a table's rows other keys. */

@@ -94,7 +94,7 @@ final class Replay {
       case Edit.ChangeProduction(SchemaChange change) ->
           production = trimmed(production.then(change, state().machines().versions()));
       case Edit.ReplaceProduction(Schema schema) -> {
-        production = ProductionHistory.startingAt(schema);
+        production = ProductionHistory.startingAt(schema, null);
         loss = new CatalogState.Loss(lastNumber, schema.version());
       }
       case Edit.RecallProduction recall ->
@@ -142,7 +142,7 @@ final class Replay {
   }
 
   private void take(Schema schema, SavedRecords records) {
-    production = ProductionHistory.startingAt(schema);
+    production = ProductionHistory.startingAt(schema, records.ages());
     merges = records.merges();
     windows = records.windows();
     audit = records.audit();

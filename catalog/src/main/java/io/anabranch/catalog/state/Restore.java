@@ -4,6 +4,7 @@ import io.anabranch.backup.archive.Timeline;
 import io.anabranch.backup.store.Location;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.TableId;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,12 @@ public record Restore(
 
   /** The catalog has its records, and the shards take their tables. It needs the backup no more. */
   @WireTag(0xbac022)
-  public record Opening(Instant time, Schema stored, List<Long> positions, Map<Long, Long> counters)
+  public record Opening(
+      Instant time,
+      Schema stored,
+      List<Long> positions,
+      Map<Long, Long> counters,
+      @Nullable Map<Integer, Map<TableId, Long>> keyMarksByShard)
       implements Stage {}
 
   /** Production is as it was at that time. */

@@ -2,21 +2,34 @@ package io.anabranch.catalog.state;
 
 import com.google.common.collect.Maps;
 import io.anabranch.api.AuditLog;
+import io.anabranch.base.version.VersionGate;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
-/** The catalog's part of a backup's moment. Branches, and work that is under way, are left out. */
+/**
+ * The catalog's part of a backup's moment. Branches, and work that is under way, are left out.
+ *
+ * @param ages null before version 6
+ */
 public record SavedRecords(
     SequencedMap<String, User> users,
     SequencedMap<Long, Merge> merges,
     SequencedMap<Long, RevertWindow> windows,
-    SequencedMap<Long, AuditLog.Entry> audit) {
+    SequencedMap<Long, AuditLog.Entry> audit,
+    ProductionHistory.@Nullable Ages ages) {
+  /** Leaves out what a cluster cannot hold before its upgrade is finished. */
+  public SavedRecords inUsedVersion() {
+    return VersionGate.allows(6) ? this : new SavedRecords(users, merges, windows, audit, null);
+  }
+
   /** Leaves out the merges that have not ended. */
   public SavedRecords settled() {
     return new SavedRecords(
         users,
         new LinkedHashMap<>(Maps.filterValues(merges, merge -> !merge.isOpen())),
         new LinkedHashMap<>(Maps.filterValues(windows, RevertWindow::isSwapped)),
-        audit);
+        audit,
+        ages);
   }
 }

@@ -28,7 +28,7 @@ final class PartRunner {
   private final BackfillPlan plan;
   private final KeyWatch keys;
   private final BackfillPlan.Part part;
-  private final KeyRanges ranges;
+  private final BatchStatements statements;
   private int rows = FIRST_ROWS;
   private long quickestNanos;
 
@@ -36,7 +36,7 @@ final class PartRunner {
     this.plan = plan;
     this.keys = keys;
     this.part = part;
-    this.ranges = new KeyRanges(plan, part);
+    this.statements = new BatchStatements(plan, part);
   }
 
   Position run(Backfill.Login login, Consumer<Position> reached)
@@ -58,7 +58,7 @@ final class PartRunner {
     }
   }
 
-  /** A range names columns, types and enum values, so it can fail only for being out of date. */
+  /** A batch names columns, types and enum values, so it can fail only for being out of date. */
   private Position batchOfThisSchema(Connection connection) throws SQLException {
     try {
       return batch(connection);
@@ -79,9 +79,10 @@ final class PartRunner {
     }
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      List<String> last = findEnd(statement, from.lastKey());
-      long passed = from.passed() + (last.isEmpty() ? 0 : rows);
-      long changed = write(statement, ranges.write(from.lastKey(), last));
+      List<List<String>> found = findKeys(statement, from.lastKey());
+      List<String> last = found.size() < rows ? List.of() : found.getLast();
+      long passed = from.passed() + found.size();
+      long changed = found.isEmpty() ? 0 : write(statement, statements.write(found));
       requireSameSchema(connection);
       if (changed > 0 && !plan.skipsDoneRows() && keys.seesNewKey(connection, part)) {
         throw new NewKey();
@@ -106,16 +107,17 @@ final class PartRunner {
     }
   }
 
-  private List<String> findEnd(Statement statement, List<String> after) throws SQLException {
-    List<String> key = new ArrayList<>();
-    try (ResultSet row = statement.executeQuery(ranges.findEnd(after, rows))) {
-      if (row.next()) {
+  private List<List<String>> findKeys(Statement statement, List<String> after) throws SQLException {
+    List<List<String>> found = new ArrayList<>();
+    try (ResultSet row = statement.executeQuery(statements.findKeys(after, rows))) {
+      while (row.next()) {
+        found.add(new ArrayList<>());
         for (int i = 1; i <= part.key().size(); i++) {
-          key.add(row.getString(i));
+          found.getLast().add(row.getString(i));
         }
       }
     }
-    return key;
+    return found;
   }
 
   private long write(Statement statement, String sql) throws SQLException {

@@ -26,12 +26,14 @@ record Pass(State state, KeyWatch keys, long rowsChanged) {
    * @param repeat whether a backfill that has finished starts again
    */
   static Pass review(Connection connection, BackfillPlan plan, boolean repeat) throws SQLException {
-    KeyWatch keys = KeyWatch.begin(connection, plan);
     var table = new ProgressTable(connection, plan);
+    ProgressTable.Locked locked = table.lock();
+    // Another command may move the parts on until they are locked, so earlier marks would not do.
+    KeyWatch keys = KeyWatch.begin(connection, plan);
     var now =
         new Premises(
             plan.target(), Strings.nullToEmpty(plan.meaning()), plan.schemaVersion(), keys);
-    ProgressTable.Saved saved = table.lock(now);
+    ProgressTable.Saved saved = locked.saved(now);
     List<Row> parts = saved.parts();
     long changed = parts.stream().mapToLong(row -> row.position().changed()).sum();
     Premises then = saved.premises();

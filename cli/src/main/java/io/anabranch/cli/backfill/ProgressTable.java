@@ -69,32 +69,37 @@ record ProgressTable(Connection connection, BackfillPlan plan) {
     connection.commit();
   }
 
-  /**
-   * Locks and reads all of the backfill's rows, whatever number of shards wrote them. Where 0.4.0
-   * kept no premises, it takes what the parts say, and the present ones for the rest.
-   */
-  Saved lock(Premises now) throws SQLException {
+  /** Locks and reads all of the backfill's rows, whatever number of shards wrote them. */
+  Locked lock() throws SQLException {
     boolean isNew = insert(0, WHOLE) == 1;
-    Row whole = row(0, WHOLE);
-    List<Row> parts = select("id = ? AND part <> ?", plan.id(), WHOLE);
-    boolean partsFinished = parts.stream().allMatch(row -> row.position().finished());
-    // The command of 0.4.0 may have started the parts again, without a word to the whole.
-    if (!isNew && (partsFinished || !whole.position().finished())) {
-      List<String> noted = whole.position().lastKey();
-      var keys = new KeyWatch(noted.stream().skip(1).map(Long::valueOf).toList());
-      return new Saved(
-          new Premises(whole.target(), noted.getFirst(), whole.schemaVersion(), keys),
-          whole.position().finished(),
-          parts);
+    return new Locked(isNew, row(0, WHOLE), select("id = ? AND part <> ?", plan.id(), WHOLE));
+  }
+
+  /** The rows of a backfill, and whether the one for the whole has just been made. */
+  record Locked(boolean isNew, Row whole, List<Row> parts) {
+    /**
+     * Where 0.4.0 kept no premises, takes what the parts say, and the present ones for the rest.
+     */
+    Saved saved(Premises now) {
+      boolean partsFinished = parts.stream().allMatch(row -> row.position().finished());
+      // The command of 0.4.0 may have started the parts again, without a word to the whole.
+      if (!isNew && (partsFinished || !whole.position().finished())) {
+        List<String> noted = whole.position().lastKey();
+        var keys = new KeyWatch(noted.stream().skip(1).map(Long::valueOf).toList());
+        return new Saved(
+            new Premises(whole.target(), noted.getFirst(), whole.schemaVersion(), keys),
+            whole.position().finished(),
+            parts);
+      }
+      return parts.stream()
+          .min(Comparator.comparingLong(Row::schemaVersion))
+          .map(oldest ->
+              new Saved(
+                  new Premises(oldest.target(), now.meaning(), oldest.schemaVersion(), now.keys()),
+                  partsFinished,
+                  parts))
+          .orElse(new Saved(now, false, parts));
     }
-    return parts.stream()
-        .min(Comparator.comparingLong(Row::schemaVersion))
-        .map(oldest ->
-            new Saved(
-                new Premises(oldest.target(), now.meaning(), oldest.schemaVersion(), now.keys()),
-                partsFinished,
-                parts))
-        .orElse(new Saved(now, false, parts));
   }
 
   boolean hasThePlansParts(List<Row> rows) {

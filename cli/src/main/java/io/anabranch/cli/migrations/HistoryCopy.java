@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,46 +46,70 @@ public final class HistoryCopy {
       List<Long> superseded,
       RangeSet<Long> skipped) {}
 
+  /** Where the branch's view of production's history comes from. */
+  public interface Feed {
+    /** Waits until the branch has all that production has, or throws. */
+    void catchUp();
+
+    /** Returns the keys that the branch has written, by table, if it is known to be fed no more. */
+    Optional<Map<String, List<Map<String, String>>>> ownKeysIfStopped();
+  }
+
   private final Connection production;
   private final Connection branch;
-  private final Runnable catchUp;
+  private final Feed feed;
   private final Map<String, HistoryTable> tables;
   private final @Nullable HistoryTable knexLock;
+  private final Refills refills;
+  private @Nullable Map<String, List<Map<String, String>>> ownKeys;
 
-  /**
-   * Finds the tables of the usual tools, and those that are named.
-   *
-   * @param catchUp waits until the branch has all that production has
-   */
-  public HistoryCopy(Connection production, Connection branch, List<String> named, Runnable catchUp)
+  /** Finds the tables of the usual tools, and those that are named. */
+  public HistoryCopy(Connection production, Connection branch, List<String> named, Feed feed)
       throws SQLException {
     this.production = production;
     this.branch = branch;
-    this.catchUp = catchUp;
+    this.feed = feed;
     Map<String, String> present = schemaByTable(production);
     present.entrySet().retainAll(schemaByTable(branch).entrySet());
     this.tables = tables(present, named);
     String schema = present.get(KNEX_LOCK);
     this.knexLock = schema == null ? null : HistoryTable.describe(production, schema, KNEX_LOCK);
+    this.refills = new Refills(production, branch, present);
   }
 
   /**
-   * Compares the tables, and leaves a transaction open on production for {@link #run}. A row that
+   * Compares the tables, and leaves a transaction open on production for {@link #write}. A row that
    * the branch lacks was deleted there only if its table is fed and has caught up.
    *
    * @param diff the branch's, which tells the tables that share only their name with production's
    */
   public Plan plan(Diff diff) throws SQLException {
     lock();
-    Map<String, List<HistoryTable.Row>> recorded = readProductionAndCatchUp();
+    Map<String, List<HistoryTable.Row>> recorded = readProduction();
+    try {
+      feed.catchUp();
+    } catch (ApiException e) {
+      ownKeys =
+          feed.ownKeysIfStopped()
+              .filter(keys -> keys.keySet().containsAll(tables.keySet()))
+              .filter(_ -> tables.values().stream().allMatch(HistoryTable::hasPlainKey))
+              .orElseThrow(() -> e);
+    }
     List<Step> steps = new ArrayList<>();
     RangeSet<Long> skipped = TreeRangeSet.create();
     for (var entry : tables.entrySet()) {
       HistoryTable table = entry.getValue();
       List<HistoryTable.Row> rows = Objects.requireNonNull(recorded.get(entry.getKey()));
       List<HistoryTable.Row> seen = table.read(branch, rows);
-      steps.addAll(
-          table.steps(rows, isFed(entry.getKey(), diff) ? seen : table.asIfFed(rows, seen)));
+      if (ownKeys != null && isFed(entry.getKey(), diff)) {
+        seen = table.asIfFed(rows, seen, Objects.requireNonNull(ownKeys.get(entry.getKey())));
+      }
+      List<Step> own =
+          table.steps(rows, isFed(entry.getKey(), diff) ? seen : table.asIfFed(rows, seen));
+      steps.addAll(own);
+      if (!own.isEmpty() && entry.getKey().equals(Refills.HISTORY)) {
+        refills.statements().forEach(sql -> steps.add(new Step(sql, null)));
+      }
       skipped.add(table.skipped(rows, seen));
     }
     if (knexLock != null && needsKnexLock(recorded, steps, knexLock)) {
@@ -128,9 +153,12 @@ public final class HistoryCopy {
         .noneMatch(sides -> sides.base().isEmpty() || sides.production().isEmpty());
   }
 
-  /** Commits all of the statements, or none. */
-  public void run(Plan plan) throws SQLException {
+  /** Runs the statements, of which none counts before {@link #commit}. */
+  public void write(Plan plan) throws SQLException {
     execute(production, plan.statements());
+  }
+
+  public void commit() throws SQLException {
     production.commit();
   }
 
@@ -139,10 +167,13 @@ public final class HistoryCopy {
    * migration once there too.
    */
   public void removeDoubles() throws SQLException {
-
+    if (ownKeys != null) {
+      return;
+    }
     lock();
     List<HistoryTable.Row> lockRows = knexLock == null ? List.of() : knexLock.read(production);
-    Map<String, List<HistoryTable.Row>> recorded = readProductionAndCatchUp();
+    Map<String, List<HistoryTable.Row>> recorded = readProduction();
+    feed.catchUp();
     if (knexLock != null) {
       execute(branch, knexLock.doubles(lockRows, knexLock.read(branch, lockRows)));
     }
@@ -161,12 +192,11 @@ public final class HistoryCopy {
         List.of("SET LOCAL lock_timeout = '1min'; SELECT pg_advisory_xact_lock(" + LOCK + ")"));
   }
 
-  private Map<String, List<HistoryTable.Row>> readProductionAndCatchUp() throws SQLException {
+  private Map<String, List<HistoryTable.Row>> readProduction() throws SQLException {
     Map<String, List<HistoryTable.Row>> recorded = new LinkedHashMap<>();
     for (var table : tables.entrySet()) {
       recorded.put(table.getKey(), table.getValue().read(production));
     }
-    catchUp.run();
     return recorded;
   }
 

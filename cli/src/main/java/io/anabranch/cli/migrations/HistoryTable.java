@@ -16,8 +16,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -203,9 +205,30 @@ record HistoryTable(
 
   /** Returns the rows that a table which is not fed from production's would show if it were. */
   List<Row> asIfFed(List<Row> production, List<Row> own) {
-    Set<List<String>> keys = keys(own);
+    return overlaid(production, own, keys(own));
+  }
+
+  /** Does the same for one that has ceased to be fed, given the keys that it has written. */
+  List<Row> asIfFed(List<Row> production, List<Row> seen, List<Map<String, String>> written) {
+    Set<List<String>> keys = new HashSet<>();
+    for (Map<String, String> texts : written) {
+      Map<String, String> values = new HashMap<>();
+      texts.forEach(
+          (column, text) -> values.put('"' + column.replace("\"", "\"\"") + '"', literal(text)));
+      keys.add(new Row(values).of(key));
+    }
+    return overlaid(
+        production, seen.stream().filter(row -> keys.contains(row.of(key))).toList(), keys);
+  }
+
+  /** The text of a time depends on who prints it. */
+  boolean hasPlainKey() {
+    return Collections.disjoint(key, times);
+  }
+
+  private List<Row> overlaid(List<Row> production, List<Row> own, Set<List<String>> hidden) {
     return Stream.concat(
-            production.stream().filter(row -> !keys.contains(row.of(key))), own.stream())
+            production.stream().filter(row -> !hidden.contains(row.of(key))), own.stream())
         .toList();
   }
 
@@ -377,7 +400,7 @@ record HistoryTable(
         .formatted(literal(prefix + name), literal(bare), column, prefix + name);
   }
 
-  private static String literal(String text) {
+  static String literal(String text) {
     return "'" + text.replace("'", "''") + "'";
   }
 

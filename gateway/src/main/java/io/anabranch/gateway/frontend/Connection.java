@@ -12,6 +12,8 @@ import io.anabranch.gateway.wire.Message;
 import io.anabranch.gateway.wire.MessageReader;
 import io.anabranch.gateway.wire.MessageWriter;
 import io.anabranch.net.CallException;
+import io.anabranch.protocol.BranchRequests;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.control.Activity;
 import io.anabranch.protocol.control.ScramVerifier;
 import io.anabranch.protocol.control.SqlUsers;
@@ -22,6 +24,7 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
@@ -138,6 +141,26 @@ final class Connection {
           new SqlException(
               SqlState.ADMIN_SHUTDOWN,
               "terminating connection because a shard has lost writes that this gateway had seen"));
+    }
+  }
+
+  /** Returns the database that it reached by a name which that could lose. */
+  Optional<DatabaseId> namedDatabase() {
+    return Optional.ofNullable(login)
+        .map(Login::session)
+        .filter(session ->
+            !session
+                .databaseName()
+                .equals(BranchRequests.Rename.forgottenName(session.databaseId())))
+        .map(Session::databaseId);
+  }
+
+  void dismissIfAmong(Set<DatabaseId> forgotten) {
+    if (namedDatabase().filter(forgotten::contains).isPresent()) {
+      dismiss(
+          new SqlException(
+              SqlState.ADMIN_SHUTDOWN,
+              "terminating connection because its branch had been dropped, and another has its name"));
     }
   }
 

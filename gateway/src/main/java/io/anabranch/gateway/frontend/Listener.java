@@ -7,7 +7,9 @@ import io.anabranch.gateway.activity.SessionDirectory;
 import io.anabranch.gateway.limits.Limits;
 import io.anabranch.gateway.limits.MessageRoom;
 import io.anabranch.gateway.session.Services;
+import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.control.SqlUsers;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
@@ -19,8 +21,10 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +42,7 @@ public final class Listener implements AutoCloseable {
 
   private static final Duration CLIENT_CHECK_GAP = Duration.ofMillis(500);
   private static final Duration USER_CHECK_GAP = Duration.ofSeconds(3);
+  private static final Duration NAME_CHECK_GAP = Duration.ofSeconds(2);
   private static final Duration HISTORY_CHECK_GAP = Duration.ofSeconds(3);
 
   /** Outlasts two checks and an election, so that a load balancer leaves a sound gateway alone. */
@@ -81,6 +86,7 @@ public final class Listener implements AutoCloseable {
   public void start() {
     background("sql-listener", this::acceptAll);
     background("sql-users", this::watchUsers);
+    background("sql-names", this::watchNames);
     background("sql-history", this::watchHistory);
     background("sql-clients", this::watchClients);
     background("sql-greetings", this::greetGateways);
@@ -201,6 +207,23 @@ public final class Listener implements AutoCloseable {
         LOG.debug("Cannot read the list of users", e);
       }
       scheduler.sleep(problem() == null ? USER_CHECK_GAP : PAUSE);
+    }
+  }
+
+  /** A name is looked up only at login, when a dropped branch may just have returned with it. */
+  private void watchNames() {
+    while (!server.isClosed()) {
+      try {
+        Set<DatabaseId> open =
+            connections.values().stream()
+                .flatMap(connection -> connection.namedDatabase().stream())
+                .collect(Collectors.toSet());
+        Set<DatabaseId> forgotten = knowledge().services().databases().forgottenAmong(open);
+        connections.values().forEach(connection -> connection.dismissIfAmong(forgotten));
+      } catch (SqlException | CallException e) {
+        LOG.debug("Cannot read the names of branches", e);
+      }
+      scheduler.sleep(NAME_CHECK_GAP);
     }
   }
 

@@ -58,7 +58,11 @@ final class PlanRunner {
       session.isolation().statementStarts(alone);
     }
     session.advisoryLocks().statementStarts();
-    return IndexWait.around(session, () -> tryToStart(portal, statement, alone, startNanos));
+    return work.modelRenames()
+        .start(
+            statement.statement(),
+            () ->
+                IndexWait.around(session, () -> tryToStart(portal, statement, alone, startNanos)));
   }
 
   private Portal.Started tryToStart(

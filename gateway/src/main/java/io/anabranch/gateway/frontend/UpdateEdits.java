@@ -4,6 +4,7 @@ import io.anabranch.base.MigrationTables;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.plan.Planned;
+import io.anabranch.gateway.session.ModelRenames;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.type.Type;
@@ -16,8 +17,8 @@ import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Write;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -37,32 +38,51 @@ final class UpdateEdits {
             index -> literal(plan.parameterTypes().get(index).unlimited(), values.get(index)));
     Parsed parsed = Parser.parse(text).getFirst();
     // Django's RenameModel fails unless it hears that its content type was found.
-    Query.FromTable table = ((Write.Update) parsed.statement()).table();
+    var update = (Write.Update) parsed.statement();
+    Query.FromTable table = update.table();
     boolean counted = table.name().name().equals(MigrationTables.CONTENT_TYPES);
-    long rows = counted ? matches(table, text, session, plans, alone) : 0;
+    ModelRenames renames = session.work().modelRenames();
+    List<String> found =
+        ModelRenames.isRename(update)
+            ? renames.readingPast(() -> matches("model", table, text, session, plans, alone))
+            : counted ? matches("''", table, text, session, plans, alone) : List.of();
     session
         .work()
         .addDdl(new Parsed(Ddl.of(parsed).orElseThrow(), text, 0, parsed.tokens()), alone);
+    if (!alone) {
+      renames.note(update, found);
+    }
     session.isolation().statementStarts(alone);
     if (!counted) {
       session.notice(
           SqlNotice.plain("this UPDATE is an edit of the branch, so its rows are not counted"));
     }
-    return new Portal.Started(new Outcome("UPDATE", rows, RowSource.EMPTY));
+    return new Portal.Started(new Outcome("UPDATE", found.size(), RowSource.EMPTY));
   }
 
-  private static long matches(
-      Query.FromTable table, String update, Session session, PlanRunner plans, boolean alone) {
+  /** Returns a value of each row that an update would match. */
+  private static List<String> matches(
+      String value,
+      Query.FromTable table,
+      String update,
+      Session session,
+      PlanRunner plans,
+      boolean alone) {
     String sql =
-        "SELECT count(*) FROM %s AS %s WHERE %s"
+        "SELECT %s FROM %s AS %s WHERE %s"
             .formatted(
+                value,
                 table.name(),
                 Names.quote(table.alias()),
                 StatementText.atWhere(update).condition());
-    var count = new SharedStatement(Parser.parse(sql).getFirst(), List.of());
-    try (Portal portal = StatementCache.textPortal(count, List.of(), session);
-        RowSource rows = plans.start(portal, count, alone).outcome().rows()) {
-      return (Long) Objects.requireNonNull(rows.next()).getFirst();
+    var query = new SharedStatement(Parser.parse(sql).getFirst(), List.of());
+    try (Portal portal = StatementCache.textPortal(query, List.of(), session);
+        RowSource rows = plans.start(portal, query, alone).outcome().rows()) {
+      List<String> values = new ArrayList<>();
+      for (var row = rows.next(); row != null; row = rows.next()) {
+        values.add(String.valueOf(row.getFirst()));
+      }
+      return values;
     }
   }
 

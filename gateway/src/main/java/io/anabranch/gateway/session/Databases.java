@@ -7,6 +7,8 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.ClusterClient;
 import io.anabranch.protocol.client.DatabaseClient;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Finds the database that a client names. A gateway serves either production or the branches. */
 public final class Databases {
@@ -35,6 +37,20 @@ public final class Databases {
     return servesBranches
         ? cluster.askAny(new BranchRequests.Resolve(name))
         : DatabaseId.PRODUCTION;
+  }
+
+  /** Returns those of some branches that have had to give their names up. */
+  public Set<DatabaseId> forgottenAmong(Set<DatabaseId> open) {
+    if (!servesBranches || open.isEmpty()) {
+      return Set.of();
+    }
+    Set<String> names = Set.copyOf(names());
+    return open.stream()
+        .filter(id -> {
+          String name = BranchRequests.Rename.forgottenName(id);
+          return names.contains(name) && resolve(name).equals(id);
+        })
+        .collect(Collectors.toSet());
   }
 
   /** Returns the databases that this gateway serves. */

@@ -67,6 +67,7 @@ final class PendingDdl {
   private long bytes;
   private final List<Collected> statements = new ArrayList<>();
   private final NewTables newTables;
+  private final ModelRenames renames = new ModelRenames();
   private @Nullable Preview preview;
 
   PendingDdl(Session session) {
@@ -76,6 +77,10 @@ final class PendingDdl {
 
   NewTables newTables() {
     return newTables;
+  }
+
+  ModelRenames renames() {
+    return renames;
   }
 
   boolean isEmpty() {
@@ -100,6 +105,7 @@ final class PendingDdl {
     }
     statements.clear();
     newTables.clear();
+    renames.clear();
     bytes = 0;
     preview = null;
   }
@@ -128,6 +134,7 @@ final class PendingDdl {
     }
     notices.forEach(session::notice);
     statements.add(collected);
+    renames.note(collected.parsed());
     if (statements.size() == 1
         && statement.statement() instanceof Ddl.CreateTable create
         && created(create.name()).isEmpty()) {

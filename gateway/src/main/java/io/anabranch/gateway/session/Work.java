@@ -302,7 +302,7 @@ public final class Work {
 
   /** Refuses a statement on a table that the waiting DDL changes. */
   public void requireUnchanged(@Nullable TableId table) {
-    if (table != null && ddl.changes(table)) {
+    if (table != null && ddl.changes(table) && !ddl.renames().allowsRead()) {
       throw afterDdl();
     }
   }
@@ -355,6 +355,10 @@ public final class Work {
       rider.arrived();
     }
     notices.forEach(session::notice);
+  }
+
+  public ModelRenames modelRenames() {
+    return ddl.renames();
   }
 
   /** Returns whether DDL waits for the commit, so that names may mean more here than elsewhere. */

@@ -61,7 +61,9 @@ final class Candidates implements AutoCloseable {
     if (fate == Fate.UNTOUCHED || wasOwn(key, rows)) {
       return followCommits(key, rows);
     }
-    if (fate == Fate.UNKNOWN) {
+    // An own row there may be this one, if its writer had it locked when the feed took it away.
+    if (fate == Fate.UNKNOWN
+        || (!rows.isFed(key) && !rows.writtenInThisStep(key) && rows.current(key) != null)) {
       throw StatementRequests.movesForgotten();
     }
     return null;

@@ -69,7 +69,7 @@ public final class PastQueries {
   }
 
   private void requireArrived(ReadStamp request) {
-    if (!term.shard().store().absentTrees().isEmpty()) {
+    if (term.shard().role().lacksTables()) {
       Database database = term.database(request.database());
       database.schema().tables().stream()
           .filter(table -> request.reads().contains(table.id()))

@@ -131,8 +131,7 @@ abstract class RunningStep implements ShardTransaction.Running {
 
   /** Returns whether a table has yet to reach this replica. */
   boolean awaits(TableId table) {
-    return !term.shard().store().absentTrees().isEmpty()
-        && term.database(statement.database()).awaits(table);
+    return term.shard().role().lacksTables() && term.database(statement.database()).awaits(table);
   }
 
   /** Completes when it is time to ask that again. */

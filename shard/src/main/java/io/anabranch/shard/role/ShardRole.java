@@ -126,8 +126,21 @@ public interface ShardRole extends AutoCloseable {
     return true;
   }
 
+  /** Returns the key mark that a restore of this moment would give a table. */
+  default @Nullable Long savedKeyMark(TableId table) {
+    return null;
+  }
+
+  /** Has a restore of any later moment give a table that key mark, or none. */
+  default void saveKeyMark(Batch batch, TableId table, @Nullable Long mark, long epochMillis) {}
+
   /** Returns whether this store goes on without rows that its peers may have. */
   default boolean hasLostRows() {
+    return false;
+  }
+
+  /** Returns false if no database {@linkplain Database#awaits awaits} a table here. It is quick. */
+  default boolean lacksTables() {
     return false;
   }
 

@@ -70,7 +70,7 @@ public final class Applier {
         return new CounterApplier(state).lease(batch, lease.lease());
       }
       case ShardCommand.RaiseCounters raise -> new CounterApplier(state).raise(batch, raise);
-      case ShardCommand.MarkKeys mark -> state.markKeys(batch, mark);
+      case ShardCommand.MarkKeys mark -> state.markKeys(batch, mark, role);
       case ShardCommand.Prepare prepare -> prepare(batch, prepare);
       case ShardCommand.Stage stage -> large.stage(batch, stage);
       case ShardCommand.Drain drain -> large.drain(store, batch, drain);

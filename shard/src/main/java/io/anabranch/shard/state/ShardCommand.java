@@ -132,9 +132,13 @@ public sealed interface ShardCommand {
   record RaiseCounters(Map<ShardState.CounterKey, Long> values, long comparedInTerm)
       implements ShardCommand {}
 
-  /** Changes a table's {@link ShardState#keyMarks key mark}, or gives it its first. */
+  /**
+   * Changes a table's {@link ShardState#keyMark key mark}, or gives it its first.
+   *
+   * @param saves whether it instead keeps the mark, and has backups hold that until it changes
+   */
   @WireTag(0x6b3d01)
-  record MarkKeys(TableId table, long epochMillis) implements Transactional {}
+  record MarkKeys(TableId table, long epochMillis, boolean saves) implements Transactional {}
 
   /** Replaces the notice with a later one. */
   @WireTag(0x57b88e)

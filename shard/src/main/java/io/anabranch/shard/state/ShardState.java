@@ -8,6 +8,7 @@ import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.TransactionId;
 import io.anabranch.protocol.sql.TransactionId.Slot;
 import io.anabranch.shard.role.Database;
+import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.staging.StagedDatabase;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.store.Batch;
@@ -102,14 +103,20 @@ public final class ShardState {
   }
 
   /** For each table of production that a backfill has watched, a number that new keys change. */
-  public MetaTable<TableId, Long> keyMarks() {
-    return keyMarks;
+  public @Nullable Long keyMark(TableId table, ShardRole role) {
+    Long own = keyMarks.get(table);
+    return own != null ? own : role.savedKeyMark(table);
   }
 
   /** Marks start from the time, so that another cluster with the same rows does not repeat one. */
-  void markKeys(Batch batch, ShardCommand.MarkKeys command) {
-    Long mark = keyMarks.get(command.table());
-    keyMarks.put(batch, command.table(), mark == null ? command.epochMillis() << 16 : mark + 1);
+  void markKeys(Batch batch, ShardCommand.MarkKeys command, ShardRole role) {
+    TableId table = command.table();
+    Long mark = keyMark(table, role);
+    if (mark == null || !command.saves()) {
+      mark = Math.max(command.epochMillis() << 16, mark == null ? 0 : mark + 1);
+      keyMarks.put(batch, table, mark);
+    }
+    role.saveKeyMark(batch, table, command.saves() ? mark : null, command.epochMillis());
   }
 
   public MetaTable<Slot, Receipt> receipts() {

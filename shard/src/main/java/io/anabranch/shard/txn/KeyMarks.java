@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a client that walks a table by key tell whether any row has taken another key on this shard
@@ -25,32 +26,32 @@ public record KeyMarks(ShardTerm term, Transactions transactions) {
   void note(ShardTransaction transaction, TableId table) {
     if (transaction.database().equals(DatabaseId.PRODUCTION)
         && transaction.moves().addNewKey(table)
-        && isWatched(table)) {
-      change(table);
+        && markOf(table) != null) {
+      log(table, /* saves= */ false);
     }
   }
 
   public CompletableFuture<KeyMark> read(ReadKeyMark request) {
     TableId table = request.table();
-    if (!isWatched(table)) {
-      change(table);
+    if (markOf(table) == null || request.begins()) {
+      log(table, /* saves= */ true);
     }
     return term.settled()
         .thenCompose(_ -> term.confirm())
         .thenCompose(_ -> {
-          var mark = new KeyMark(Objects.requireNonNull(term.state().keyMarks().get(table)));
+          var mark = new KeyMark(Objects.requireNonNull(markOf(table)));
           return ended(request.begins() ? moving(table) : List.of(), term.nanos())
               .thenApply(_ -> mark);
         });
   }
 
-  private boolean isWatched(TableId table) {
-    return term.state().keyMarks().get(table) != null;
+  private @Nullable Long markOf(TableId table) {
+    return term.state().keyMark(table, term.shard().role());
   }
 
   /** If this entry is lost, so are all later ones of the term. */
-  private void change(TableId table) {
-    var _ = term.propose(new ShardCommand.MarkKeys(table, term.epochMillis()));
+  private void log(TableId table, boolean saves) {
+    var _ = term.propose(new ShardCommand.MarkKeys(table, term.epochMillis(), saves));
   }
 
   private List<TransactionId> moving(TableId table) {

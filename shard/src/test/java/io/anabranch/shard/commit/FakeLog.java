@@ -94,6 +94,11 @@ final class FakeLog implements RaftGroup<Long> {
   }
 
   @Override
+  public CompletableFuture<Void> doubt(String reason) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public void damaged(String finding) {
     throw new AssertionError("no part of a commit");
   }

@@ -3,6 +3,8 @@ package io.anabranch.simulation.cluster;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Messages;
+import io.anabranch.base.version.Release;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.gateway.frontend.SqlConnection;
 import io.anabranch.net.NodeId;
@@ -11,17 +13,16 @@ import io.anabranch.simulation.Seeds;
 import io.anabranch.simulation.World;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -63,7 +64,193 @@ class ArrivingTablesSimulationTest {
     Seeds.runInForks(2, CopyGivenUp.class);
   }
 
-  /** In odd seeds the next copy comes too late. */
+  @Test
+  void tablesThatHaveArrivedOutlastACopyThatIsGivenUp() {
+    Seeds.runInForks(2, SomeTablesGivenUp.class);
+  }
+
+  @Test
+  void aCrashKeepsToTheLenderThatTookOver() {
+    Seeds.runInForks(1, CrashAfterANewLender.class);
+  }
+
+  private static final class CrashAfterANewLender implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      Set<String> held = new HashSet<>(Set.of("seed.part-begun"));
+      List<String> steps = new ArrayList<>();
+      try (var cluster = new Cluster(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
+        for (Machine each : cluster.machines()) {
+          each.onFailpoint((machine, step) -> {
+            steps.add(step);
+            while (held.contains(step)) {
+              machine.process().sleep(Duration.ofSeconds(1));
+            }
+          });
+        }
+        world.run(
+            Duration.ofMinutes(3),
+            director -> {
+              var client = new Client(world, cluster, director);
+              var archives = new Archives(world, client);
+              createBranch(client);
+              crashAll(cluster, NodeKind.PRODUCTION_SHARD);
+              held.add("seed.part-copied");
+              held.remove("seed.part-begun");
+              while (Collections.frequency(steps, "seed.part-copied") < cluster.shardCount()) {
+                director.sleep(Duration.ofMillis(100));
+              }
+              world.check(steps.contains("seed.lender-replaced"), "the lender has changed");
+              crashAll(cluster, NodeKind.BRANCH_SHARD);
+              steps.clear();
+              held.clear();
+              archives.audit();
+              world.check(!steps.contains("seed.checkpointed"), "no other checkpoint is made");
+            });
+      }
+    }
+  }
+
+  private static void crashAll(Cluster cluster, NodeKind kind) {
+    cluster.machines().stream()
+        .filter(machine -> machine.kind == kind)
+        .forEach(machine -> machine.process().crash());
+  }
+
+  @Test
+  void aReplicaThatStallsAtASwapGetsThatTableFirst() {
+    Seeds.runInForks(1, StalledAtASwap.class);
+  }
+
+  private static final class StalledAtASwap implements Consumer<World> {
+    private static final Duration PART = Duration.ofSeconds(60);
+    private static final int MORE_TABLES = 8;
+
+    @Override
+    public void accept(World world) {
+      var leaderLost = new AtomicBoolean();
+      try (var cluster = new Cluster(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
+        var receiver = new AtomicReference<Machine>();
+        for (Machine each : cluster.machines()) {
+          each.onFailpoint((machine, step) -> {
+            if (step.equals("seed.staged")) {
+              receiver.compareAndSet(null, machine);
+            } else if (step.equals("seed.part-begun") && leaderLost.get()) {
+              machine.process().sleep(PART);
+            }
+            while (step.equals("seed.filling") && !leaderLost.get()) {
+              machine.process().sleep(Duration.ofSeconds(1));
+            }
+          });
+        }
+        world.run(
+            Duration.ofMinutes(30),
+            director -> {
+              var client = new Client(world, cluster, director);
+              var archives = new Archives(world, client);
+              for (int i = 0; i <= MORE_TABLES; i++) {
+                archives.run("CREATE TABLE t%d (id int PRIMARY KEY, words text)".formatted(i));
+                archives.run("INSERT INTO t%d SELECT id, words FROM scans".formatted(i));
+              }
+              archives.run("INSERT INTO t0 SELECT id + 1000, words FROM letters");
+              archives.run("INSERT INTO t0 SELECT id + 2000, words FROM receipts");
+              createBranch(client);
+              client.insist(
+                  Developer.CHANGED, sql -> sql.run("CREATE UNIQUE INDEX ON t0 (id, words)"));
+              receiver.get().destroy();
+              leaderLost.set(true);
+              long since = world.nanos();
+              client.insist(Developer.CHANGED, sql -> sql.run("SELECT count(*) FROM t0"));
+              Duration waited = Duration.ofNanos(world.nanos() - since);
+              world.check(
+                  waited.compareTo(PART.multipliedBy(MORE_TABLES / 2)) < 0,
+                  "the shard does not wait for the smaller tables",
+                  waited);
+            });
+      }
+    }
+  }
+
+  /**
+   * The next lender lacks a late table in even seeds, and in odd ones the mirror is off the log.
+   */
+  private static final class SomeTablesGivenUp implements Consumer<World> {
+    private static final String BRANCH = Developer.CHANGED;
+
+    @Override
+    public void accept(World world) {
+      boolean offTheLog = world.seed() % 2 == 1;
+      Set<String> held = new HashSet<>(Set.of("seed.part-begun"));
+      var begun = new AtomicInteger();
+      var retention = new LogRetention(offTheLog ? 64 << 10 : 1 << 30, Duration.ofDays(1));
+      try (var cluster = new Cluster(world, retention)) {
+        for (Machine each : cluster.machines()) {
+          each.onFailpoint((machine, step) -> {
+            if (step.equals("seed.begun")) {
+              begun.incrementAndGet();
+            }
+            while (held.contains(step)) {
+              machine.process().sleep(Duration.ofSeconds(1));
+            }
+          });
+        }
+        world.run(
+            Duration.ofMinutes(5),
+            director -> {
+              var client = new Client(world, cluster, director);
+              var archives = new Archives(world, client);
+              archives.run("CREATE TABLE tags (id int PRIMARY KEY, n int)");
+              archives.run("INSERT INTO tags SELECT i, 1 FROM generate_series(1, 10) i");
+              director.sleep(Duration.ofSeconds(5));
+              createBranch(client);
+              client.insist(BRANCH, sql -> sql.run("UPDATE tags SET n = 2 WHERE id = 1"));
+              begun.set(0);
+              held.add("transfer.file-copied");
+              if (offTheLog) {
+                cluster.network.cut(
+                    (from, to) -> from.name().startsWith("p") && to.name().startsWith("b"),
+                    Duration.ofSeconds(60));
+                for (int round = 0; round < 20; round++) {
+                  archives.change();
+                  director.sleep(Duration.ofSeconds(1));
+                }
+              } else {
+                client.finish(
+                    client.call(Endpoint.CREATE, "drop", new Messages.CreateBranch(false, null)));
+                client.insist("drop", sql -> sql.run("DROP TABLE letters"));
+                merge(client, "drop");
+                director.sleep(Duration.ofSeconds(5));
+                crashAll(cluster, NodeKind.PRODUCTION_SHARD);
+                held.remove("seed.part-begun");
+              }
+              while (begun.get() < cluster.shardCount()) {
+                director.sleep(Duration.ofMillis(100));
+              }
+              var late =
+                  director.spawn(
+                      "waiter",
+                      () ->
+                          CopyGivenUp.outcome(
+                              client, sql -> sql.run("UPDATE receipts SET n = n WHERE id = 0")));
+              director.sleep(Duration.ofSeconds(30));
+              String state =
+                  CopyGivenUp.outcome(client, sql -> sql.run("UPDATE tags SET n = n + 1"));
+              world.check(state.isEmpty(), "a table that had arrived takes writes", state);
+              var sum = client.insist(BRANCH, sql -> sql.run("SELECT sum(n) FROM tags"));
+              world.check(sum.equals(List.of(List.of("21"))), "it has all its rows", sum);
+              world.check(!late.isDone(), "a table that had not is waited for");
+              held.clear();
+              world.check(director.await(late).isEmpty(), "that comes with the next copy");
+              archives.audit(List.of("scans"));
+            });
+      }
+    }
+  }
+
+  /**
+   * Before an upgrade is finished, all tables are given up together. In odd seeds the next copy
+   * comes too late.
+   */
   private static final class CopyGivenUp implements Consumer<World> {
     private static final List<Function<SqlConnection, Object>> WAITERS =
         List.of(
@@ -77,6 +264,8 @@ class ArrivingTablesSimulationTest {
 
     @Override
     public void accept(World world) {
+      // The fork runs this scenario alone.
+      VersionGate.unsaved(Release.VERSIONS).install();
       Set<String> held = new HashSet<>(Set.of("seed.part-begun"));
       List<Long> givenUpAt = new ArrayList<>();
       boolean inTime = world.seed() % 2 == 0;
@@ -126,9 +315,7 @@ class ArrivingTablesSimulationTest {
               client.insist("drop", sql -> sql.run("DROP TABLE letters"));
               merge(client, "drop");
               director.sleep(Duration.ofSeconds(5));
-              cluster.machines().stream()
-                  .filter(machine -> machine.kind == NodeKind.PRODUCTION_SHARD)
-                  .forEach(machine -> machine.process().crash());
+              crashAll(cluster, NodeKind.PRODUCTION_SHARD);
               held.add("transfer.file-copied");
               held.remove("seed.part-begun");
               while (givenUpAt.size() < cluster.shardCount()) {
@@ -281,9 +468,7 @@ class ArrivingTablesSimulationTest {
               client.insist("index", sql -> sql.run("CREATE INDEX ON tags (n)"));
               merge(client, "index");
               director.sleep(Duration.ofSeconds(10));
-              cluster.machines().stream()
-                  .filter(machine -> machine.kind == NodeKind.PRODUCTION_SHARD)
-                  .forEach(machine -> machine.process().crash());
+              crashAll(cluster, NodeKind.PRODUCTION_SHARD);
               held.remove("seed.part-begun");
               director.sleep(Duration.ofSeconds(150));
               held.clear();
@@ -333,66 +518,6 @@ class ArrivingTablesSimulationTest {
     }
   }
 
-  /** Tables that are large enough to come by themselves, and that no statement asks for. */
-  private static final class Archives {
-    private static final List<String> TABLES = List.of("letters", "receipts", "scans");
-    private static final int ROWS = 200;
-
-    private final World world;
-    private final Client client;
-
-    Archives(World world, Client client) {
-      this.world = world;
-      this.client = client;
-      for (String table : TABLES) {
-        run(
-            "CREATE TABLE IF NOT EXISTS %s (id int PRIMARY KEY, n int, words text, UNIQUE (id, n))"
-                .formatted(table));
-        run(
-            IntStream.range(0, ROWS)
-                .mapToObj(id -> "(%d, 0, '%s')".formatted(id, words()))
-                .collect(
-                    Collectors.joining(
-                        ", ", "INSERT INTO " + table + " VALUES ", " ON CONFLICT DO NOTHING")));
-      }
-    }
-
-    private String words() {
-      byte[] bytes = new byte[400];
-      world.random().nextBytes(bytes);
-      return Base64.getEncoder().encodeToString(bytes);
-    }
-
-    void change() {
-      for (String table : TABLES) {
-        run(
-            "UPDATE %s SET n = n + 1 WHERE id %% 7 = %d"
-                .formatted(table, world.random().nextInt(7)));
-        run("DELETE FROM %s WHERE id %% 31 = %d".formatted(table, world.random().nextInt(31)));
-      }
-    }
-
-    void audit() {
-      audit(TABLES);
-    }
-
-    void audit(List<String> tables) {
-      for (String table : tables) {
-        String all = "SELECT * FROM " + table + " ORDER BY id";
-        world.check(
-            client
-                .insist(Developer.CHANGED, sql -> sql.run(all))
-                .equals(client.insist(Ledger.PRODUCTION, sql -> sql.run(all))),
-            "a table that came late has every change",
-            table);
-      }
-    }
-
-    private void run(String text) {
-      client.insist(Ledger.PRODUCTION, sql -> sql.run(text));
-    }
-  }
-
   private static final class Mishaps {
     private final World world;
     private final Cluster cluster;
@@ -427,9 +552,7 @@ class ArrivingTablesSimulationTest {
     void strike(Machine victim) {
       boolean lenders = world.chance(0.5);
       if (lenders) {
-        cluster.machines().stream()
-            .filter(machine -> machine.kind == NodeKind.PRODUCTION_SHARD)
-            .forEach(machine -> machine.process().crash());
+        crashAll(cluster, NodeKind.PRODUCTION_SHARD);
       }
       if (!diskLost && world.chance(0.25)) {
         diskLost = true;

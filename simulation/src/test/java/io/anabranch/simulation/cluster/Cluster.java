@@ -210,9 +210,11 @@ public final class Cluster implements AutoCloseable {
               storage,
               host -> {
                 machine.onRelease(() -> host.store().abandon());
-                return production
-                    ? new ProductionRole(host, transport, retention)
-                    : new BranchRole(host, transport, layout.topology(), budget);
+                return machine.hold(
+                    host,
+                    production
+                        ? new ProductionRole(host, transport, retention)
+                        : new BranchRole(host, transport, layout.topology(), budget));
               },
               machine::openRaft);
         };

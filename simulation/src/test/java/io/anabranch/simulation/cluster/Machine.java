@@ -12,6 +12,8 @@ import io.anabranch.raft.RaftConfig;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftTuning;
 import io.anabranch.raft.StateMachine;
+import io.anabranch.shard.role.ShardHost;
+import io.anabranch.shard.role.ShardRole;
 import io.anabranch.simulation.SimulatedDisk;
 import io.anabranch.simulation.SimulatedNetwork;
 import io.anabranch.simulation.SimulatedProcess;
@@ -35,6 +37,9 @@ public final class Machine {
     void start(Machine machine, SimulatedProcess process, Transport transport);
   }
 
+  /** One of its shards, as it is in this life. */
+  record Replica(ShardHost host, ShardRole role) {}
+
   private static final RaftTuning SMALL_LOG = new RaftTuning(2 << 10, 8 << 10, 4 << 10, 16 << 10);
 
   public final NodeId id;
@@ -45,6 +50,7 @@ public final class Machine {
   private final List<Runnable> releases = new ArrayList<>();
   private final List<Runnable> cleanStops = new ArrayList<>();
   private final List<RaftGroup<?>> groups = new ArrayList<>();
+  private final Map<Integer, Replica> replicas = new TreeMap<>();
   private Map<Integer, SimulatedDisk> disks = new TreeMap<>();
   private Map<Integer, SimulatedDisk> imagedDisks = new TreeMap<>();
   private BiConsumer<Machine, String> failpoints = (_, _) -> {};
@@ -72,6 +78,15 @@ public final class Machine {
 
   public List<RaftGroup<?>> groups() {
     return groups;
+  }
+
+  ShardRole hold(ShardHost host, ShardRole role) {
+    replicas.put(host.shard(), new Replica(host, role));
+    return role;
+  }
+
+  Optional<Replica> replica(int shard) {
+    return Optional.ofNullable(replicas.get(shard));
   }
 
   java.util.Collection<SimulatedDisk> disks() {
@@ -209,5 +224,6 @@ public final class Machine {
     releases.clear();
     cleanStops.clear();
     groups.clear();
+    replicas.clear();
   }
 }

@@ -4,6 +4,7 @@ import io.anabranch.raft.StateMachine.Room;
 import io.anabranch.simulation.raft.Member.Damage;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +71,24 @@ class DamagedStateSimulationTest {
           group.converges();
           group.world.check(damaged.machine.group().status().term() >= term, "terms never fall");
         });
+  }
+
+  /** Alone in doubt, it is replaced. If all are, the one that leads is believed. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aDoubtedStateWithSoundFilesServesOnlyForLackOfAnother(int doubted) {
+    Group.run(
+        3,
+        group -> {
+          group.takesWrites();
+          List<Member> members = group.members.subList(0, doubted);
+          var doubts =
+              members.stream().map(each -> each.machine.group().doubt("outvoted")).toList();
+          group.until("the doubts end", () -> doubts.stream().allMatch(CompletableFuture::isDone));
+          group.takesWrites();
+          group.converges();
+        },
+        "snapshot");
   }
 
   @Test

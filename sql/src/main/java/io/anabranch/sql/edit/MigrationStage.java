@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table between two statements of a migration, and what holds there whatever production writes.
@@ -77,11 +78,14 @@ record MigrationStage(Table production, Table table, Map<ColumnId, Expr> values)
   }
 
   boolean surelyExemptsAll(TableRules.Key key) {
-    return key.parts().stream().anyMatch(part -> isAlways(new Expr.IsNull(part)));
+    return key.nullsDistinct()
+        && key.parts().stream().anyMatch(part -> isAlways(new Expr.IsNull(part)));
   }
 
-  boolean surelyMeets(ForeignKey key) {
+  /** Takes the parent's stage, unless the branch created that table. */
+  boolean surelyMeets(ForeignKey key, @Nullable MigrationStage parent) {
     return (TableRules.enforces(production, key)
+            && (parent == null || key.referenced().stream().allMatch(parent::isUnchanged))
             && key.columns().stream().allMatch(this::isUnchanged))
         || key.columns().stream()
             .anyMatch(id -> isAlways(new Expr.IsNull(table.column(id).reference())));

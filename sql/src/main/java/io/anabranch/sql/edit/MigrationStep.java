@@ -1,6 +1,7 @@
 package io.anabranch.sql.edit;
 
 import com.google.common.collect.Maps;
+import io.anabranch.base.MigrationTables;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.change.Conversions;
@@ -12,10 +13,13 @@ import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.ForeignKey;
+import io.anabranch.model.schema.TableId;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a migration's statement after which the merge would pass a row that PostgreSQL fails on
@@ -29,9 +33,17 @@ record MigrationStep(MigrationStage committed, MigrationStage before, MigrationS
   private static final Set<String> NORMALIZING =
       Set.of("lower", "upper", "btrim", "ltrim", "rtrim");
 
-  /** An update carries whatever depends on one row alone. */
-  void requireUpdateHidesNothing() {
-    requireKeys(true);
+  /**
+   * An update carries whatever depends on one row alone.
+   *
+   * @param parents the same step of each of production's tables that this one references
+   */
+  void requireUpdateHidesNothing(Map<TableId, MigrationStep> parents) {
+    // Django goes on if a model's new name is taken, so no row fails its rename half way.
+    if (before.table().name().equals(MigrationTables.CONTENT_TYPES)) {
+      return;
+    }
+    requireKeys(parents, true);
     TableRules.keys(before.table()).forEach(this::requireAnyOrderOfRows);
   }
 
@@ -41,7 +53,7 @@ record MigrationStep(MigrationStage committed, MigrationStage before, MigrationS
   private void requireAnyOrderOfRows(TableRules.Key key) {
     boolean onlyFills =
         before.surelyExemptsAll(key)
-            || key.columns().allMatch(id -> isSame(id) || fillsGaps(id, key.parts()));
+            || key.columns().allMatch(id -> isSame(id) || fillsGaps(id, key));
     if (!onlyFills && !clashesLast(key)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -95,7 +107,7 @@ record MigrationStep(MigrationStage committed, MigrationStage before, MigrationS
     return Exprs.columns(value).isEmpty() && Exprs.volatility(value) != Volatility.VOLATILE;
   }
 
-  void requireDdlHidesNothing() {
+  void requireDdlHidesNothing(Map<TableId, MigrationStep> parents) {
     for (Column column : before.table().columns()) {
       require(
           isComputed(column.id()) || before.surelyComputes(column),
@@ -109,27 +121,29 @@ record MigrationStep(MigrationStage committed, MigrationStage before, MigrationS
     TableRules.checks(before.table())
         .forEach(check ->
             require(stays(check) || before.surelyMeets(check), "the expression of", check.name()));
-    requireKeys(false);
+    requireKeys(parents, false);
   }
 
-  private void requireKeys(boolean mayDefer) {
+  private void requireKeys(Map<TableId, MigrationStep> parents, boolean mayDefer) {
     TableRules.keys(before.table())
         .forEach(key -> require(stays(key) || before.surelyMeets(key), "unique key", key.name()));
     for (ForeignKey key : before.table().foreignKeys()) {
+      MigrationStep parent = parents.get(key.parent());
       require(
           !key.valid()
-              || stays(key)
-              || before.surelyMeets(key)
-              || (mayDefer && waitsForCommit(key)),
+              || (stays(key)
+                  && (parent == null || key.referenced().stream().allMatch(parent::isSame)))
+              || before.surelyMeets(key, parent == null ? null : parent.before)
+              || (mayDefer && waitsForCommit(key, parent)),
           "foreign key",
           key.name());
     }
   }
 
-  private boolean waitsForCommit(ForeignKey key) {
+  private boolean waitsForCommit(ForeignKey key, @Nullable MigrationStep parent) {
     return key.isInitiallyDeferred()
         && TableRules.enforces(committed.table(), key)
-        && committed.surelyMeets(key);
+        && committed.surelyMeets(key, parent == null ? null : parent.committed);
   }
 
   private boolean isComputed(ColumnId id) {
@@ -172,8 +186,7 @@ record MigrationStep(MigrationStage committed, MigrationStage before, MigrationS
         .anyMatch(next ->
             next.implies(key)
                 && next.columns()
-                    .allMatch(
-                        id -> isSame(id) || fillsGaps(id, key.parts()) || (plain && isCast(id))));
+                    .allMatch(id -> isSame(id) || fillsGaps(id, key) || (plain && isCast(id))));
   }
 
   private boolean stays(ForeignKey key) {
@@ -181,6 +194,10 @@ record MigrationStep(MigrationStage committed, MigrationStage before, MigrationS
         key.columns().stream().<Expr>map(id -> before.table().column(id).reference()).toList();
     return TableRules.enforces(after.table(), key)
         && key.columns().stream().allMatch(id -> isSame(id) || fillsGaps(id, parts));
+  }
+
+  private boolean fillsGaps(ColumnId id, TableRules.Key key) {
+    return key.nullsDistinct() && fillsGaps(id, key.parts());
   }
 
   /** Returns whether a column is updated only in rows that a NULL exempts from the key. */

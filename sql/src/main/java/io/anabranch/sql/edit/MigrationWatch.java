@@ -2,10 +2,13 @@ package io.anabranch.sql.edit;
 
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.RelationName;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,9 +19,16 @@ record MigrationWatch(SchemaDraft schema, SchemaChange unmerged) {
   private record Watched(TableDraft draft, MigrationStage committed, MigrationStage before) {}
 
   void run(Ddl statement, Runnable edit) {
+    List<TableDraft> reached = reachedBy(statement);
+    Set<TableId> needed = new HashSet<>();
+    for (TableDraft draft : reached) {
+      needed.add(draft.id());
+      draft.foreignKeys.forEach(key -> needed.add(key.parent()));
+    }
     List<Watched> watched = new ArrayList<>();
-    for (TableDraft draft : reachedBy(statement)) {
-      if (draft.origin != null
+    for (TableDraft draft : schema.tables()) {
+      if (needed.contains(draft.id())
+          && draft.origin != null
           && unmerged.find(draft.id()).orElse(TableChange.Altered.none(draft.origin))
               instanceof TableChange.Altered edits) {
         MigrationStage committed = MigrationStage.after(edits);
@@ -26,23 +36,35 @@ record MigrationWatch(SchemaDraft schema, SchemaChange unmerged) {
       }
     }
     edit.run();
+    Map<TableId, MigrationStep> steps = new HashMap<>();
     for (Watched table : watched) {
       MigrationStage before = table.before();
       MigrationStage after =
           schema.tables().contains(table.draft())
               ? table.committed().then(table.draft())
               : new MigrationStage(before.production(), before.table(), Map.of());
-      var step = new MigrationStep(table.committed(), before, after);
-      if (statement instanceof Ddl.Update) {
-        step.requireUpdateHidesNothing();
-      } else {
-        step.requireDdlHidesNothing();
+      steps.put(table.draft().id(), new MigrationStep(table.committed(), before, after));
+    }
+    for (TableDraft draft : reached) {
+      MigrationStep step = steps.get(draft.id());
+      if (step != null && statement instanceof Ddl.Update) {
+        step.requireUpdateHidesNothing(steps);
+      } else if (step != null) {
+        step.requireDdlHidesNothing(steps);
       }
     }
   }
 
   /** Returns the tables that it can take something from, also by CASCADE. */
   private List<TableDraft> reachedBy(Ddl statement) {
+    if (statement instanceof Ddl.DropDomainCheck drop) {
+      return schema.tables().stream()
+          .filter(table ->
+              table.columns.stream()
+                  .map(Column::domain)
+                  .anyMatch(domain -> domain != null && domain.name().equals(drop.domain().name())))
+          .toList();
+    }
     List<RelationName> written =
         switch (statement) {
           case Ddl.Update update -> List.of(update.write().table().name());

@@ -98,6 +98,10 @@ public record Query(
         unions.stream().flatMap(union -> union.query().terms()));
   }
 
+  public boolean hasSubquery() {
+    return terms().anyMatch(term -> term.contains(Term.Subquery.class::isInstance));
+  }
+
   private static Stream<Term> termsOf(Source source) {
     return switch (source) {
       case FromTable _ -> Stream.empty();

@@ -2,6 +2,7 @@ package io.anabranch.system.clients;
 
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.MergeStatus;
@@ -14,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -426,6 +428,161 @@ class MigrationToolsTest {
             cluster.query(
                 PRODUCTION, "SELECT type FROM flyway_schema_history ORDER BY installed_rank"))
         .containsExactly("SQL", "DELETE", "SQL");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevisionThatIsUndoneBetweenAnothersMergeAndItsRecordingStays(boolean mergesFirst)
+      throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        INVOICES,
+        "CREATE TABLE alembic_version (version_num text PRIMARY KEY)",
+        "INSERT INTO alembic_version VALUES ('base')");
+    branch("tried");
+    branch("stacked");
+    revise(branch("tax"), "ADD tax int", "tax");
+    merge("tax");
+    revise("tried", "ADD tax int", "tax");
+    revise("tried", "DROP tax", "base");
+    revise("tried", "ADD memo int", "memo");
+    revise("stacked", "ADD tax int", "tax");
+    revise("stacked", "ADD due int", "due");
+    if (mergesFirst) {
+      merge("tried");
+    }
+    cluster.ok("record-migrations", "tax");
+    if (!mergesFirst) {
+      merge("tried");
+    }
+    assertRefused("tried", "another branch has recorded");
+    release("stacked");
+  }
+
+  @Test
+  void aRecordingThatDiedIsRepeatedUnlessItMayHaveBeenRolledBack() throws Exception {
+    String listed = "SELECT name FROM sequelizemeta";
+    cluster.execute(PRODUCTION, INVOICES, "CREATE TABLE sequelizemeta (name text PRIMARY KEY)");
+    for (String column : List.of("memo", "tax")) {
+      String insert = "INSERT INTO sequelizemeta VALUES ('" + column + "')";
+      cluster.execute(branch(column), "ALTER TABLE invoices ADD " + column + " int", insert);
+      merge(column);
+      try (Connection holder = cluster.connect(PRODUCTION)) {
+        Sql.execute(holder, "BEGIN", insert);
+        Process command =
+            CommandLine.prepare(cluster.environment(), List.of("record-migrations", column))
+                .start();
+        try {
+          await()
+              .atMost(Duration.ofMinutes(2))
+              .until(() ->
+                  !cluster
+                      .query(
+                          PRODUCTION,
+                          "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'")
+                      .isEmpty());
+        } finally {
+          command.destroyForcibly().waitFor();
+        }
+      }
+      if (column.equals("memo")) {
+        cluster.ok("record-migrations", column);
+      }
+    }
+    // Production is now as after a commit of the second, and its rollback.
+    cluster.execute(PRODUCTION, "ALTER TABLE invoices DROP tax");
+    assertRefused("tax", "recorded before");
+    assertThat(cluster.query(PRODUCTION, listed)).containsExactly("memo");
+  }
+
+  @Test
+  void aBranchThatCannotFollowItsOwnMergeSaysSoAndIsRecorded() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE accounts (id int PRIMARY KEY, tier text)",
+        "CREATE TABLE bills (id int PRIMARY KEY, currency text)",
+        "CREATE TABLE schema_migrations (version text PRIMARY KEY)",
+        "INSERT INTO schema_migrations VALUES ('kept'), ('undone here'), ('undone there')");
+    cluster.execute(branch("first"), "ALTER TABLE bills ALTER currency SET NOT NULL");
+    cluster.execute(
+        branch("second"),
+        "SET anabranch.migration = on",
+        "UPDATE accounts SET tier = 'gold' WHERE tier = 'silver'",
+        "DELETE FROM schema_migrations WHERE version = 'undone here'",
+        "INSERT INTO schema_migrations VALUES ('it''s new')");
+    api.requestMerge("second");
+    cluster.execute("second", "INSERT INTO bills VALUES (1, NULL)");
+    merge("first");
+    api.approveMerge("second", null);
+    assertThat(CommandLine.run(cluster.environment(), List.of("merge", "apply", "second")).output())
+        .contains("could not take its schema");
+    cluster.execute(
+        PRODUCTION,
+        "DELETE FROM schema_migrations WHERE version = 'undone there'",
+        "INSERT INTO schema_migrations VALUES ('later')");
+
+    cluster.ok("record-migrations", "second");
+
+    assertThat(cluster.query(PRODUCTION, "SELECT version FROM schema_migrations"))
+        .containsExactlyInAnyOrder("kept", "it's new", "later");
+  }
+
+  @Test
+  void djangoRenamesSeveralModelsInOneMigrationAndOneAgainInTheNext() throws Exception {
+    String find = "SELECT id FROM django_content_type WHERE (app_label = 'shop' AND model = '%s')";
+    String rename = "UPDATE django_content_type SET model = '%s' WHERE django_content_type.id = %d";
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE django_content_type (id int PRIMARY KEY, app_label text, model text, UNIQUE (app_label, model))",
+        "INSERT INTO django_content_type VALUES (1, 'shop', 'invoice'), (2, 'shop', 'client')");
+    try (Connection django = cluster.connect(branch("renames"))) {
+      Sql.execute(django, "SET anabranch.migration = on");
+      for (String concerned : List.of("invoice", "bill")) {
+        Sql.execute(django, "BEGIN", rename.formatted("bill", 1));
+        Sql.assertFails("0A000", "after DDL", () -> Sql.execute(django, find.formatted(concerned)));
+        Sql.execute(django, "ROLLBACK");
+      }
+      Sql.execute(
+          django,
+          "BEGIN",
+          rename.formatted("bill", 1),
+          find.formatted("client"),
+          rename.formatted("customer", 2),
+          "COMMIT",
+          find.formatted("bill"),
+          rename.formatted("charge", 1));
+    }
+    merge("renames");
+    assertThat(cluster.query(PRODUCTION, "SELECT model FROM django_content_type ORDER BY id"))
+        .containsExactly("charge", "customer");
+  }
+
+  @Test
+  void theContentTypesAndPermissionsThatDjangoInsertedReachProduction() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "SET anabranch.placement = single",
+        "CREATE TABLE django_migrations (id serial PRIMARY KEY, app text, name text)",
+        "CREATE TABLE django_content_type (id serial PRIMARY KEY, app_label text, model text, UNIQUE (app_label, model))",
+        "CREATE TABLE auth_permission (id serial PRIMARY KEY, name text, content_type_id int REFERENCES django_content_type, codename text, UNIQUE (content_type_id, codename))",
+        "INSERT INTO django_content_type (app_label, model) VALUES ('shop', 'bill')",
+        "INSERT INTO auth_permission (name, content_type_id, codename) SELECT 'Add', id, 'add' FROM django_content_type");
+    cluster.execute(
+        branch("refund"),
+        "SET anabranch.migration = on",
+        "CREATE TABLE refunds (id int PRIMARY KEY)",
+        "INSERT INTO django_content_type (app_label, model) VALUES ('shop', 'refund')",
+        "INSERT INTO auth_permission (name, content_type_id, codename) SELECT 'It''s void', id, 'void' FROM django_content_type",
+        "INSERT INTO django_migrations (app, name) VALUES ('shop', 'refund')");
+    release("refund");
+    assertThat(cluster.ok("record-migrations", "refund").get("statements")).isEmpty();
+
+    assertThat(
+            cluster.query(
+                PRODUCTION,
+                "SELECT model, codename, name FROM auth_permission JOIN django_content_type t ON t.id = content_type_id"))
+        .containsExactlyInAnyOrder("bill|add|Add", "bill|void|It's void", "refund|void|It's void");
+    cluster.execute(PRODUCTION, "DELETE FROM auth_permission", "DROP TABLE auth_permission");
   }
 
   @Test

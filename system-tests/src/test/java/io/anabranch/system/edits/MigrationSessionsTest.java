@@ -182,6 +182,26 @@ class MigrationSessionsTest {
         .hasMessageContaining("destroys values");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER DOMAIN @_d ADD CONSTRAINT c CHECK (VALUE > 0) | ALTER DOMAIN @_d DROP CONSTRAINT c
+          ALTER TABLE @ ALTER id TYPE int USING id + 100      | ALTER TABLE @_child DROP CONSTRAINT fk
+          ALTER TABLE @ ALTER id TYPE int USING id + 100      | ALTER TABLE @ ALTER id TYPE int USING id - 100
+          ALTER TABLE @_child ADD x int UNIQUE NULLS NOT DISTINCT | UPDATE @_child SET x = id
+          """)
+  void norMayAMigrationHideARowThatFailsADomainOrAParent(String first, String second)
+      throws SQLException {
+    onProduction(
+        "CREATE DOMAIN @_d AS int",
+        "CREATE TABLE @_child (id int PRIMARY KEY, d @_d, up int CONSTRAINT fk REFERENCES @) WITH (placement = 'single')");
+    api.await(api.rebaseBranch(name), _ -> {});
+    migrate(name, first);
+    assertThatThrownBy(() -> migrate(name, second)).hasMessageContaining("half way");
+  }
+
   @Test
   void anUpdateThatCouldClashWithARowItHasYetToReachIsRefused() throws SQLException {
     String unique = "ALTER TABLE @ ADD CONSTRAINT @_n UNIQUE (n)";

@@ -165,7 +165,7 @@ class MomentTest extends ShardsFixture {
       assertThat(
               carryOut(
                   empty, new BackupRequests.Rebuild(1, backup, 1, base, moment.stamp(), through)))
-          .isEqualTo(new BackupRequests.Rebuilt(shards.schema(), 3));
+          .isEqualTo(new BackupRequests.Rebuilt(shards.schema(), 3, null));
     }
   }
 

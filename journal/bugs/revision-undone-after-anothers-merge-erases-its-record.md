@@ -1,0 +1,11 @@
+# A revision that was undone after another's merge erased its record
+
+Found by independent model-run testing of 70dcf0bd. Between the merge of Alembic's revision `tax` and its recording, an older branch ran it, undid it and went on to `memo`. Production ended with the column and without the revision.
+
+**Cause.** A merge noted the branches that shared none of its edits only at its own turn, and only those that had edits by then.
+
+**Fix.** Until it is recorded, each recording and each merge's start adds the older branches that have been edited since. These are judged by their own edits, since an equal one no longer shows in their diff.
+
+**What stays.** A branch that is also rebased in that time looks like one that was stacked.
+
+**Tests.** `MigrationToolsTest.aRevisionThatIsUndoneBetweenAnothersMergeAndItsRecordingStays`, and the script of this name.
