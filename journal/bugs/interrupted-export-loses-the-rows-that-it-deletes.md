@@ -8,6 +8,6 @@
 
 **Fix.** A `COPY` of deleted rows commits once its last row has been written to the socket. In return, a crash of a leader meanwhile can give it 40001.
 
-A plain lone `DELETE ... RETURNING` still commits first. Changing that would cost every such statement a round trip, and its promise to outlive a failover.
+A plain lone `DELETE ... RETURNING` still commits first. Changing that would cost every such statement a round trip, and its promise to outlive a failover. PostgreSQL 15 keeps no more: a client that closed its socket after the first byte of such a result left no row on either, at five sizes from 5 KB to 30 MB.
 
 **Test.** `OneInstantTest.anExportThatIsCutShortDeletesNothing`.

@@ -1,13 +1,40 @@
 """The catalogs give one-byte "char" columns as text. asyncpg compares pg_type.typtype with bytes, so it cannot COPY an enum, or set a codec for jsonb.
 
-Status: open, unchecked
+Status: fixed
 """
 import asyncio
 import json
 
 import asyncpg
+import sqlalchemy as sa
+from sqlalchemy.dialects.postgresql import JSONB
+from sqlalchemy.ext.asyncio import create_async_engine
 
-from lib import CONTROL, Bug, Cluster, run
+from lib import CONTROL, Bug, Cluster, expect, run
+
+
+async def through_sqlalchemy(url):
+    engine = create_async_engine(url.replace("postgresql:", "postgresql+asyncpg:"))
+    tables = sa.MetaData()
+    orders = sa.Table(
+        "orders",
+        tables,
+        sa.Column("id", sa.Integer, primary_key=True),
+        sa.Column("kind", sa.Enum("buy", "sell", name="kind")),
+        sa.Column("body", JSONB),
+        sa.Column("invoice", sa.Integer, index=True),
+    )
+    async with engine.begin() as connection:
+        await connection.run_sync(tables.create_all)
+    async with engine.begin() as connection:
+        await connection.execute(orders.insert(), [{"kind": "buy", "body": {"a": [n]}} for n in (1, 2)])
+        found = await connection.execute(sa.select(orders.c.kind, orders.c.body[("a", "0")]).order_by(orders.c.id))
+        expect([tuple(row) for row in found], [("buy", 1), ("buy", 2)], "SQLAlchemy's rows")
+        reflected = sa.MetaData()
+        await connection.run_sync(reflected.reflect)
+        table = reflected.tables["orders"]
+        expect((table.c.kind.type.enums, len(table.indexes)), (["buy", "sell"], 1), "what SQLAlchemy reflects")
+    await engine.dispose()
 
 
 async def play(cluster):
@@ -23,6 +50,8 @@ async def play(cluster):
             await call()
         except Exception as error:
             wrong.append(repr(error))
+    if not CONTROL and not wrong:
+        await through_sqlalchemy(cluster.url())
     if wrong:
         raise Bug("; ".join(wrong))
 

@@ -1,6 +1,6 @@
 """A branch's dump fails at a table with misfits even with --exclude-table-data, if the table has a serial or identity column.
 
-Status: open, unchecked
+Status: fixed
 """
 import subprocess
 

@@ -1,6 +1,6 @@
 """The right side of #>, #>>, #-, ?| and ?& is text[]. It is described to clients, and printed in dumps, as text.
 
-Status: open, unchecked
+Status: fixed
 """
 import asyncio
 import subprocess

@@ -4,7 +4,7 @@ Promise: CHANGELOG, "Data of 0.1.0, 0.2.0 and 0.3.0 opens directly", with the li
 Trigger: the index is made under 0.2.0 (RELEASED_020), in the form in which PostgreSQL prints NOT IN.
 Right: the upsert that worked there still does. The control writes the condition as NOT IN.
 
-Status: open, unchecked
+Status: fixed
 """
 
 import os

@@ -4,7 +4,7 @@ In the transaction that creates two tables, a parent can be deleted or renumbere
 key, and the orphan commits. A NOT VALID check on a new table fails for a row that was there before it.
 The control commits the tables and their rows first.
 
-Status: open, unchecked
+Status: fixed
 """
 import psycopg2
 

@@ -4,7 +4,7 @@ Trigger: one transaction updates accounts 1 to 6 one by one, in that order. Afte
 Right: the second waits, and both succeed.
 The control's table is on a single shard.
 
-Status: open, unchecked
+Status: fixed
 """
 
 import time

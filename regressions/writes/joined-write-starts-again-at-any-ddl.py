@@ -5,7 +5,7 @@ Trigger 2: at READ COMMITTED, a joined UPDATE runs while a comment on another ta
 Right: all succeed. The UPDATE gets 15 times what it needs alone, and at least 30 s.
 The control runs no DDL.
 
-Status: open, unchecked
+Status: fixed
 """
 
 import threading

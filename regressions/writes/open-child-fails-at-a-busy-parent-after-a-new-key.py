@@ -4,7 +4,7 @@ Trigger: its child has a parent, which another transaction holds FOR UPDATE for 
 Right: the COMMIT waits, and succeeds.
 The control runs one more write before the COMMIT.
 
-Status: open, unchecked
+Status: fixed
 """
 
 import threading

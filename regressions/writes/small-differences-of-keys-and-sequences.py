@@ -4,7 +4,7 @@ Trigger: three unrelated cases. TRUNCATE of tables that reference each other set
 its transaction's RESTART. One connection's nextval falls after the sequence gets an earlier definition again.
 The control runs the nearest statements without those traits.
 
-Status: open, unchecked
+Status: fixed
 """
 
 import io

@@ -1,7 +1,7 @@
 """TRUNCATE ... CASCADE fails with 23503 if a child is committed while it runs. On a live branch production's writes do that,
 so a test suite cannot empty its tables there. The control commits the child before the TRUNCATE begins.
 
-Status: open, unchecked
+Status: fixed
 """
 from concurrent.futures import ThreadPoolExecutor
 

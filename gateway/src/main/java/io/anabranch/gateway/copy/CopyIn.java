@@ -16,6 +16,7 @@ import io.anabranch.gateway.wire.MessageWriter;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.BinaryFormat;
 import io.anabranch.model.type.TextFormat;
@@ -29,12 +30,17 @@ import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.Formula;
 import io.anabranch.query.run.MemoryBudget;
 import io.anabranch.query.run.ParameterSlots;
+import io.anabranch.query.run.RowSizes;
 import io.anabranch.sql.syntax.Copy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -187,21 +193,58 @@ public final class CopyIn {
         IntStream.range(0, defaults.size())
             .filter(position -> !columns.contains(table.columns().get(position)))
             .toArray();
-    Object[] values = new Object[defaults.size()];
-    List<Object> row = Arrays.asList(values);
+    ObjLongConsumer<Object[]> add =
+        (values, line) -> {
+          try {
+            for (int position : defaulted) {
+              values[position] = defaults.get(position).evaluate(execution);
+            }
+            batch.add(Arrays.asList(values), line);
+          } catch (SqlException e) {
+            throw new BadLine(e, line, "");
+          }
+        };
+    if (Arrays.stream(defaulted)
+        .allMatch(
+            position -> SequenceCalls.usedBy(table.columns().get(position)).findAny().isEmpty())) {
+      return read(records, execution, batch::bytes, add);
+    }
+    // A row that is sent after a RESTART must not draw from before it, so the rows are read first.
+    List<Runnable> waiting = new ArrayList<>();
+    var bytes = new AtomicLong();
+    try {
+      return read(
+          records,
+          execution,
+          bytes::get,
+          (values, line) -> {
+            Object[] own = values.clone();
+            waiting.add(() -> add.accept(own, line));
+            bytes.addAndGet(RowSizes.of(Arrays.asList(values)));
+          });
+    } finally {
+      Defaults.renewSequences(execution);
+      waiting.forEach(Runnable::run);
+    }
+  }
+
+  /** Passes on rows with their lines, and returns whether they filled a batch. */
+  private boolean read(
+      RecordReader records,
+      Execution execution,
+      LongSupplier bytes,
+      ObjLongConsumer<Object[]> next) {
+    Object[] values = new Object[table.columns().size()];
     try {
       if (records.line == 0 && options.header() != Copy.Header.NONE && !readHeader(records)) {
         return false;
       }
-      while (batch.bytes() < batchBytes && records.next()) {
+      while (bytes.getAsLong() < batchBytes && records.next()) {
         execution.checkCancelled();
         parse(records, values);
-        for (int position : defaulted) {
-          values[position] = defaults.get(position).evaluate(execution);
-        }
-        batch.add(row, records.line);
+        next.accept(values, records.line);
       }
-      return batch.bytes() >= batchBytes;
+      return bytes.getAsLong() >= batchBytes;
     } catch (SqlException e) {
       throw new BadLine(e, records.line, "");
     }

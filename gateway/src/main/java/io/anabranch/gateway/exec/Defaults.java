@@ -12,17 +12,31 @@ import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.sql.bind.Binder;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Gives a column its value in a row that names none. */
 public final class Defaults {
+  /** The definitions by which one run draws. */
+  private record Sequences(UnaryOperator<Counter> newest, Map<Counter, Counter> known) {
+    Sequences(UnaryOperator<Counter> newest) {
+      this(newest, new HashMap<>());
+    }
+
+    Counter of(Counter planned) {
+      return known.computeIfAbsent(planned, newest);
+    }
+  }
+
   private Defaults() {}
 
   /** Returns the default. A generated column's is NULL, since the shard computes it. */
@@ -47,14 +61,28 @@ public final class Defaults {
           Session session = Exchange.of(execution).session();
           Counter planned = known.computeIfAbsent(session.databaseId(), counter);
           // A column's counter changes only with its table, and the shard then refuses the plan.
-          return session
-              .draws()
-              .next(
-                  planned.isSequence()
-                      ? execution.once(
-                          planned, Counter.class, () -> session.draws().newest(planned))
-                      : planned);
+          if (!planned.isSequence()) {
+            return session.draws().next(planned);
+          }
+          Sequences sequences =
+              execution.once(
+                  Sequences.class, Sequences.class, () -> new Sequences(session.draws()::newest));
+          return session.draws().next(sequences.of(planned));
         });
+  }
+
+  /** Has a run's further rows draw from its sequences as they are now, after any RESTART. */
+  public static void renewSequences(Execution execution) {
+    Session session = Exchange.of(execution).session();
+    Schema newest = session.work().withOwnTypes(session.refreshSchema());
+    var _ = execution.forget(Sequences.class, Sequences.class);
+    var _ =
+        execution.once(
+            Sequences.class,
+            Sequences.class,
+            () ->
+                new Sequences(planned ->
+                    Counter.find(session.databaseId(), planned.id(), newest).orElse(planned)));
   }
 
   /** Returns the default of a column that is not counted, which a shard can compute. */

@@ -35,6 +35,7 @@ public final class Exchange implements Execution.Host {
   private boolean askedShards;
   private boolean schemaIsSure;
   private boolean cursor;
+  private boolean readsSequence;
 
   private Exchange(Session session) {
     this.session = session;
@@ -93,6 +94,13 @@ public final class Exchange implements Execution.Host {
     return cursor;
   }
 
+  /**
+   * Notes that it looks at tables only for a sequence's position, which a dump needs in any case.
+   */
+  public void noteSequenceRead() {
+    readsSequence = true;
+  }
+
   void noteSent() {
     sentToShards = true;
   }
@@ -120,7 +128,7 @@ public final class Exchange implements Execution.Host {
               + "\" has production rows that do not fit this branch's schema (misfits)";
       String hint = "Run `anabranch branch misfits " + session.databaseName() + "` to list them.";
       // pg_dump shows no warning.
-      if (session.settings().areOfDump()) {
+      if (session.settings().areOfDump() && !readsSequence) {
         throw new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             message,

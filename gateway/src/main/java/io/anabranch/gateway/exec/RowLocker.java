@@ -1,6 +1,7 @@
 package io.anabranch.gateway.exec;
 
 import com.google.common.collect.Lists;
+import io.anabranch.base.Bytes;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.row.LockMode;
 import io.anabranch.model.schema.Schema;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -36,7 +38,7 @@ public final class RowLocker implements Relation {
 
   /** One table to lock, with the places in a row of its key and of all that the step gives. */
   private record Target(
-      Table table, ShardStep step, List<Integer> key, List<Integer> values, RowOrder keyOrder) {}
+      Table table, BatchLocks locks, List<Integer> key, List<Integer> values, RowOrder keyOrder) {}
 
   private final Input input;
   private final List<Target> targets;
@@ -73,16 +75,23 @@ public final class RowLocker implements Relation {
                 row.key().stream(), row.variables().stream().filter(input.columns()::contains))
             .distinct()
             .toList();
-    var select =
-        new Operation.Select(
-            new Operation.Source(table.id(), null, false, null),
-            fetched.stream().map(row::stored).toList(),
-            List.of(),
-            locking,
-            strength);
+    Function<Operation.Locking, ShardStep> select =
+        patience ->
+            ShardStep.of(
+                schema,
+                table,
+                _ ->
+                    new Operation.Select(
+                        new Operation.Source(table.id(), null, false, null),
+                        fetched.stream().map(row::stored).toList(),
+                        List.of(),
+                        patience,
+                        strength));
     return new Target(
         table,
-        ShardStep.of(schema, table, _ -> select),
+        new BatchLocks(
+            select.apply(locking),
+            locking == Operation.Locking.WAIT ? select.apply(Operation.Locking.NOWAIT) : null),
         positions(row.key()),
         positions(fetched),
         RowOrder.ofAll(RowLists.types(row.key())));
@@ -101,19 +110,11 @@ public final class RowLocker implements Relation {
           lockKeys(
               execution, target, Lists.transform(rows, row -> pick(row.found(), target.key())));
       rows.removeIf(row -> !locked.containsKey(pick(row.found(), target.key())));
-      Set<List<Object>> changed = new TreeSet<>(target.keyOrder());
       for (Versions row : rows) {
-        List<Object> key = pick(row.found(), target.key());
-        List<Object> values = Objects.requireNonNull(locked.get(key));
-        if (!pick(row.found(), target.values()).equals(values)) {
-          changed.add(key);
-        }
+        List<Object> values = Objects.requireNonNull(locked.get(pick(row.found(), target.key())));
         for (int i = 0; i < values.size(); i++) {
           row.newest().set(target.values().get(i), values.get(i));
         }
-      }
-      if (batch.size() > 1) {
-        requireOwnKeys(execution, target, List.copyOf(changed));
       }
     }
     return RowSource.of(
@@ -125,25 +126,6 @@ public final class RowLocker implements Relation {
             .toList());
   }
 
-  /**
-   * Fails unless each of these keys still names the row that was found under it. Shards follow a
-   * row to its new key, which may be one that another row of the batch had. So the keys are
-   * numbered, and asked for again once for each bit: that parts any two of them at least once.
-   */
-  private static void requireOwnKeys(Execution execution, Target target, List<List<Object>> keys) {
-    for (int bit = 1; bit <= keys.size(); bit <<= 1) {
-      List<List<Object>> some = new ArrayList<>();
-      for (int number = 1; number <= keys.size(); number++) {
-        if ((number & bit) != 0) {
-          some.add(keys.get(number - 1));
-        }
-      }
-      if (lockKeys(execution, target, some).size() != some.size()) {
-        throw StatementRequests.joinedRowChanged();
-      }
-    }
-  }
-
   private boolean stillQualifies(Execution execution, List<Object> found, List<Object> newest) {
     if (!pick(found, fixed).equals(pick(newest, fixed))) {
       throw StatementRequests.joinedRowChanged();
@@ -152,23 +134,22 @@ public final class RowLocker implements Relation {
     return Formula.allHold(recheck, execution);
   }
 
-  /** Returns the newest values by key, without the rows that are gone or skipped. */
+  /**
+   * Returns the newest values by key, without the rows that are gone or skipped. A shard follows a
+   * row to a new key, and itself refuses one that it was asked for too.
+   */
   private static Map<List<Object>, List<Object>> lockKeys(
       Execution execution, Target target, List<List<Object>> keys) {
     Set<List<Object>> asked = new TreeSet<>(target.keyOrder());
     asked.addAll(keys);
     Map<List<Object>, List<Object>> locked = new TreeMap<>(target.keyOrder());
-    ShardStep.byShard(execution, target.table(), keys)
-        .forEach((shard, its) ->
-            target
-                .step()
-                .runOnFound(execution, shard, its)
-                .drain(row -> {
-                  if (!asked.contains(row)) {
-                    throw StatementRequests.joinedRowChanged();
-                  }
-                  locked.put(row, row);
-                }));
+    Map<Integer, List<Bytes>> byShard = ShardStep.byShard(execution, target.table(), keys);
+    for (List<Object> row : target.locks().take(execution, byShard)) {
+      if (!asked.contains(row)) {
+        throw StatementRequests.joinedRowChanged();
+      }
+      locked.put(row, row);
+    }
     return locked;
   }
 

@@ -88,12 +88,13 @@ final class Conversation implements AutoCloseable {
     if (skippingToSync && type != 'S') {
       return true;
     }
-    session
-        .cancellation()
-        .start(
-            TIMED_MESSAGES.indexOf(type) >= 0
-                ? session.settings().statementTimeout()
-                : Duration.ZERO);
+    Duration limit =
+        TIMED_MESSAGES.indexOf(type) >= 0 ? session.settings().statementTimeout() : Duration.ZERO;
+    if (type == 'S') {
+      session.cancellation().startToEnd(limit);
+    } else {
+      session.cancellation().start(limit);
+    }
     try {
       dispatch(message);
     } catch (FatalException | UncheckedIOException e) {
@@ -238,7 +239,12 @@ final class Conversation implements AutoCloseable {
           long version =
               shared != null && shared.isPlanned() ? shared.plan(session).schemaVersion() : 0;
           var statement =
-              new PreparedStatement(shared, declared, parameterTypes(shared, declared), version);
+              new PreparedStatement(
+                  shared,
+                  declared,
+                  parameterTypes(shared, declared),
+                  version,
+                  session.settings().zone());
           statement.declaredOids = oids;
           // An unnamed statement is mostly run once, with texts, and then needs no types.
           if (!(name.isEmpty() && input.nextIs('B'))) {

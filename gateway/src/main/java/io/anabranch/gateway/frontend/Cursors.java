@@ -31,7 +31,8 @@ record Cursors(Session session, NamedObjects objects, PlanRunner plans) {
     SharedStatement query = Objects.requireNonNull(given.shared).part(declare.query());
     var cursor =
         new Portal(
-            new PreparedStatement(query, given.declared, given.parameterTypes, given.zones.since()),
+            new PreparedStatement(
+                query, given.declared, given.parameterTypes, given.zones.since(), null),
             declaring.parameters,
             Formats.TEXT);
     cursor.noteCursor();

@@ -39,7 +39,9 @@ record NamedStatements(Session session, NamedObjects objects) {
               new SharedStatement(memory.parse(prepare.statement().text()).getFirst(), declared);
           Planned plan = shared.confirmedPlan(session);
           List<Type> types = plan.parameterTypes();
-          var statement = new PreparedStatement(shared, declared, types, plan.schemaVersion());
+          var statement =
+              new PreparedStatement(
+                  shared, declared, types, plan.schemaVersion(), session.settings().zone());
           var _ = statement.describeParameters(types);
           return statement;
         });

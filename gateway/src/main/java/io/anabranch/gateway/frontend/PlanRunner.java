@@ -67,7 +67,9 @@ final class PlanRunner {
 
   private Portal.Started tryToStart(
       Portal portal, SharedStatement statement, boolean alone, long startNanos) {
-    for (int tries = 1; ; tries++) {
+    int movedRows = 0;
+    int otherFailures = 0;
+    while (true) {
       SharedStatement typed = portal.typedStatement(session);
       Planned plan = typed.plan(session);
       if (!plan.arrayParameters().isEmpty()) {
@@ -99,9 +101,9 @@ final class PlanRunner {
                 ? e.state() == SqlState.SERIALIZATION_FAILURE
                 : plan.effect() == Planned.Effect.READS && StatementRequests.isSnapshotLost(e);
         boolean again =
-            StatementRequests.isRowMoved(e)
-                ? tries < TRIES_FOR_MOVED_ROWS && !hasSnapshot()
-                : tries < TRIES && (lost || lostOwnInstant(e) || mayBeStale(e, plan));
+            StatementRequests.isRowMoved(e) || metLateChild(e, plan)
+                ? ++movedRows < TRIES_FOR_MOVED_ROWS && !hasSnapshot()
+                : ++otherFailures < TRIES && (lost || lostOwnInstant(e) || mayBeStale(e, plan));
         if (StatementRequests.isIndexUnfinished(e) || AbsentTable.caused(e)) {
           undo(mark, restoreSettings);
         }
@@ -123,6 +125,11 @@ final class PlanRunner {
   /** Returns whether the error is one of SQL's data exceptions. */
   static boolean isAboutValues(SqlException error) {
     return error.state().code().startsWith("22");
+  }
+
+  /** Among tables that reference each other, a child can come after a TRUNCATE's instant. */
+  private static boolean metLateChild(SqlException error, Planned plan) {
+    return error.state() == SqlState.FOREIGN_KEY_VIOLATION && plan.verb().equals(Planned.TRUNCATE);
   }
 
   private boolean lostOwnInstant(SqlException error) {

@@ -69,7 +69,7 @@ final class Portal implements AutoCloseable {
    * instead.
    */
   SharedStatement typedStatement(Session session) {
-    SharedStatement shared = Objects.requireNonNull(statement.shared);
+    SharedStatement shared = statement.runIn(session.settings().zone());
     if (!parameters.anyTyped()) {
       return shared;
     }

@@ -221,6 +221,8 @@ final class PortalRunner {
     Planned plan = statement.lastPlan();
     if (description != Description.NONE
         && plan != null
+        // The statement may have failed to be planned again, on a newer schema.
+        && (!plan.usesTables() || plan.schemaVersion() >= session.schema().version())
         && plan.columns() != null
         && sendsRowsOfPlan(statement)
         && (description == Description.ALWAYS || !plan.writes())) {

@@ -3,6 +3,7 @@ package io.anabranch.gateway.frontend;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Zone;
 import io.anabranch.query.bind.Positions;
 import io.anabranch.query.bind.ResultColumn;
 import java.util.List;
@@ -30,14 +31,16 @@ final class PreparedStatement {
   final ConversionZones zones;
   final Reshaper reshaper;
 
+  private final @Nullable Zone preparedIn;
+  private @Nullable SharedStatement withOwnLiterals;
   private boolean parametersSettled;
   private boolean parametersDescribed;
   private @Nullable List<ResultColumn> described;
 
-  /** Makes one that is run at once, so that no schema can change under its types. */
+  /** Makes one that is run at once, so that neither the schema nor the zone changes under it. */
   PreparedStatement(
       @Nullable SharedStatement shared, List<@Nullable Type> declared, List<Type> parameterTypes) {
-    this(shared, declared, parameterTypes, 0);
+    this(shared, declared, parameterTypes, 0, null);
   }
 
   /** Makes one whose types come from this version of the schema, or a later one. */
@@ -45,12 +48,26 @@ final class PreparedStatement {
       @Nullable SharedStatement shared,
       List<@Nullable Type> declared,
       List<Type> parameterTypes,
-      long schemaVersion) {
+      long schemaVersion,
+      @Nullable Zone preparedIn) {
+    this.preparedIn = preparedIn;
     this.zones = new ConversionZones(schemaVersion);
     this.reshaper = new Reshaper(zones);
     this.declared = declared;
     this.shared = shared;
     this.parameterTypes = parameterTypes;
+  }
+
+  /** As in PostgreSQL, a literal means what it meant in the zone in which it was prepared. */
+  SharedStatement runIn(Zone zone) {
+    SharedStatement given = Objects.requireNonNull(shared);
+    if (preparedIn == null || preparedIn.equals(zone)) {
+      return given;
+    }
+    if (withOwnLiterals == null) {
+      withOwnLiterals = given.withLiteralsIn(preparedIn);
+    }
+    return withOwnLiterals;
   }
 
   /** Returns the columns that the client expects, which are these if it has been told of none. */

@@ -156,13 +156,15 @@ final class Reshaper {
   private static List<ResultColumn> namesakes(
       ResultColumn of, List<ResultColumn> among, List<ResultColumn> without) {
     return among.stream()
-        .filter(column -> takesPlaceOf(column, of) && starAndItem(column).equals(starAndItem(of)))
+        .filter(column -> takesPlaceOf(column, of) && pathToTable(column).equals(pathToTable(of)))
         .filter(column -> without.stream().noneMatch(other -> isSame(column, other)))
         .toList();
   }
 
-  private static List<Integer> starAndItem(ResultColumn column) {
-    return Objects.requireNonNull(column.place()).items().stream().limit(2).toList();
+  /** A table that its transaction creates has no ids yet, so a position ends the column's path. */
+  private static List<Integer> pathToTable(ResultColumn column) {
+    ResultColumn.Place place = Objects.requireNonNull(column.place());
+    return place.items().subList(0, place.items().size() - (place.column() == null ? 1 : 0));
   }
 
   /** A client would read one column by that name, and write another. */

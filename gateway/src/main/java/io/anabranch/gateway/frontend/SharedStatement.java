@@ -8,9 +8,11 @@ import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.plan.Planner;
 import io.anabranch.gateway.session.Migration;
 import io.anabranch.gateway.session.Session;
+import io.anabranch.model.expr.Typing;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Zone;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.Copy;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement and its newest plan, which every session of one database may use. */
@@ -37,12 +40,19 @@ final class SharedStatement {
 
   private final Parsed parsed;
   private final List<@Nullable Type> declaredTypes;
+  private final @Nullable Zone literalZone;
   private final KeptPlan<Planned> planned = new KeptPlan<>();
   private final KeptPlan<Sized> sized = new KeptPlan<>();
   private volatile @Nullable SharedStatement retyped;
 
   /** A null type, or one that is left out, is inferred. */
   SharedStatement(Parsed parsed, List<@Nullable Type> declaredTypes) {
+    this(parsed, declaredTypes, null);
+  }
+
+  private SharedStatement(
+      Parsed parsed, List<@Nullable Type> declaredTypes, @Nullable Zone literalZone) {
+    this.literalZone = literalZone;
     this.parsed = parsed;
     this.declaredTypes = new ArrayList<>(declaredTypes);
     while (this.declaredTypes.size() < parsed.parameterCount()) {
@@ -68,11 +78,16 @@ final class SharedStatement {
         new Parsed(inner, parsed.text(), parsed.parameterCount(), parsed.tokens()), declaredTypes);
   }
 
+  /** Returns the same statement with its literals read in a zone, whichever it is run in. */
+  SharedStatement withLiteralsIn(Zone zone) {
+    return new SharedStatement(parsed, declaredTypes, zone);
+  }
+
   /** Returns the same statement with other declared types. The last one is kept. */
   SharedStatement withTypes(List<@Nullable Type> types) {
     SharedStatement known = retyped;
     if (known == null || !known.declaredTypes.equals(types)) {
-      known = new SharedStatement(parsed, types);
+      known = new SharedStatement(parsed, types, literalZone);
       retyped = known;
     }
     return known;
@@ -225,8 +240,7 @@ final class SharedStatement {
     // A plan that sessions share must not keep this one alive.
     Function<RelationName, Optional<Table>> newTables =
         session.work().hasDdl() && !edits ? session.work()::newTable : _ -> Optional.empty();
-    return Binder.checkedBy(
-        session.cancellation()::check,
+    Supplier<Planned> planning =
         () ->
             Planner.plan(
                 toPlan,
@@ -237,6 +251,9 @@ final class SharedStatement {
                 session.work().hasDdl()
                     ? session.work()::view
                     : name -> ViewSource.find(schema, name),
-                session.services().cluster().shardCount()));
+                session.services().cluster().shardCount());
+    return Binder.checkedBy(
+        session.cancellation()::check,
+        literalZone == null ? planning : () -> Typing.readingLiteralsIn(literalZone, planning));
   }
 }

@@ -155,6 +155,7 @@ final class Catalog {
       long oid,
       String name,
       String kind,
+      List<ColumnId> columns,
       List<Integer> columnNumbers,
       String definition,
       boolean valid,
@@ -365,6 +366,9 @@ final class Catalog {
               key.oid(),
               key.index().name(),
               kind,
+              key.index().parts().stream()
+                  .flatMap(part -> Exprs.columns(part.value()).stream())
+                  .toList(),
               key.columnNumbers(),
               IntStream.range(0, key.index().parts().size())
                       .mapToObj(key::part)
@@ -388,6 +392,10 @@ final class Catalog {
                         Oids.of(check),
                         check.name(),
                         "CHECK",
+                        table.visibleColumns().stream()
+                            .map(Column::id)
+                            .filter(Exprs.columns(check.condition())::contains)
+                            .toList(),
                         Exprs.columns(check.condition()).stream()
                             .map(column -> number(table, column))
                             .sorted()
@@ -408,6 +416,7 @@ final class Catalog {
                 Oids.of(reference.key()),
                 reference.key().name(),
                 "FOREIGN KEY",
+                reference.key().columns(),
                 numbers(reference.child(), reference.key().columns()),
                 KeyPrinter.definition(reference),
                 reference.key().valid(),

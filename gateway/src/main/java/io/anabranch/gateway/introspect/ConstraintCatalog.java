@@ -18,7 +18,7 @@ final class ConstraintCatalog {
         .number("oid", Catalog.Constraint::oid)
         .name("conname", Catalog.Constraint::name)
         .number("connamespace", constraint -> Oids.ofNamespace(constraint.table().schemaName()))
-        .text("contype", constraint -> constraint.kind().substring(0, 1).toLowerCase(Locale.ROOT))
+        .letter("contype", constraint -> constraint.kind().substring(0, 1).toLowerCase(Locale.ROOT))
         .number(
             "conrelid",
             constraint -> constraint.isOfDomain() ? 0 : Oids.of(constraint.table().id()))
@@ -43,11 +43,11 @@ final class ConstraintCatalog {
             "confrelid",
             constraint ->
                 constraint.foreign().map(reference -> Oids.of(reference.parent().id())).orElse(0L))
-        .text(
+        .letter(
             "confupdtype", constraint -> option(constraint, options -> letter(options.onUpdate())))
-        .text(
+        .letter(
             "confdeltype", constraint -> option(constraint, options -> letter(options.onDelete())))
-        .text(
+        .letter(
             "confmatchtype",
             constraint -> option(constraint, options -> options.matchFull() ? "f" : "s"))
         .column(

@@ -56,7 +56,7 @@ final class DependCatalog {
         .number("refclassid", row -> Oids.CATALOGS.get(row.referenced().catalog()))
         .number("refobjid", row -> row.referenced().oid())
         .number("refobjsubid", row -> row.referenced().column())
-        .text("deptype", Dependency::kind);
+        .letter("deptype", Dependency::kind);
   }
 
   private static List<Dependency> all(Catalog catalog) {

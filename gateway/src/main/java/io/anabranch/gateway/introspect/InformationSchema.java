@@ -28,10 +28,7 @@ final class InformationSchema {
     static KeyColumn own(Catalog.Constraint constraint, int position) {
       Table table = constraint.table();
       return new KeyColumn(
-          constraint,
-          position,
-          table,
-          table.visibleColumns().get(constraint.columnNumbers().get(position) - 1));
+          constraint, position, table, table.column(constraint.columns().get(position)));
     }
 
     static KeyColumn used(Catalog.Constraint constraint, int position) {
@@ -184,7 +181,7 @@ final class InformationSchema {
             catalog.constraints().stream()
                 .filter(chosen)
                 .flatMap(constraint ->
-                    IntStream.range(0, constraint.columnNumbers().size())
+                    IntStream.range(0, constraint.columns().size())
                         .mapToObj(position -> column.apply(constraint, position)))
                 .toList());
     return ofTable(ofConstraint(view, KeyColumn::constraint), KeyColumn::table)

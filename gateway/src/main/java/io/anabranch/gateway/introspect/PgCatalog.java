@@ -133,7 +133,7 @@ final class PgCatalog {
                   case Rel.OfIndex _ -> Oids.BTREE;
                   default -> 0L;
                 })
-        .text("relkind", Rel::kind)
+        .letter("relkind", Rel::kind)
         .flag(
             "relhasindex",
             relation -> relation instanceof Rel.OfTable table && hasIndex(table.table()))
@@ -153,8 +153,8 @@ final class PgCatalog {
         .fixed("reltype reloftype reltoastrelid relpages relallvisible relfrozenxid relminmxid", 0)
         .fixed("reltuples", -1)
         .fixed("relispopulated", true)
-        .fixed("relpersistence", "p")
-        .fixed("relreplident", "d")
+        .letter("relpersistence", _ -> "p")
+        .letter("relreplident", _ -> "d")
         .flag("relhasrules", Rel.OfView.class::isInstance)
         // psql looks for foreign keys only where it is told of their triggers.
         .flag("relhastriggers", relation -> relation instanceof Rel.OfTable table && table.linked())
@@ -181,16 +181,16 @@ final class PgCatalog {
                 attribute.column().domain() == null ? attribute.column().type().typmod() : -1)
         .flag("attnotnull", Catalog.Attribute::notNull)
         .flag("atthasdef", attribute -> attribute.definition() != null)
-        .text("attidentity", Catalog.Attribute::identity)
-        .text("attgenerated", attribute -> attribute.column().generated() == null ? "" : "s")
+        .letter("attidentity", Catalog.Attribute::identity)
+        .letter("attgenerated", attribute -> attribute.column().generated() == null ? "" : "s")
         .fixed("attisdropped atthasmissing", false)
         .fixed("attislocal", true)
         .number("attndims", attribute -> attribute.column().type().isArray() ? 1 : 0)
         .fixed("attcollation attinhcount", 0)
         .fixed("attstattarget", -1)
-        .fixed("attstorage", "p")
-        .fixed("attalign", "i")
-        .fixed("attcompression", "")
+        .letter("attstorage", _ -> "p")
+        .letter("attalign", _ -> "i")
+        .letter("attcompression", _ -> "")
         .nulls("attacl attoptions attfdwoptions attmissingval", TEXTS);
   }
 

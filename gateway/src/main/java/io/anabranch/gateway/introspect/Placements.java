@@ -35,6 +35,7 @@ final class Placements {
                         mark.name(),
                         "CHECK",
                         List.of(),
+                        List.of(),
                         "CHECK (" + mark.condition() + ")",
                         true,
                         null)));

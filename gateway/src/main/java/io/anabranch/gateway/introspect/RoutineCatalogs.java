@@ -26,7 +26,7 @@ final class RoutineCatalogs {
         .fixed("pronamespace", Oids.PG_CATALOG)
         .fixed("proowner", Oids.OWNER)
         .fixed("prolang", INTERNAL_LANGUAGE)
-        .fixed("prokind", "f")
+        .letter("prokind", _ -> "f")
         .fixed("pronargs", 1)
         .fixed("prorettype", Type.TEXT.oid())
         .numbers("proargtypes", Type.OIDVECTOR, _ -> Stream.of(Type.TEXT.oid()))

@@ -2,6 +2,7 @@ package io.anabranch.gateway.introspect;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.bind.ResultColumn;
@@ -45,8 +46,16 @@ public final class SystemTable<T> implements SearchableRelation {
     return new SystemTable<>(_ -> List.of());
   }
 
+  /** A value may go to a shard, and one of an earlier version knows no type for letters. */
   public List<ResultColumn> columns() {
-    return columns;
+    return VersionGate.allows(6)
+        ? columns
+        : columns.stream()
+            .map(column ->
+                column.type().equals(Type.LETTER)
+                    ? new ResultColumn(column.name(), Type.TEXT)
+                    : column)
+            .toList();
   }
 
   SystemTable<T> column(String name, Type type, Function<T, @Nullable Object> value) {
@@ -57,6 +66,10 @@ public final class SystemTable<T> implements SearchableRelation {
 
   SystemTable<T> text(String name, Function<T, @Nullable Object> value) {
     return column(name, Type.TEXT, value);
+  }
+
+  SystemTable<T> letter(String name, Function<T, @Nullable Object> value) {
+    return column(name, Type.LETTER, value);
   }
 
   SystemTable<T> name(String name, Function<T, @Nullable Object> value) {

@@ -11,9 +11,9 @@ import io.anabranch.sql.print.DefinitionPrinter;
 import io.anabranch.sql.print.FullNames;
 import io.anabranch.sql.print.SqlPrinter;
 import io.anabranch.sql.syntax.TypeName;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,9 @@ final class TypeCatalog {
   }
 
   /** A row of pg_enum. */
-  private record LabelRow(EnumType type, int index) {}
+  private record LabelRow(EnumType type, int index, int oid) {}
+
+  private static final int FIRST_LABEL_OID = 2_000_000_000;
 
   private TypeCatalog() {}
 
@@ -49,11 +51,11 @@ final class TypeCatalog {
         .number("typnamespace", row -> row.isOfSchema() ? Oids.PUBLIC : Oids.PG_CATALOG)
         .fixed("typowner", Oids.OWNER)
         .number("typlen", row -> row.type().size())
-        .text("typcategory", row -> category(row.type()))
+        .letter("typcategory", row -> category(row.type()))
         .text("typinput", row -> row.domain() == null ? input(row.type()) : "domain_in")
-        .text("typtype", row -> row.domain() != null ? "d" : row.type().isEnum() ? "e" : "b")
-        .fixed("typdelim", ",")
-        .fixed("typstorage", "p")
+        .letter("typtype", row -> row.domain() != null ? "d" : row.type().isEnum() ? "e" : "b")
+        .letter("typdelim", _ -> ",")
+        .letter("typstorage", _ -> "p")
         .fixed("typisdefined", true)
         .flag("typnotnull", row -> row.domain() != null && row.domain().notNull())
         .number(
@@ -84,6 +86,7 @@ final class TypeCatalog {
                       Oids.ofName(domain.id() + " " + check.name()),
                       check.name(),
                       Catalog.Constraint.OF_DOMAIN,
+                      List.of(),
                       List.of(),
                       "CHECK (" + SqlPrinter.condition(check, scope) + ")",
                       true,
@@ -141,18 +144,22 @@ final class TypeCatalog {
   }
 
   static SystemTable<?> labels() {
-    return new SystemTable<>(catalog ->
-        catalog.schema().types().stream()
-            .flatMap(type ->
-                IntStream.range(0, type.labels().size())
-                    .mapToObj(index -> new LabelRow(type, index)))
-            .toList())
-        .number(
-            "oid",
-            row -> Long.hashCode(row.type().id() + row.type().labels().get(row.index()).id()) >>> 1)
+    return new SystemTable<>(catalog -> labelRows(catalog.schema()))
+        .number("oid", LabelRow::oid)
         .number("enumtypid", row -> row.type().oid())
         .column("enumsortorder", Type.REAL, row -> row.index() + 1f)
         .name("enumlabel", row -> row.type().labels().get(row.index()).text());
+  }
+
+  /** SQLAlchemy 1.4 sorts an enum's labels by their OIDs. */
+  private static List<LabelRow> labelRows(Schema schema) {
+    List<LabelRow> rows = new ArrayList<>();
+    for (EnumType type : schema.types()) {
+      for (int index = 0; index < type.labels().size(); index++) {
+        rows.add(new LabelRow(type, index, FIRST_LABEL_OID + rows.size()));
+      }
+    }
+    return rows;
   }
 
   private static String category(Type type) {

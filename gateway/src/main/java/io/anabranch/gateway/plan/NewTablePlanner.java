@@ -2,12 +2,14 @@ package io.anabranch.gateway.plan;
 
 import com.google.common.collect.Lists;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Defaults;
 import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.session.NewTables;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
@@ -24,8 +26,10 @@ import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,13 +52,16 @@ final class NewTablePlanner {
   /** A row's values with its generated columns computed, over the registers. */
   private final List<Formula> completed;
 
+  /** What breaks each NOT VALID check. The commit cannot tell which rows came after one. */
+  private final Map<Check, Formula> violations = new LinkedHashMap<>();
+
   NewTablePlanner(Planning planning, Table table, Write.OfTable write, Names outer) {
     this.planning = planning;
     this.write = write;
     this.outer = outer;
     this.table = table;
     this.names = outer.inner();
-    this.registers = names.addRow(write.table().alias(), columns(table));
+    this.registers = names.addRow(write.table().alias(), asFirstItem(columns(table)));
     Map<ColumnId, Expr> values = new HashMap<>();
     for (int i = 0; i < registers.size(); i++) {
       values.put(table.columns().get(i).id(), registers.get(i));
@@ -64,6 +71,12 @@ final class NewTablePlanner {
             .map(column -> column.generated() == null ? column.reference() : column.generated())
             .map(value -> new Formula(Exprs.substitute(value, values)))
             .toList();
+    for (Check check : table.checks()) {
+      if (!check.isValid()) {
+        violations.put(
+            check, new Formula(new Expr.Not(Exprs.substitute(check.condition(), values))));
+      }
+    }
   }
 
   WritePlan plan() {
@@ -175,6 +188,11 @@ final class NewTablePlanner {
     execution.load(registers, row);
     List<Object> whole = Formula.evaluate(completed, execution);
     execution.load(registers, whole);
+    violations.forEach((check, violation) -> {
+      if (violation.holds(execution)) {
+        throw new SqlException(SqlState.CHECK_VIOLATION, check.violation(table.name()));
+      }
+    });
     return whole;
   }
 
@@ -194,6 +212,13 @@ final class NewTablePlanner {
   static List<ResultColumn> columns(Table table) {
     return table.columns().stream()
         .map(column -> new ResultColumn(column.name(), column.type()))
+        .toList();
+  }
+
+  /** A prepared statement must find them where a stored table's will be. */
+  private static List<ResultColumn> asFirstItem(List<ResultColumn> columns) {
+    return IntStream.range(0, columns.size())
+        .mapToObj(i -> columns.get(i).placedAt(i).within(0))
         .toList();
   }
 

@@ -3,6 +3,7 @@ package io.anabranch.gateway.plan;
 import com.google.common.collect.Sets;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.LinkedReads;
 import io.anabranch.gateway.introspect.PositionFunctions;
 import io.anabranch.gateway.introspect.SequenceRows;
@@ -158,7 +159,13 @@ final class Planning implements Database {
   private Listing sequence(Query query) {
     readsSequences = true;
     BoundQuery bound = QueryBinder.bind(query, new Names(binding).inner(), List.of());
-    return new Listing(bound.columns(), placer.plan(bound.node()));
+    Relation row = placer.plan(bound.node());
+    return new Listing(
+        bound.columns(),
+        execution -> {
+          Exchange.of(execution).noteSequenceRead();
+          return row.open(execution);
+        });
   }
 
   @Override
@@ -252,7 +259,9 @@ final class Planning implements Database {
         usesTables,
         shards.tables(),
         readsSequences
-            || (binding.namesEnums() && !usesTables)
+            || (!usesTables
+                && (binding.namesEnums()
+                    || parameterTypes.stream().anyMatch(type -> type.scalar().isEnum())))
             || (usesViews && (callsWithEffect || statement.writes())),
         returnsDeleted,
         HEAP_PER_VALUE * (slots().size() + binding.valuesOfViews()));

@@ -2,14 +2,18 @@ package io.anabranch.gateway.plan;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.gateway.exec.Access;
 import io.anabranch.gateway.exec.Defaults;
 import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.exec.ShardStep;
+import io.anabranch.gateway.session.Work;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
@@ -31,6 +35,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Plans UPDATE, DELETE and TRUNCATE, and what INSERT shares with them. */
 final class WritePlanner {
@@ -43,8 +48,7 @@ final class WritePlanner {
           case Write.Insert insert -> new InsertPlanner(planning, insert, names).plan();
           case Write.Update update ->
               update(planning, update, new WriteTarget(planning, update, update.from(), names));
-          case Write.Delete delete ->
-              delete(planning, delete, new WriteTarget(planning, delete, delete.using(), names));
+          case Write.Delete delete -> delete(planning, delete, names, null);
         };
     return KeyActions.besideDdl(plan, write, planning.schema());
   }
@@ -96,7 +100,9 @@ final class WritePlanner {
         });
   }
 
-  private static WritePlan delete(Planning planning, Write.Delete delete, WriteTarget target) {
+  private static WritePlan delete(
+      Planning planning, Write.Delete delete, Names names, @Nullable List<TableId> emptied) {
+    var target = new WriteTarget(planning, delete, delete.using(), names);
     target.from().where(delete.where());
     Outputs returning = target.returning(delete.returning(), () -> {});
     if (!target.isForShards(returning.values())) {
@@ -111,7 +117,8 @@ final class WritePlanner {
             renumber ->
                 new Operation.Delete(
                     access.source(renumber),
-                    returning.values().stream().map(target::onShard).map(renumber).toList()));
+                    returning.values().stream().map(target::onShard).map(renumber).toList(),
+                    emptied));
     return new WritePlan(
         "DELETE",
         returning.columns(),
@@ -129,14 +136,28 @@ final class WritePlanner {
   static WritePlan truncate(Planning planning, Write.Truncate truncate) {
     List<RelationName> tables = KeyActions.truncatedBy(truncate, planning);
     List<String> named = truncate.tables().stream().map(RelationName::name).toList();
-    List<WritePlan> deletes =
-        tables.stream()
-            .map(name ->
-                Planner.write(
-                    planning,
-                    new Write.Delete(new Query.FromTable(name, name.name()), null, null, List.of()),
-                    new Names(planning.binding())))
-            .toList();
+    List<WritePlan> deletes = new ArrayList<>();
+    List<Reference> references = Reference.allOf(planning.schema());
+    Set<TableId> emptied = new HashSet<>();
+    for (RelationName name : tables) {
+      var delete = new Write.Delete(new Query.FromTable(name, name.name()), null, null, List.of());
+      var names = new Names(planning.binding());
+      if (planning.findNewTable(name).isPresent() || !VersionGate.allows(6)) {
+        deletes.add(Planner.write(planning, delete, names));
+      } else {
+        TableId table = planning.table(name).id();
+        List<TableId> children =
+            references.stream()
+                .filter(key -> key.parent().id().equals(table))
+                .map(key -> key.child().id())
+                .filter(emptied::contains)
+                .toList();
+        deletes.add(
+            KeyActions.besideDdl(
+                delete(planning, delete, names, children), delete, planning.schema()));
+        emptied.add(table);
+      }
+    }
     return new WritePlan(
         Planned.TRUNCATE,
         List.of(),
@@ -144,12 +165,15 @@ final class WritePlanner {
         "Truncate",
         List.of(),
         execution -> {
-          KeyActions.requireAllChildren(tables, Exchange.of(execution).session().work());
+          Work work = Exchange.of(execution).session().work();
+          KeyActions.requireAllChildren(tables, work);
+          deletes.forEach(delete -> delete.command().run(execution).rows().close());
+          // A run that fails here may start again, and must have said nothing.
+          work.transaction().endWrite();
           tables.stream()
               .filter(table -> !named.contains(table.name()))
               .map(table -> SqlNotice.plain("truncate cascades to table \"" + table.name() + "\""))
               .forEach(Exchange.of(execution).session()::notice);
-          deletes.forEach(delete -> delete.command().run(execution).rows().close());
           return Outcome.done(Planned.TRUNCATE);
         });
   }

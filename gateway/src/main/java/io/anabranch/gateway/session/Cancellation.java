@@ -35,6 +35,11 @@ public final class Cancellation {
    */
   public synchronized void start(Duration limit) {
     requireNotDismissed();
+    startToEnd(limit);
+  }
+
+  /** Like {@link #start}, for the end of a batch, which a dismissed session must still answer. */
+  public synchronized void startToEnd(Duration limit) {
     running = true;
     checks = 0;
     stopTimer();

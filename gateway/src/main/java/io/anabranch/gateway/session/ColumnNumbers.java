@@ -6,62 +6,79 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.query.bind.ResultColumn;
-import java.util.ArrayList;
+import java.lang.ref.WeakReference;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
  * The numbers by which one client knows columns. Drivers remember a column's name by its number for
- * as long as they are connected. So once a result has shown a table, its columns keep their
- * numbers, and a dropped one leaves a gap.
+ * as long as they are connected. So once a result has shown a table, no number passes to another of
+ * its columns, and a dropped one leaves a gap. The numbers also give the order of {@code *}, so a
+ * column that appears among the others moves those after it to new ones.
  */
 public final class ColumnNumbers {
   private static final int MOST_DROPPED_TABLES = 1_000;
 
-  private final Map<TableId, List<ColumnId>> shown = new HashMap<>();
+  /** The numbers of one table's columns, past and present. */
+  private static final class Numbering {
+    private final Map<ColumnId, Integer> numbers = new HashMap<>();
+    private WeakReference<Table> follows = new WeakReference<>(null);
+    private int highest;
+
+    Numbering follow(Table table) {
+      if (!follows.refersTo(table)) {
+        follows = new WeakReference<>(table);
+        int previous = 0;
+        for (Column column : table.visibleColumns()) {
+          if (of(column.id()) <= previous) {
+            numbers.put(column.id(), ++highest);
+          }
+          previous = of(column.id());
+        }
+      }
+      return this;
+    }
+
+    int of(ColumnId column) {
+      return numbers.getOrDefault(column, 0);
+    }
+
+    Numbering copy() {
+      var copy = new Numbering();
+      copy.numbers.putAll(numbers);
+      copy.highest = highest;
+      return copy;
+    }
+  }
+
+  private final Map<TableId, Numbering> shown = new HashMap<>();
 
   /** Returns the number that a result's description gives for a column. */
   public int show(ResultColumn.Origin origin, Schema schema) {
-    if (!shown.containsKey(origin.table())) {
-      if (shown.size() > schema.tables().size() + MOST_DROPPED_TABLES) {
-        shown
-            .keySet()
-            .retainAll(schema.tables().stream().map(Table::id).collect(Collectors.toSet()));
-      }
-      schema
-          .findTable(origin.table())
-          .ifPresent(table -> shown.put(table.id(), new ArrayList<>(ids(table))));
+    if (shown.size() > schema.tables().size() + MOST_DROPPED_TABLES) {
+      shown.keySet().retainAll(schema.tables().stream().map(Table::id).collect(Collectors.toSet()));
     }
-    List<ColumnId> known = shown.get(origin.table());
-    if (known == null) {
-      return origin.number();
+    Numbering known = shown.get(origin.table());
+    if (known == null || known.of(origin.column()) == 0) {
+      known =
+          schema
+              .findTable(origin.table())
+              .map(table -> shown.computeIfAbsent(table.id(), _ -> new Numbering()).follow(table))
+              .orElse(known);
     }
-    if (!known.contains(origin.column())) {
-      schema.findTable(origin.table()).ifPresent(table -> addNew(known, ids(table)));
-      addNew(known, List.of(origin.column()));
-    }
-    return known.indexOf(origin.column()) + 1;
+    return known == null ? origin.number() : known.of(origin.column());
   }
 
   /** Returns the number that the catalogs give for a column, or 0 for a row id. */
   public int of(Table table, ColumnId column) {
-    List<ColumnId> known = shown.get(table.id());
+    Numbering known = shown.get(table.id());
     if (known == null) {
       return table.number(column);
     }
-    if (!known.contains(column)) {
-      addNew(known, ids(table));
-    }
-    return known.indexOf(column) + 1;
-  }
-
-  private static List<ColumnId> ids(Table table) {
-    return table.visibleColumns().stream().map(Column::id).toList();
-  }
-
-  private static void addNew(List<ColumnId> known, List<ColumnId> columns) {
-    known.addAll(columns.stream().filter(column -> !known.contains(column)).toList());
+    // A column of pending DDL gets another id at the commit.
+    boolean provisional =
+        table.columns().stream().anyMatch(each -> each.id().value() > PendingDdl.UNISSUED_IDS);
+    return (provisional ? known.copy() : known).follow(table).of(column);
   }
 }

@@ -409,7 +409,10 @@ public final class Work {
 
   public void commit() {
     try {
-      session.cancellation().requireNotDismissed();
+      // A lone write may have committed already, and must then be confirmed.
+      if (transaction != null || !ddl.isEmpty()) {
+        session.cancellation().requireNotDismissed();
+      }
       if (!ddl.isEmpty()) {
         commitDdl();
       }

@@ -81,17 +81,19 @@ public final class ArrayTyping {
     if ((name.equals(ANY) || name.equals(ALL)) && arguments.size() == 3) {
       return quantified(name, arguments);
     }
+    if (arguments.size() > 1
+        && WITH_PATH.contains(name)
+        && (isTextArray(arguments.get(1)) || isUntypedParameter(arguments.get(1)))) {
+      List<Expr> withText = new ArrayList<>(arguments);
+      withText.set(1, Typing.cast(Typing.cast(arguments.get(1), Type.TEXT.array()), Type.TEXT));
+      return Typing.function(name, withText);
+    }
     if (!WITH_ELEMENT.contains(name)
         && arguments.stream().noneMatch(argument -> argument.type().isArray())) {
       if ((name.equals(ELEMENT) || name.equals(SLICE)) && !arguments.isEmpty()) {
         throw notSubscriptable(arguments.getFirst().type());
       }
       return null;
-    }
-    if (arguments.size() > 1 && isTextArray(arguments.get(1)) && WITH_PATH.contains(name)) {
-      List<Expr> withText = new ArrayList<>(arguments);
-      withText.set(1, Typing.cast(Typing.cast(arguments.get(1), Type.TEXT.array()), Type.TEXT));
-      return Typing.function(name, withText);
     }
     if (name.equals("-") && !isTextArray(arguments.getLast())) {
       throw Typing.noFunction(name, arguments, false);
@@ -101,6 +103,22 @@ public final class ArrayTyping {
     return matches.size() == 1 && matches.getFirst().parameters().contains(Kind.ARRAY)
         ? withOneElementType(matches.getFirst(), arguments)
         : null;
+  }
+
+  /** Returns a call's operands, with a path as the array that was written for it. */
+  public static List<Expr> withPathAsArray(String function, List<Expr> operands) {
+    if (!(WITH_PATH.contains(function)
+        && operands.get(1) instanceof Expr.Cast text
+        && isTextArray(text.operand()))) {
+      return operands;
+    }
+    List<Expr> written = new ArrayList<>(operands);
+    written.set(1, text.operand());
+    return written;
+  }
+
+  private static boolean isUntypedParameter(Expr value) {
+    return value instanceof Expr.Parameter && value.type().equals(Type.UNKNOWN);
   }
 
   private static boolean isTextArray(Expr value) {

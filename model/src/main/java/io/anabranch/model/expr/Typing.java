@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * type takes the type that its place asks for: a literal is read, and a parameter is retyped.
  */
 public final class Typing {
+  private static final ScopedValue<Zone> LITERAL_ZONE = ScopedValue.newInstance();
+
   private static final Map<String, String> NEGATED =
       Map.of("!~~", "~~", "!~~*", "~~*", "!~", "~", "!~*", "~*");
 
@@ -388,6 +391,11 @@ public final class Typing {
     return coerce(value, type, true);
   }
 
+  /** Runs work in which literals are read at once in a zone, and not later in the session's. */
+  public static <T> T readingLiteralsIn(Zone zone, Supplier<T> work) {
+    return ScopedValue.where(LITERAL_ZONE, zone).call(work::get);
+  }
+
   public static boolean canAssign(Type from, Type to) {
     return Casts.allowed(from, to, Context.ASSIGNMENT);
   }
@@ -429,6 +437,10 @@ public final class Typing {
       Object given = Exprs.value(constant);
       if (given == null) {
         return new Constant(type, null);
+      }
+      if (isUnknown(value) && LITERAL_ZONE.isBound()) {
+        return Exprs.constant(
+            type, Casts.convert(value.type(), type, given, explicit, LITERAL_ZONE.get()));
       }
       Object converted = Casts.convert(value.type(), type, given, explicit, Zone.UTC);
       // A conversion whose result would differ in another time zone must wait for the session's.

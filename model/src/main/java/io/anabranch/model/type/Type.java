@@ -47,6 +47,7 @@ public record Type(
   public static final Type UNKNOWN = of(Kind.UNKNOWN);
   public static final Type NAME = TEXT.as(Alias.NAME);
 
+  public static final Type LETTER = TEXT.as(Alias.CHAR);
   public static final Type VOID = TEXT.as(Alias.VOID);
   public static final Type OID = BIGINT.as(Alias.OID);
   public static final Type INT2VECTOR = SMALLINT.array().as(Alias.INT2VECTOR);
@@ -136,6 +137,10 @@ public record Type(
     @WireTag(0x1c44e0)
     NAME(19, 1003, 64),
 
+    /** The one-byte "char", which some drivers read as bytes. */
+    @WireTag(0x2b7e19)
+    CHAR(18, 1002, 1),
+
     @WireTag(0x6d03f2)
     VOID(2278, 1009, 4),
     @WireTag(0xe458b3)
@@ -195,9 +200,9 @@ public record Type(
     return TypeNames.resolve(name, modifiers);
   }
 
-  /** Returns those, the catalogs' name and oid, and the arrays of all of them. */
+  /** Returns those, the catalogs' name, oid and "char", and the arrays of all of them. */
   public static Stream<Type> predefined() {
-    return Stream.concat(builtIn().stream(), Stream.of(NAME, OID))
+    return Stream.concat(builtIn().stream(), Stream.of(NAME, OID, LETTER))
         .flatMap(type -> Stream.of(type, type.array()));
   }
 
@@ -276,7 +281,7 @@ public record Type(
   /** Returns the name as PostgreSQL's format_type prints it. */
   public String sqlName() {
     if (alias != null) {
-      return catalogName();
+      return alias == Alias.CHAR ? "\"char\"" : catalogName();
     }
     if (element != null) {
       return element.sqlName() + "[]";

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 
 /** Ends a transaction on its shards: by a commit, with a schema switch, or by a rollback. */
 final class Ending {
@@ -49,7 +50,26 @@ final class Ending {
     }
   }
 
-  void commit() {
+  /** Takes what checks the foreign keys on a shard that asks for that. */
+  void commit(IntConsumer checkKeys) {
+    boolean outcomeKnown = false;
+    try {
+      notes.send();
+      for (var voters = participants();
+          !voters.isEmpty() && !commit(voters);
+          voters = participants()) {
+        checkKeys.accept(voters.firstKey());
+      }
+      outcomeKnown = true;
+    } catch (SqlException e) {
+      outcomeKnown = e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN;
+      throw e;
+    } finally {
+      end(outcomeKnown);
+    }
+  }
+
+  private SortedMap<Integer, Step> participants() {
     int number = steps.next();
     var participants = new TreeMap<Integer, Step>();
     parts
@@ -59,19 +79,7 @@ final class Ending {
             participants.put(shard, parts.step(shard, number));
           }
         });
-    boolean outcomeKnown = false;
-    try {
-      notes.send();
-      if (!participants.isEmpty()) {
-        commit(participants);
-      }
-      outcomeKnown = true;
-    } catch (SqlException e) {
-      outcomeKnown = e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN;
-      throw e;
-    } finally {
-      end(outcomeKnown);
-    }
+    return participants;
   }
 
   void ride(long switchId, Map<Integer, Map<TableId, List<Bytes>>> firstRows) {
@@ -138,15 +146,23 @@ final class Ending {
     end(riding.isEmpty());
   }
 
-  private void commit(SortedMap<Integer, Step> participants) {
+  /** Returns false if its only shard has foreign keys to check first. */
+  private boolean commit(SortedMap<Integer, Step> participants) {
     List<Integer> large =
         participants.keySet().stream().filter(shard -> parts.join(shard).large).toList();
     awaitTranslation(large, participants);
-    session.committed(
-        new Coordinator(cluster, id, participants).commit(parts.hottest(participants.keySet())));
-
+    try {
+      session.committed(
+          new Coordinator(cluster, id, participants).commit(parts.hottest(participants.keySet())));
+    } catch (SqlException e) {
+      if (StatementRequests.areKeysUnchecked(e)) {
+        return false;
+      }
+      throw e;
+    }
     participants.keySet().forEach(parts::leave);
     large.forEach(shard -> cluster.awaitDrain(shard, id));
+    return true;
   }
 
   /**

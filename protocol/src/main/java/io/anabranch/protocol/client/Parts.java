@@ -1,5 +1,6 @@
 package io.anabranch.protocol.client;
 
+import io.anabranch.net.NodeId;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.TransactionId;
 import java.util.Collections;
@@ -22,6 +23,12 @@ final class Parts {
 
     /** The first step that wrote or locked something, or none. */
     int firstEffect = Integer.MAX_VALUE;
+
+    private final NodeId firstLeader;
+
+    Part(NodeId firstLeader) {
+      this.firstLeader = firstLeader;
+    }
 
     boolean hasEffects() {
       return firstEffect <= keepThrough;
@@ -66,8 +73,13 @@ final class Parts {
         shard,
         _ -> {
           cluster.keepAlives().add(new KeepAlives.Place(shard, null), id);
-          return new Part();
+          return new Part(cluster.router().leader(shard));
         });
+  }
+
+  /** Returns whether another replica is known to lead than when it reached the shard. */
+  boolean changedLeader(int shard) {
+    return !join(shard).firstLeader.equals(cluster.router().leader(shard));
   }
 
   void leave(int shard) {

@@ -2,6 +2,7 @@ package io.anabranch.protocol.client;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.client.Transaction.Running;
 import io.anabranch.protocol.sql.Arguments;
@@ -52,6 +53,10 @@ final class Statements {
 
   void dependsOn(long schemaVersion) {
     firstVersion = Math.min(firstVersion, schemaVersion);
+  }
+
+  boolean beganBefore(Schema schema) {
+    return firstVersion < schema.version();
   }
 
   Running start(

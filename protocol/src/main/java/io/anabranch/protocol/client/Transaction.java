@@ -47,7 +47,7 @@ public final class Transaction {
     this.steps = new Steps(cluster, parts, notes, keys);
     this.ending = new Ending(session, parts, steps, notes);
     this.statements = new Statements(session, parts, steps, keys, ending);
-    this.keyChecks = new KeyChecks(statements, parts, keys);
+    this.keyChecks = new KeyChecks(session.database(), statements, parts, keys);
   }
 
   public Result execute(Plan plan, Map<Integer, Arguments> shards) {
@@ -111,6 +111,7 @@ public final class Transaction {
     try {
       defer(Deferral.NONE);
       checkKeys();
+      keyChecks.runOnOvertaken();
     } catch (RuntimeException e) {
       rollback();
       throw e;
@@ -140,7 +141,7 @@ public final class Transaction {
   /** Commits on every shard or none, and ends the transaction either way. */
   public void commit() {
     checkDeferredKeys();
-    ending.commit();
+    ending.commit(keyChecks::runOn);
   }
 
   /** Returns a range that holds the steps of a table's writes, or null if it has none. */

@@ -171,9 +171,18 @@ public sealed interface Operation {
     }
   }
 
-  /** Deletes rows. */
+  /**
+   * Deletes rows.
+   *
+   * @param emptied null unless it is part of a TRUNCATE: then the child tables that this has passed
+   */
   @WireTag(0x0ae0ec)
-  record Delete(Source source, List<Expr> returning) implements Operation {
+  record Delete(Source source, List<Expr> returning, @Nullable List<TableId> emptied)
+      implements Operation {
+    public Delete(Source source, List<Expr> returning) {
+      this(source, returning, null);
+    }
+
     @Override
     public List<Type> resultTypes() {
       return typesOf(returning);

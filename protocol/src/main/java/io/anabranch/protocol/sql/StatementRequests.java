@@ -34,7 +34,18 @@ public final class StatementRequests {
       "the transaction was rolled back because a shard lost it";
   private static final String NEEDS_TRANSACTION = "the result is too large to log with its commit";
 
+  private static final String KEYS_UNCHECKED = "foreign keys must be checked before the commit";
+
   private StatementRequests() {}
+
+  /** Returns the answer to a commit of one shard that must first take a {@link Plan#CHECK_KEYS}. */
+  public static SqlException keysUnchecked() {
+    return new SqlException(SqlState.SERIALIZATION_FAILURE, KEYS_UNCHECKED);
+  }
+
+  public static boolean areKeysUnchecked(SqlException error) {
+    return KEYS_UNCHECKED.equals(error.getMessage());
+  }
 
   /** Returns the error of an {@link Autocommit} that was undone, and must run in a transaction. */
   public static SqlException needsTransaction() {
@@ -68,6 +79,10 @@ public final class StatementRequests {
   /** Returns the error of a statement that was undone because its rows may have moved. */
   public static SqlException movesForgotten() {
     return rowMoved("The shard cannot tell which rows have moved since the statement began.");
+  }
+
+  public static SqlException actionsOvertaken() {
+    return rowMoved("A swap came between the statement's writes and its foreign keys' actions.");
   }
 
   public static SqlException joinedRowChanged() {

@@ -63,11 +63,23 @@ public final class Constraints {
     return Exprs.conjuncts(predicate).stream()
         .allMatch(needed ->
             conjuncts.contains(needed)
+                || isExcludedByList(needed)
                 || (needed instanceof Expr.Not(Expr.IsNull(Expr value))
                     && Stream.of(Expr.Comparison.values())
                         .anyMatch(comparison ->
                             comparison != Expr.Comparison.DISTINCT
                                 && operand(value, comparison) != null)));
+  }
+
+  /** 0.2.0 stored {@code <> ALL} as a comparison with each value, where it is now NOT IN. */
+  private boolean isExcludedByList(Expr needed) {
+    return needed instanceof Expr.Compare(Expr.Comparison comparison, Expr value, Expr other)
+        && comparison == Expr.Comparison.NOT_EQUAL
+        && conjuncts.stream()
+            .anyMatch(known ->
+                known instanceof Expr.Not(Expr.In list)
+                    && list.operand().equals(value)
+                    && list.candidates().contains(other));
   }
 
   /** Removes conversions that change neither a value nor its place in a key. */

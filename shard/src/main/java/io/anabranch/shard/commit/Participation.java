@@ -4,6 +4,7 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.protocol.ShardRequests.Position;
 import io.anabranch.protocol.sql.CommitRequests.Commit;
 import io.anabranch.protocol.sql.CommitRequests.Conclude;
@@ -52,6 +53,10 @@ public final class Participation {
           "it is no longer known whether the transaction committed");
     }
     ShardTransaction transaction = transactions.enter(request.step());
+    // No other shard has voted, so its checks can be a step, whose waits need no bound.
+    if (request.others().isEmpty() && !transaction.duties().isEmpty() && VersionGate.allows(6)) {
+      throw StatementRequests.keysUnchecked();
+    }
     if (request.turn() == Turn.TOGETHER_UNLESS_HOT && committer.releaseEarly(transaction)) {
       return CompletableFuture.completedFuture(
           new Vote(

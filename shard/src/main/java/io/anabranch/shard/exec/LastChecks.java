@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the foreign keys that are still unchecked at a commit. A gateway asks for all that it
- * knows of, so these are left by a swap or a change of leader since its last step.
+ * knows of, so these are left by a swap or a change of leader that it has not heard of.
  */
 final class LastChecks {
   /**

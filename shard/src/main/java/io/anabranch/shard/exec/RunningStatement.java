@@ -8,6 +8,7 @@ import io.anabranch.protocol.sql.Deferral;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.StampRequests.ReadAt;
+import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.StatementRequests.Origin;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.shard.query.Candidate;
@@ -162,6 +163,9 @@ final class RunningStatement extends RunningStep {
     inserts = operation instanceof Operation.Insert;
     if (operation instanceof Operation.Insert insert && insert.moved() != null) {
       access.noteNewKey();
+    }
+    if (operation instanceof Operation.Delete delete && delete.emptied() != null) {
+      transaction.duties().truncates(transaction.step(), delete.emptied());
     }
     if (inserts) {
       if (arguments.rows().size() >= MANY_ROWS) {
@@ -371,6 +375,13 @@ final class RunningStatement extends RunningStep {
     rows.table().requireAsInSnapshot(candidate.key());
     Bytes key =
         candidates == null ? candidate.key() : candidates.follow(candidate.key(), rows.table());
+    if (key != null
+        && !key.equals(candidate.key())
+        && statement.arguments().begun() instanceof Begun.ByQuery
+        && statement.arguments().keys().contains(key)) {
+      // The gateway tells the rows of its batch apart by their keys.
+      throw StatementRequests.joinedRowChanged();
+    }
     if (lastKey != null && !lastKey.equals(key)) {
       // The lock that it waited for is on a key that the row has left.
       transactions.locks().releaseLatest(transaction, locksBeforeItem);

@@ -108,6 +108,9 @@ abstract class RunningStep implements ShardTransaction.Running {
    * @param ends whether the client's statement has made its last write
    */
   void keepKeys(boolean ends, Runnable then) {
+    if (transaction.duties().areActionsOutdated()) {
+      throw StatementRequests.actionsOvertaken();
+    }
     if (ends ? transaction.duties().areDue(deferral) : transaction.duties().queued() > 0) {
       keys = keys == null ? new KeyWork(this, deferral) : keys;
       keys.run(ends, then);

@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Reference;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.Values;
 import io.anabranch.protocol.sql.Deferral;
 import java.util.ArrayDeque;
@@ -44,6 +45,9 @@ public final class Duties {
   /** A step took up what earlier ones had left of a key, so undoing it must bring that back. */
   private record TakenUp(Reference reference, int step) {}
 
+  /** A step of a TRUNCATE, which has emptied some tables and will empty all other children. */
+  private record Truncation(int step, List<TableId> emptied) {}
+
   private final LongConsumer memory;
   private final Deque<Duty> queue = new ArrayDeque<>(0);
 
@@ -57,6 +61,8 @@ public final class Duties {
   private final Map<Long, TakenUp> takenUp = new TreeMap<>();
   private final Set<Long> overtaken = new TreeSet<>();
   private int firstHeldStep = Integer.MAX_VALUE;
+  private boolean actionsOutdated;
+  private @Nullable Truncation truncation;
 
   /** Takes where to count its heap. */
   public Duties(LongConsumer memory) {
@@ -95,7 +101,7 @@ public final class Duties {
                 link.reference(),
                 change.key(),
                 value,
-                after == null ? options.onDelete() : options.onUpdate(),
+                after == null ? onDelete(step, link) : options.onUpdate(),
                 after == null ? List.of() : link.columnsOf(after)));
       }
     }
@@ -110,6 +116,22 @@ public final class Duties {
         putOff(new Duty.Wanted(step, link.reference(), newKey));
       }
     }
+  }
+
+  /** Notes that a step is part of a TRUNCATE, which has passed these tables. */
+  public void truncates(int step, List<TableId> emptied) {
+    truncation = new Truncation(step, emptied);
+  }
+
+  /** A TRUNCATE sets no column of a child, and takes along one that came after its table's turn. */
+  private ForeignKey.Action onDelete(int step, Link link) {
+    ForeignKey.Action declared = link.key().options().onDelete();
+    if (truncation == null || truncation.step() != step || declared == ForeignKey.Action.CASCADE) {
+      return declared;
+    }
+    return truncation.emptied().contains(link.child())
+        ? ForeignKey.Action.CASCADE
+        : ForeignKey.Action.NO_ACTION;
   }
 
   public void add(Duty duty) {
@@ -151,6 +173,15 @@ public final class Duties {
   /** Returns whether actions of earlier steps are unfinished. Nothing could work them out again. */
   public boolean holdActions() {
     return firstHeldStep < Integer.MAX_VALUE;
+  }
+
+  /** Notes that a swap may have changed what those mean, until their statement is undone. */
+  public void outdateActions() {
+    actionsOutdated = holdActions();
+  }
+
+  public boolean areActionsOutdated() {
+    return actionsOutdated;
   }
 
   /** Puts the actions that were put off at the head of the queue. */
@@ -210,6 +241,7 @@ public final class Duties {
 
   public void undoAfter(int step) {
     if (firstHeldStep > step) {
+      actionsOutdated = false;
       firstHeldStep = Integer.MAX_VALUE;
     }
     held.addAll(0, heldBefore);

@@ -179,10 +179,19 @@ public sealed interface ShardCommand {
   record Disarm(DatabaseId database, long switchId, long attempt, long longestBlockMicros)
       implements Switching {}
 
-  /** Carries out an attempt that was decided COMMIT. */
+  /**
+   * Carries out an attempt that was decided COMMIT.
+   *
+   * @param sparesTables true from version 6: a new enum counts as a change of no table
+   */
   @WireTag(0xdfc94a)
   record Swap(
-      DatabaseId database, long switchId, long attempt, long longestBlockMicros, long epochMillis)
+      DatabaseId database,
+      long switchId,
+      long attempt,
+      long longestBlockMicros,
+      long epochMillis,
+      @Nullable Boolean sparesTables)
       implements Switching {}
 
   /** Ends a switch that is not decided COMMIT. */

@@ -55,6 +55,6 @@ record SoleSwitch(
             history.rewrittenAt(),
             history.plan() == null
                 ? TableVersions.NONE
-                : TableVersions.NONE.after(history.plan())));
+                : TableVersions.NONE.after(history.plan(), /* sparesTables= */ false)));
   }
 }

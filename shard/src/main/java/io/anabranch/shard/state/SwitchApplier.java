@@ -149,7 +149,11 @@ final class SwitchApplier {
     state.pastSwaps().add(batch, swap.database(), plan);
     return all.with(present.swapped(swap.longestBlockMicros(), position))
         .with(
-            new History(swap.switchId(), plan, rewrittenAt, all.history().versions().after(plan)));
+            new History(
+                swap.switchId(),
+                plan,
+                rewrittenAt,
+                all.history().versions().after(plan, swap.sparesTables() != null)));
   }
 
   private Map<TableId, Long> rewrittenAfter(History history, SwitchPlan plan, DatabaseId id) {

@@ -21,10 +21,12 @@ public record TableVersions(long through, long allChangedAt, Map<TableId, Long> 
     return changedAt.getOrDefault(table, allChangedAt);
   }
 
-  TableVersions after(SwitchPlan swapped) {
+  TableVersions after(SwitchPlan swapped, boolean sparesTables) {
     long made = swapped.fromVersion() + 1;
     Set<TableId> reset = swapped.resetTables();
-    if ((swapped.resets() && reset == null) || !swapped.change().types().isEmpty()) {
+    boolean retypes =
+        swapped.change().types().stream().anyMatch(type -> !sparesTables || type.before() != null);
+    if ((swapped.resets() && reset == null) || retypes) {
       return new TableVersions(made, made, Map.of());
     }
     boolean follows = swapped.fromVersion() == through;

@@ -2,6 +2,7 @@ package io.anabranch.shard.switching;
 
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Loop;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
@@ -337,7 +338,12 @@ final class Attempt {
     Failpoints.reach("switch.swapping");
     term.propose(
             new ShardCommand.Swap(
-                database, switchId, number, gates.longestBlockMicros(key()), term.epochMillis()))
+                database,
+                switchId,
+                number,
+                gates.longestBlockMicros(key()),
+                term.epochMillis(),
+                VersionGate.allows(6) ? true : null))
         .thenRun(() -> {
           if (term.shard().role().database(database) != null
               && term.state().switchesOf(database).history().switchId() == switchId) {

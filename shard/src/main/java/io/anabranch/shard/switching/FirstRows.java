@@ -1,9 +1,11 @@
 package io.anabranch.shard.switching;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.shard.query.TableRules;
@@ -25,7 +27,7 @@ final class FirstRows {
     var taken = new HashSet<UniqueValue>();
     for (TableChange created : change.tables()) {
       if (created instanceof TableChange.Created(Table table) && rows.containsKey(table.id())) {
-        var rules = new TableRules(table);
+        var rules = new TableRules(VersionGate.allows(6) ? withValidChecks(table) : table);
         for (Bytes given : rows.get(table.id())) {
           Bytes row = rules.complete(given);
           Bytes key = rules.key(row);
@@ -36,6 +38,18 @@ final class FirstRows {
       }
     }
     return inserts;
+  }
+
+  /** Only the gateway knows which rows came after a NOT VALID check, and it has tested those. */
+  private static Table withValidChecks(Table table) {
+    return table.with(
+        table.id(),
+        table.name(),
+        table.columns(),
+        table.primaryKey(),
+        table.shardKey(),
+        table.indexes(),
+        table.checks().stream().filter(Check::isValid).toList());
   }
 
   private static void take(Set<UniqueValue> taken, UniqueValue value, TableRules rules, Bytes row) {

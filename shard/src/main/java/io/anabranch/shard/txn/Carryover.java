@@ -94,10 +94,8 @@ public final class Carryover {
     for (Reference key : keys) {
       if (key.joins(transaction.tables()::contains)) {
         stopStatement(transaction, schema);
-        if (transaction.duties().holdActions()) {
-          transactions.doom(
-              transaction, overtaken("A foreign key changed during a statement that it acts on."));
-        } else if (transaction.holdsLocks()) {
+        transaction.duties().outdateActions();
+        if (transaction.holdsLocks()) {
           transaction.duties().overtake(key);
         }
       }

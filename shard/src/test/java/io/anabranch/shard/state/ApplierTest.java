@@ -246,7 +246,7 @@ class ApplierTest {
   private void finish(long id, long attempt, Outcome outcome) {
     apply(
         outcome == Outcome.COMMIT
-            ? new ShardCommand.Swap(DATABASE, id, attempt, 0, 0)
+            ? new ShardCommand.Swap(DATABASE, id, attempt, 0, 0, null)
             : new ShardCommand.Disarm(DATABASE, id, attempt, 0));
   }
 

@@ -50,7 +50,7 @@ final class ExpressionPrinter {
               .formatted(
                   SqlPrinter.literal(
                       FullNames.of(SequenceCalls.namespaceIn(call), SequenceCalls.nameIn(call))));
-      case Expr.Call call -> call(call, operands);
+      case Expr.Call call -> call(call, ArrayTyping.withPathAsArray(call.function(), operands));
       case Expr.Compare compare -> infix(compare.comparison().symbol(), operands);
       case Expr.And _ -> infix("AND", operands);
       case Expr.Or _ -> infix("OR", operands);

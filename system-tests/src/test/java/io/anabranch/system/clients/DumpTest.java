@@ -189,7 +189,8 @@ class DumpTest {
 
   @Test
   void aTableWithMisfitsIsNotDumpedWithoutThem() throws Exception {
-    cluster.execute(TestCluster.PRODUCTION, "CREATE TABLE bank.codes (k int PRIMARY KEY, v text)");
+    cluster.execute(
+        TestCluster.PRODUCTION, "CREATE TABLE bank.codes (k serial PRIMARY KEY, v text)");
     cluster.ok("branch", "create", "misfit");
     cluster.execute("misfit", "ALTER TABLE bank.codes ALTER v TYPE int USING v::int");
     cluster.execute(TestCluster.PRODUCTION, "INSERT INTO bank.codes VALUES (1, '1'), (2, 'two')");

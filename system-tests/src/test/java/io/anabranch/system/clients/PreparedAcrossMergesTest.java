@@ -557,6 +557,45 @@ class PreparedAcrossMergesTest {
     }
   }
 
+  @Test
+  void aDroppedColumnGivesWayToNoNamesakeFromAnotherTableOfItsSubquery() throws Exception {
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      say(client, "Query BEGIN; CREATE TABLE buyers (id int PRIMARY KEY)");
+      prepare(client, "put", "INSERT INTO buyers VALUES ($1) RETURNING *");
+      say(client, "Query CREATE TABLE buys (id int PRIMARY KEY, status text); COMMIT");
+      assertThat(run(client, "put 1")).isEqualTo("1");
+      prepare(client, "both", "SELECT * FROM (SELECT * FROM buys JOIN buyers USING (id)) j");
+      say(client, "Query INSERT INTO buys VALUES (1, 'paid')");
+      merge("buyers", "ALTER TABLE buys DROP status; ALTER TABLE buyers ADD status text");
+
+      assertThat(run(client, "both")).isEqualTo("E 0A000");
+    }
+  }
+
+  @Test
+  void aLiteralKeepsTheZoneInWhichItWasPrepared() throws Exception {
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      prepare(client, "noon", "SELECT '2027-01-01 12:00'::timestamptz");
+      say(client, "Query SET timezone = 'Asia/Tokyo'");
+
+      assertThat(run(client, "noon")).isEqualTo("2027-01-01 21:00:00+09");
+    }
+  }
+
+  @Test
+  void aPathAndALetterOfTheCatalogsHavePostgresTypes() throws Exception {
+    try (Connection connection = cluster.connect(PRODUCTION);
+        var query = connection.prepareStatement("SELECT typtype, '{}'::jsonb #> ? FROM pg_type")) {
+      assertThat(query.getParameterMetaData().getParameterTypeName(1)).isEqualTo("_text");
+      assertThat(query.getMetaData().getColumnTypeName(1)).isEqualTo("char");
+    }
+  }
+
+  @Test
+  void aGatewayThatWasIdleThroughAnyDdlAnswersEveryWayInAsAFreshOne() throws Exception {
+    WaysIn.crossWithEveryKindOfDdl(cluster);
+  }
+
   /** Each use prepares anew, as an application does on a pooled connection. */
   private static void insertThrough(Connection... connections) throws SQLException {
     for (Connection connection : connections) {

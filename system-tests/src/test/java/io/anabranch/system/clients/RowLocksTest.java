@@ -105,6 +105,108 @@ class RowLocksTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM @_l WHERE line = 1; UPDATE @_l SET line = -line; UPDATE @_l SET line = -line - 1",
+        "UPDATE @_l SET line = -line WHERE line < 3; UPDATE @_l SET line = line + 3 WHERE line < 0"
+      })
+  void aJoinedWriteTellsRowsApartThatLookAlikeUnderEachOthersKeys(String renumber)
+      throws Exception {
+    run(
+        first,
+        "CREATE TABLE @_l (k int, line int, price int, PRIMARY KEY (k, line))",
+        "INSERT INTO @_l SELECT 1, n FROM generate_series(1, 3) n",
+        "CREATE TABLE @_p (k int, line int, price int, PRIMARY KEY (k, line))",
+        "INSERT INTO @_p VALUES (1, 1, 10), (1, 2, 20)",
+        "BEGIN",
+        renumber,
+        "UPDATE @_p SET price = price + 1");
+    Future<String> writer =
+        start(second, "UPDATE @_l l SET price = p.price FROM @_p p WHERE p.line = l.line");
+    assertStillWaits(writer);
+    run(first, "COMMIT");
+
+    assertThat(writer.get(1, MINUTES)).isEqualTo("done");
+    assertThat(Sql.query(first, "SELECT price FROM " + table + "_l WHERE line < 3 ORDER BY line"))
+        .containsExactly("11", "21");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aJoinedWriteThatWaitsOnOneShardHoldsNothingOnAnother(int shard) throws Exception {
+    run(first, "BEGIN", "UPDATE @ SET v = 1 WHERE id = " + idOn(shard));
+    Future<String> writer =
+        start(second, "UPDATE @ SET v = v + n FROM generate_series(1, 12) n WHERE id = n");
+    assertStillWaits(writer);
+    run(first, "UPDATE @ SET v = 1 WHERE id = " + idOn(1 - shard), "COMMIT");
+
+    assertThat(writer.get(1, MINUTES)).isEqualTo("done");
+  }
+
+  @Test
+  void aTruncateTakesAlongAChildThatComesMeanwhile() throws Exception {
+    run(
+        first,
+        "CREATE TABLE @_c (parent int REFERENCES @, id int, PRIMARY KEY (parent, id))",
+        "INSERT INTO @_c VALUES (1, 1)",
+        "BEGIN",
+        "SELECT * FROM @_c FOR UPDATE",
+        "INSERT INTO @_c VALUES (1, 2)");
+    Future<String> truncate = start(second, "TRUNCATE @ CASCADE");
+    assertStillWaits(truncate);
+    run(first, "COMMIT");
+
+    assertThat(truncate.get(1, MINUTES)).isEqualTo("done");
+    assertThat(Sql.query(first, "SELECT * FROM " + table + "_c")).isEmpty();
+  }
+
+  @Test
+  void aCascadeThatWaitsOutlivesANewIndexOfItsTable() throws Exception {
+    run(
+        first,
+        "CREATE TABLE @_t (k int, id int, up int, PRIMARY KEY (k, id), FOREIGN KEY (k, up) REFERENCES @_t ON DELETE CASCADE)",
+        "INSERT INTO @_t VALUES (1, 1, NULL), (1, 2, 1), (1, 99, NULL)",
+        "BEGIN",
+        "SELECT * FROM @_t WHERE id = 2 FOR UPDATE");
+    run(second, "BEGIN");
+    Future<String> writer =
+        start(second, "DELETE FROM @_t t USING @ o WHERE o.id = 1 AND t.id = o.id");
+    assertStillWaits(writer);
+    run(prober, "SET anabranch.loading = on", "CREATE INDEX ON @_t (up)");
+    run(first, "ROLLBACK");
+
+    assertThat(writer.get(1, MINUTES)).isEqualTo("done");
+    run(second, "COMMIT");
+    assertThat(Sql.query(first, "SELECT id FROM " + table + "_t")).containsExactly("99");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12})
+  void aCommitWaitsForTheParentOfAKeyThatCameMeanwhile(int children) throws Exception {
+    run(first, "CREATE TABLE @_c (parent int PRIMARY KEY)");
+    run(second, "BEGIN", "INSERT INTO @_c SELECT generate_series(1, " + children + ")");
+    run(
+        prober,
+        "SET anabranch.loading = on",
+        "ALTER TABLE @_c ADD FOREIGN KEY (parent) REFERENCES @");
+    run(first, "BEGIN", "SELECT * FROM @ WHERE id = 1 FOR UPDATE");
+    Future<String> commit = start(second, "COMMIT");
+    assertThatExceptionOfType(TimeoutException.class)
+        .isThrownBy(() -> commit.get(1500, MILLISECONDS));
+    run(first, "COMMIT");
+
+    assertThat(commit.get(1, MINUTES)).isEqualTo("done");
+  }
+
+  @Test
+  void aNewEnumFailsNoWriteOfASnapshot() throws SQLException {
+    run(first, "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT * FROM @");
+    run(second, "CREATE TYPE @_mood AS ENUM ('glad')");
+
+    assertThat(outcome(first, "UPDATE @ SET v = 1; COMMIT")).isEqualTo("done");
+  }
+
   @Test
   void aCascadeGoesOnAfterASwapOfAnotherTableOfItsTransaction() throws Exception {
     run(

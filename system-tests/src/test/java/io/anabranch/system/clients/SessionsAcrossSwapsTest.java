@@ -72,6 +72,44 @@ class SessionsAcrossSwapsTest {
               Sql.query(
                   connection, "SELECT conkey FROM pg_constraint WHERE conname = 'owed_paid_key'"))
           .containsExactly("{4}");
+      assertThat(
+              Sql.query(
+                  connection,
+                  "SELECT column_name FROM information_schema.key_column_usage WHERE constraint_name = 'owed_paid_key'"))
+          .containsExactly("paid");
+    }
+  }
+
+  @Test
+  void theCatalogsListColumnsInTheOrderOfAStar() throws Exception {
+    String listed =
+        "SELECT string_agg(attname || attnum, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = 'people'::regclass AND attnum > 0";
+    cluster.execute(PRODUCTION, "CREATE TABLE people (id int PRIMARY KEY, phone text, mail text)");
+    merge("private", "ALTER TABLE people DROP phone");
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      Sql.execute(connection, "SELECT id FROM people");
+      cluster.ok("merge", "revert", "private");
+      Sql.execute(connection, "BEGIN", "ALTER TABLE people ADD a int", listed, "COMMIT");
+      Sql.execute(connection, "BEGIN", "ALTER TABLE people ADD b int");
+      assertThat(Sql.query(connection, listed)).containsExactly("id1 phone3 mail4 a5 b6");
+    }
+  }
+
+  @Test
+  void aCopyDrawsFromItsSequenceAsARestartHasLeftIt() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE SEQUENCE tickets; CREATE TABLE queue (id bigint PRIMARY KEY DEFAULT nextval('tickets'), n int)");
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      var copy =
+          connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY queue (n) FROM STDIN");
+      copy.writeToCopy(new byte[] {'1', '\n'}, 0, 2);
+      copy.flushCopy();
+      cluster.execute(PRODUCTION, "ALTER SEQUENCE tickets RESTART WITH 1000");
+      copy.writeToCopy(new byte[] {'2', '\n'}, 0, 2);
+      copy.endCopy();
+      assertThat(Sql.query(connection, "SELECT id >= 1000 FROM queue WHERE n = 2"))
+          .containsExactly("t");
     }
   }
 
@@ -191,6 +229,20 @@ class SessionsAcrossSwapsTest {
           "does not exist",
           () -> Sql.query(connection, "SELECT b FROM seen WHERE k = NULL"));
     }
+  }
+
+  /** Release 0.2.0 stored {@code <> ALL} in that form. */
+  @Test
+  void anIndexOfSeveralComparisonsServesAnUpsertWithAList() throws SQLException {
+    String upsert =
+        "INSERT INTO jobs VALUES (1, 'new') ON CONFLICT (k) WHERE state <> ALL (ARRAY['done', 'failed']) DO NOTHING";
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE jobs (k int, state text, id serial, PRIMARY KEY (k, id));"
+            + "CREATE UNIQUE INDEX ON jobs (k) WHERE state <> 'done' AND state <> 'failed'",
+        upsert,
+        upsert);
+    assertThat(cluster.query(PRODUCTION, "SELECT count(*) FROM jobs")).containsExactly("1");
   }
 
   @Test

@@ -106,6 +106,29 @@ class ForeignKeysTest {
   }
 
   @Test
+  void aTruncateSetsOffNoAction() throws SQLException {
+    t.run(
+        PRODUCTION,
+        "SET anabranch.loading = on",
+        ADD,
+        "ALTER TABLE @_p ADD FOREIGN KEY (k, v) REFERENCES @_c ON DELETE SET NULL",
+        "INSERT INTO @_c VALUES (1, 1, 1); UPDATE @_p SET v = 1 WHERE k = 1");
+    t.run(PRODUCTION, "TRUNCATE @_p, @_c");
+    assertThat(t.read(PRODUCTION, "SELECT k FROM @_p UNION SELECT k FROM @_c")).isEmpty();
+  }
+
+  @Test
+  void aCheckThatIsNotValidSparesOnlyTheEarlierRowsOfANewTable() throws SQLException {
+    String create = "CREATE TABLE @_n (k int);";
+    String low = "INSERT INTO @_n VALUES (1);";
+    String check = "ALTER TABLE @_n ADD CONSTRAINT high CHECK (k > 1) NOT VALID;";
+    t.fails(PRODUCTION, create + check + low, "23514", "high");
+    t.fails(PRODUCTION, create + low + check + "UPDATE @_n SET k = k", "23514", "high");
+    t.run(PRODUCTION, create + low + check + "INSERT INTO @_n VALUES (NULL)");
+    assertThat(t.read(PRODUCTION, "SELECT count(*) FROM @_n")).containsExactly("2");
+  }
+
+  @Test
   void aKeyThatIsNotValidSparesOnlyTheEarlierRowsOfANewTable() throws SQLException {
     String create = "CREATE TABLE @_n (k int, p int);";
     String orphan = "INSERT INTO @_n VALUES (1, 9);";
