@@ -56,6 +56,10 @@ public final class BackupRequests {
   @WireTag(0xbac010)
   public record Working() implements Report {}
 
+  /** It has not got on for long, and may still. */
+  @WireTag(0xbac015)
+  public record Stalled() implements Report {}
+
   /** The log is saved. */
   @WireTag(0xbac011)
   public record LogSent(LogEnd end) implements Report {}

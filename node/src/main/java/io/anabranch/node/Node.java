@@ -1,5 +1,6 @@
 package io.anabranch.node;
 
+import io.anabranch.protocol.control.HealthRequests;
 import com.google.common.io.Closer;
 import io.anabranch.api.ClusterStatus;
 import io.anabranch.api.config.ClusterConfig;
@@ -127,6 +128,12 @@ public final class Node implements java.io.Closeable {
         VersionRequests.Raise.class,
         Set.of(NodeKind.CATALOG),
         (_, request) -> scheduler.offload(() -> request.applyTo(gate)));
+    HealthRequests.Place place = Whereabouts.of(config.dataDir());
+    transport.serve(
+        Topology.NODE_GROUP,
+        HealthRequests.ReadPlace.class,
+        Set.of(NodeKind.CATALOG),
+        (_, _) -> CompletableFuture.completedFuture(place));
     var exchange = new LayoutExchange(cluster, layoutFile, transport, scheduler);
     transport.listen(config.listenAddress(config.port()));
 

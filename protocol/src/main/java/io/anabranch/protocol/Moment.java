@@ -23,6 +23,11 @@ public record Moment(
     List<Long> positions,
     List<Long> checksums,
     Map<Long, Long> counters) {
+  /** Returns this moment for a later time, until which nothing was written. */
+  public Moment at(Instant later) {
+    return new Moment(stamp, later, schemaVersion, starts, positions, checksums, counters);
+  }
+
   public Moment withoutCounters() {
     return new Moment(stamp, time, schemaVersion, starts, positions, checksums, Map.of());
   }

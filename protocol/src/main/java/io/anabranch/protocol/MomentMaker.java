@@ -51,13 +51,15 @@ public final class MomentMaker {
     return begin(askAll(new MomentRequests.Look()));
   }
 
-  /** Does the same, unless no log has changed since an earlier moment was begun. */
-  public void beginIfChanged(Moment since) {
+  /** Does the same if any log has changed since an earlier moment was begun, and says whether. */
+  public boolean beginIfChanged(Moment since) {
     List<Looked> shards = askAll(new MomentRequests.Look());
-    if (!since.starts().equals(since.positions())
-        || !since.checksums().equals(shards.stream().map(Looked::checksum).toList())) {
+    boolean changed = !since.starts().equals(since.positions())
+        || !since.checksums().equals(shards.stream().map(Looked::checksum).toList());
+    if (changed) {
       begin(shards);
     }
+    return changed;
   }
 
   private Optional<Closed> begin(List<Looked> shards) {

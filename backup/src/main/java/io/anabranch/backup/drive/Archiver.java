@@ -62,7 +62,7 @@ public final class Archiver {
 
   private volatile long savedAtNanos;
   private volatile boolean resumed;
-  private @Nullable Run run;
+  private volatile @Nullable Run run;
   private Map<Bytes, Blob> lastRecords = Map.of();
 
   /**
@@ -106,7 +106,7 @@ public final class Archiver {
   }
 
   public Optional<String> problem() {
-    return Stream.of(failure, gap, queue.problem().orElse(null), upkeep.problem().orElse(null))
+    return Stream.of(failure, Optional.ofNullable(run).flatMap(Run::problem).orElse(null), gap, queue.problem().orElse(null), upkeep.problem().orElse(null))
         .filter(Objects::nonNull)
         .findFirst()
         .or(() ->
@@ -175,7 +175,7 @@ public final class Archiver {
     CompletableFuture<Void> next = scheduler.after(PERIOD);
     try {
       save(Archive.of(backup));
-      failure = run == null ? null : run.problem().orElse(null);
+      failure = null;
     } catch (SqlException | CallException e) {
       if (failure == null) {
         LOG.warn("The backup is held up: {}", e.getMessage());

@@ -77,9 +77,9 @@ final class Run {
     return List.copyOf(saved);
   }
 
-  /** Returns why a base is not getting on. */
+  /** Returns why the log or a base is not getting on. Any thread. */
   Optional<String> problem() {
-    return baseProblems.values().stream().findFirst();
+    return logSenders.problem().or(() -> baseProblems.values().stream().findFirst()).or(baseSenders::problem);
   }
 
   /**

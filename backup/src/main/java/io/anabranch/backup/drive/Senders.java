@@ -1,5 +1,9 @@
 package io.anabranch.backup.drive;
 
+import java.util.Optional;
+import java.util.Deque;
+import java.util.stream.Collectors;
+import java.util.ArrayDeque;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.BackupRequests.Order;
 import io.anabranch.backup.BackupRequests.Report;
@@ -26,6 +30,7 @@ final class Senders {
   private final Replicas replicas;
   private final int tries;
   private final Map<Integer, NodeId> lastUsed = new ConcurrentHashMap<>();
+ private final Map<Integer, String> stalls = new ConcurrentHashMap<>();
 
   /** Takes how often in a row a replica at work may be silent before another starts over. */
   Senders(Replicas replicas, int tries) {
@@ -33,30 +38,52 @@ final class Senders {
     this.tries = tries;
   }
 
-  /** Returns the last report of an order, or throws if no replica can carry it out. Any thread. */
+  /** Names a replica that has stopped getting on, while no other does better. */
+  Optional<String> problem() {
+    return stalls.values().stream().findFirst();
+  }
+
+  /**
+   * Returns the last report of an order, or throws if no replica can carry it out. One that stalls
+   * keeps its order while the next tries too, since the store may be as slow for all. Any thread.
+   */
   Report carryOut(int shard, Order order, BooleanSupplier wanted) {
-    NodeId leader = replicas.router().leader(shard);
-    NodeId last = lastUsed.get(shard);
+    Deque<NodeId> untried = candidates(shard);
+    List<NodeId> stalled = new ArrayList<>();
     List<String> failures = new ArrayList<>();
-    for (NodeId replica :
-        replicas.members().apply(shard).stream()
-            .sorted(
-                Comparator.comparing((NodeId node) -> node.equals(leader))
-                    .thenComparing(node -> !node.equals(last)))
-            .toList()) {
-      try {
-        Report report = follow(replica, shard, order, wanted);
-        lastUsed.put(shard, replica);
-        return report;
-      } catch (SqlException e) {
-        failures.addFirst(replica + ": " + e.getMessage());
-      } catch (CallException e) {
-        failures.addLast(replica + ": " + e.getMessage());
+    try {
+      while (!untried.isEmpty() || !stalled.isEmpty()) {
+        NodeId replica = untried.isEmpty() ? stalled.removeFirst() : untried.removeFirst();
+        try {
+          Report report = follow(replica, shard, order, wanted);
+          if (!(report instanceof BackupRequests.Stalled)) {
+            lastUsed.put(shard, replica);
+            return report;
+          }
+          stalled.add(replica);
+          stalls.put(shard, "%s does not get on with sending shard %d: the store is slow, or hangs there".formatted(replica, shard));
+        } catch (SqlException e) {
+          failures.addFirst(replica + ": " + e.getMessage());
+        } catch (CallException e) {
+          failures.addLast(replica + ": " + e.getMessage());
+        }
       }
+    } finally {
+      stalls.remove(shard);
     }
     throw new SqlException(
         SqlState.IO_ERROR,
         "shard %d cannot send its data. %s".formatted(shard, failures.getFirst()));
+  }
+
+  private Deque<NodeId> candidates(int shard) {
+    NodeId leader = replicas.router().leader(shard);
+    NodeId last = lastUsed.get(shard);
+    return replicas.members().apply(shard).stream()
+        .sorted(
+            Comparator.comparing((NodeId node) -> node.equals(leader))
+                .thenComparing(node -> !node.equals(last)))
+        .collect(Collectors.toCollection(ArrayDeque::new));
   }
 
   private Report follow(NodeId replica, int shard, Order order, BooleanSupplier wanted) {
@@ -67,7 +94,8 @@ final class Senders {
         if (!(report instanceof BackupRequests.Working)) {
           return report;
         }
-        left = tries;
+        stalls.remove(shard);
+ left = tries;
       } catch (CallException e) {
         if (--left == 0) {
           throw e;

@@ -1,5 +1,6 @@
 package io.anabranch.branching.backup;
 
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.base.Folders;
 import io.anabranch.base.SqlException;
@@ -29,10 +30,12 @@ public final class BackupServer implements AutoCloseable {
   private final Path restoring;
   private final Waiters applied;
   private final LongSupplier position;
+ private final BooleanSupplier hasHadTables;
   private final Job<BackupRequests.SendLog> logs;
   private final Job<BackupRequests.SendBase> bases;
   private final Job<BackupRequests.Rebuild> rebuilds;
   private boolean inUse;
+ private long latestRestore;
 
   /**
    * Prepares to take orders.
@@ -44,10 +47,12 @@ public final class BackupServer implements AutoCloseable {
       ShardHost host,
       Waiters applied,
       LongSupplier position,
-      BiFunction<Store, Path, Exported> export) {
+ BooleanSupplier hasHadTables,
+ BiFunction<Store, Path, Exported> export) {
     this.host = host;
     this.applied = applied;
     this.position = position;
+ this.hasHadTables = hasHadTables;
     Path sending = host.folder().resolve("backup");
     Folders.delete(sending);
     logs = new Job<>(host, new LogSender(host.shard(), host.scheduler().budget().buffers()));
@@ -71,7 +76,7 @@ public final class BackupServer implements AutoCloseable {
 
   /** Frees what a failed restore has left, once the shard has tables and so can take no other. */
   public void applied() {
-    if (inUse || position.getAsLong() == 0) {
+    if (inUse || !hasHadTables.getAsBoolean()) {
       return;
     }
     inUse = true;
@@ -86,11 +91,23 @@ public final class BackupServer implements AutoCloseable {
   }
 
   private CompletableFuture<BackupRequests.Report> rebuild(BackupRequests.Rebuild order) {
-    if (position.getAsLong() > 0) {
+    if (restoresPastMarkers() ? hasHadTables.getAsBoolean() : position.getAsLong() > 0) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "shard " + host.shard() + " is not empty");
     }
+    // A leader of the catalog that was paused may still ask for one that has been given up.
+    if (order.restoreId() < latestRestore) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "it has begun a later restore than the catalog knows; restart this node");
+    }
+    latestRestore = order.restoreId();
     return rebuilds.ask(order);
+  }
+
+  /** Returns whether a shard that has logged something, but has had no table, takes a restore. */
+  public static boolean restoresPastMarkers() {
+    return VersionGate.allows(6);
   }
 
   private CompletableFuture<Void> reach(long least) {

@@ -1,5 +1,6 @@
 package io.anabranch.branching.backup;
 
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.BackupRequests.Order;
 import io.anabranch.backup.BackupRequests.Report;
@@ -27,6 +28,8 @@ final class Job<Q extends Order> {
   private static final Logger LOG = LoggerFactory.getLogger(Job.class);
   private static final Duration REPORT_AFTER = Duration.ofSeconds(1);
   private static final Duration LONGEST_UNASKED = Duration.ofMinutes(1);
+  private static final Duration LONGEST_STEP = Duration.ofSeconds(15);
+  private static final int FIRST_WITH_STALLS = 6;
 
   /** Carries an order out. It calls {@code heed} often, which throws once nobody waits for it. */
   interface Work<Q> {
@@ -40,6 +43,7 @@ final class Job<Q extends Order> {
   private final Waiters waiters;
   private @Nullable Started started;
   private volatile long askedAtNanos;
+ private volatile long steppedAtNanos;
   private volatile boolean closed;
 
   Job(ShardHost host, Work<Q> work) {
@@ -64,7 +68,9 @@ final class Job<Q extends Order> {
 
   private Report reportOf(Started asked) {
     if (!asked.report().isCompletedExceptionally()) {
-      return asked.report().getNow(new BackupRequests.Working());
+      boolean stalled =
+ VersionGate.allows(FIRST_WITH_STALLS) && host.scheduler().nanos() - steppedAtNanos > LONGEST_STEP.toNanos();
+ return asked.report().getNow(stalled ? new BackupRequests.Stalled() : new BackupRequests.Working());
     }
     if (asked.equals(started)) {
       started = null;
@@ -93,7 +99,9 @@ final class Job<Q extends Order> {
               || host.scheduler().nanos() - askedAtNanos > LONGEST_UNASKED.toNanos()) {
             throw new CancellationException();
           }
+          steppedAtNanos = host.scheduler().nanos();
         };
+    steppedAtNanos = host.scheduler().nanos();
     Store store = host.store();
     CompletableFuture<Report> report =
         host.scheduler().spawn("backup", () -> work.run(order, store, heed));

@@ -1,5 +1,6 @@
 package io.anabranch.branching.backup;
 
+import io.anabranch.backup.archive.PatientReads;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BaseFiles;
@@ -58,13 +59,14 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
       replay.begin(base, exported);
       long opened = millis();
       LogTail tail = exported.tail();
+ var reads = new PatientReads(host.scheduler(), heed);
       for (LogFile file : log) {
         heed.run();
         try (var run =
             host.scheduler()
                 .budget()
                 .buffers()
-                .read(() -> archive.entries(file), Bytes::length, heed)) {
+                .read(() -> reads.read(() -> archive.entries(file)), Bytes::length, heed)) {
           tail =
               apply(replay, new LogRun(run.value()), tail, order)
                   .orElseThrow(() -> archive.damaged(file.name()));

@@ -13,8 +13,12 @@ import java.util.Map;
 public record RestoredTables(Tables tables, Forest forest, long nextId) {
   private static final int ID_BITS = 24;
 
+  public static long firstId(long restoreId) {
+    return restoreId << ID_BITS;
+  }
+
   public static RestoredTables of(long restoreId, Schema schema) {
-    var draft = new ForestDraft(Forest.EMPTY, restoreId << ID_BITS);
+    var draft = new ForestDraft(Forest.EMPTY, firstId(restoreId));
     Tables tables = Tables.create(draft, schema);
     return new RestoredTables(tables, draft.forest(tables.trees(), Map.of()), draft.nextId());
   }

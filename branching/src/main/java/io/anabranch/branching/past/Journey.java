@@ -104,7 +104,7 @@ final class Journey {
             hold.at(),
             hold.at().position() - total);
     Buffers buffers = host.scheduler().budget().buffers();
-    var undoing = new Undoing();
+    var undoing = new Undoing(order.schema());
     LogTail at = hold.at();
     while (log.entriesLeft() > 0) {
       try (var page =

@@ -1,5 +1,10 @@
 package io.anabranch.branching.past;
 
+import io.anabranch.model.change.RowMapping;
+import com.google.common.collect.Streams;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -42,7 +47,17 @@ final class Undoing {
 
   private final Set<TableId> dropped = new HashSet<>();
   private final Map<Row, RowChange> net = new LinkedHashMap<>();
+  
+  /** Of each table, the columns from which those of the moment are made after the swaps so far. */
+  private final Map<TableId, Set<ColumnId>> needed = new HashMap<>();
+
+  private final Schema wanted;
   private long heapBytes;
+
+  /** Takes the schema of the moment. */
+  Undoing(Schema wanted) {
+    this.wanted = wanted;
+  }
 
   void swapped(SchemaChange change) {
     for (TableChange table : change.tables()) {
@@ -51,23 +66,46 @@ final class Undoing {
       } else if (table instanceof TableChange.Altered altered && !altered.rows().isIdentity()) {
         conversions
             .computeIfAbsent(table.id(), _ -> new ArrayDeque<>())
-            .addFirst(conversion(altered));
+            .addFirst(conversion(altered, neededOf(altered)));
       }
     }
   }
 
-  private static UnaryOperator<Bytes> conversion(TableChange.Altered change) {
-    var translator = new Translator(change.rows());
+  /** Returns a swap's mapping with NULL for each column that the moment has no need of. */
+  private RowMapping neededOf(TableChange.Altered change) {
+    Set<ColumnId> columns = needed.computeIfAbsent(change.id(), _ -> new HashSet<>());
+    wanted.findTable(change.id()).ifPresent(table -> table.columns().forEach(column -> columns.add(column.id())));
+    RowMapping all = change.rows();
+    columns.addAll(all.to().key());
+    var some =
+        new RowMapping(
+            all.from(),
+            all.to(),
+            Streams.zip(
+                    all.to().fields().stream(),
+                    all.values().stream(),
+                    (field, value) -> columns.contains(field.id()) ? value : Exprs.constant(field.type(), null))
+                .toList());
+    columns.addAll(some.columnsRead());
+    return some;
+  }
+
+  /** A column that was added since may fail on a row that was gone by then. */
+  private static UnaryOperator<Bytes> conversion(TableChange.Altered change, RowMapping needed) {
+    List<Translator> translators = List.of(new Translator(change.rows()), new Translator(needed));
     boolean keepsKey = change.rows().map(Undoing::unnarrowed).keepsKey();
     return row -> {
       if (!keepsKey) {
         throw unfit(change, "was written and then given another primary key");
       }
-      try {
-        return translator.translate(row).row();
-      } catch (SqlException _) {
-        throw unfit(change, "had a value that its present types cannot hold");
+      for (Translator translator : translators) {
+        try {
+          return translator.translate(row).row();
+        } catch (SqlException _) {
+          // The next asks less of the row.
+        }
       }
+      throw unfit(change, "had a value that its present types cannot hold");
     };
   }
 

@@ -178,21 +178,31 @@ final class ProductionData {
   }
 
   /** Returns the tables that a restore gives, unless the shard already holds anything. */
-  Optional<RestoredTables> tablesOf(BackupRequests.TakeTables restored) {
-    return position() == 0 && restored.position() > 0
-        ? Optional.of(RestoredTables.of(restored.restoreId(), restored.schema()))
-        : Optional.empty();
+  Optional<RestoredTables> tablesOf(RoleCommand command) {
+    return Optional.ofNullable(command.restored())
+        .filter(restored -> restored.position() > 0)
+        .filter(restored ->
+            command.pastMarkers() == null
+                ? position() == 0
+                : !hasHadTables() && state.nextId() < RestoredTables.firstId(restored.restoreId()))
+        .map(restored -> RestoredTables.of(restored.restoreId(), restored.schema()));
+  }
+
+  boolean hasHadTables() {
+    return tables().version() > 0;
   }
 
   /** Takes staged trees. Positions go on from the backup's, in a log that no old one leads to. */
-  void take(Batch batch, BackupRequests.TakeTables restored) {
-    tablesOf(restored)
+  void take(Batch batch, RoleCommand command) {
+ tablesOf(command)
         .ifPresent(taken -> {
           state =
               new State(
                   new ProductionTables(taken.tables(), null, 0, null, null), taken.nextId(), null);
           pending = new PendingSwitches(state.tables());
-          tail = new LogTail(restored.position(), 0, 0);
+          long saved = Objects.requireNonNull(command.restored()).position();
+ batch.trimLog(position());
+ tail = new LogTail(Math.max(saved, position() + 1), 0, 0);
           STATE.write(batch, state);
           TAIL.write(batch, tail);
           if (restored.keyMarks() != null) {

@@ -65,7 +65,7 @@ public final class ProductionRole implements ShardRole {
     new LogServer(host, this::data, waiters, () -> trimmer != null).register(handlers);
     checkpoints = new CheckpointServer(host, transport, this::data, waiters, handlers);
     pins = new PinServer(host, this::data, handlers);
-    backups = new BackupServer(host, waiters, () -> data().position(), ProductionData::export);
+    backups = new BackupServer(host, waiters, () -> data().position(), () -> data().hasHadTables(), ProductionData::export);
     backups.register(handlers);
     moments = new MomentServer(host, this::data, logAge);
     moments.register(handlers);
@@ -73,7 +73,7 @@ public final class ProductionRole implements ShardRole {
         BackupRequests.TakeTables.class,
         Set.of(NodeKind.CATALOG),
         take ->
-            host.propose(Wire.encode(RoleCommand.class, new RoleCommand(0, take, null)))
+            host.propose(Wire.encode(RoleCommand.class, RoleCommand.taking(take)))
                 .thenApply(_ -> Done.DONE));
   }
 
@@ -210,8 +210,7 @@ public final class ProductionRole implements ShardRole {
   @Override
   public Set<TreeId> requires(Bytes command) {
     Set<TreeId> trees =
-        Optional.ofNullable(Wire.decode(RoleCommand.class, command).restored())
-            .flatMap(data()::tablesOf)
+        data().tablesOf(Wire.decode(RoleCommand.class, command))
             .map(restored -> restored.tables().trees())
             .orElse(Set.of());
     lacksRestoredTables = !host.store().staged().containsAll(trees);
@@ -231,7 +230,7 @@ public final class ProductionRole implements ShardRole {
     } else if (decoded.restored() == null) {
       batch.trimLog(decoded.trimThrough());
     } else {
-      data().take(batch, decoded.restored());
+      data().take(batch, decoded);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.branching.production;
 
+import io.anabranch.branching.backup.BackupServer;
 import io.anabranch.backup.BackupRequests;
 import org.jspecify.annotations.Nullable;
 
@@ -8,8 +9,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param restored the tables that the shard takes, if the command is no trim
  * @param note a moment that it keeps, if the command is neither
+ * @param pastMarkers true if the tables are taken also after log entries that made no table
  */
 record RoleCommand(
     long trimThrough,
     BackupRequests.@Nullable TakeTables restored,
-    MomentServer.@Nullable Note note) {}
+    MomentServer.@Nullable Note note,
+ @Nullable Boolean pastMarkers) {
+ static RoleCommand taking(BackupRequests.TakeTables restored) {
+   return new RoleCommand(0, restored, null, BackupServer.restoresPastMarkers() ? true : null);
+ }
+ }

@@ -1,5 +1,8 @@
 package io.anabranch.catalog.backup;
 
+import java.util.Objects;
+import io.anabranch.base.version.VersionGate;
+import io.anabranch.net.CallException;
 import io.anabranch.api.Backups;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BackupId;
@@ -37,7 +40,10 @@ public final class BackupDuty {
   private static final Duration LOOKUP_PATIENCE = Duration.ofSeconds(3);
   private static final Duration REPORT_AFTER = Duration.ofSeconds(1);
 
-  private record Driven(BackupState.Backup backup, Archiver archiver) {}
+  private static final Duration BETWEEN_PLACE_CHECKS = Duration.ofSeconds(5);
+  private static final int FIRST_WITH_LOGGED_DAMAGE = 6;
+
+  private record Driven(BackupState.Backup backup, Archiver archiver, CopyGuard guard) {}
 
   private record Reading(
       long id, long backupNumber, ReadBack progress, CompletableFuture<List<String>> problems) {}
@@ -71,7 +77,7 @@ public final class BackupDuty {
     List<Gauge> gauges =
         List.of(
             gauge("delay.seconds", present -> present.archiver().delay().toSeconds()),
-            gauge("problem", present -> problem(present.backup()).isPresent() ? 1 : 0));
+            gauge("problem", present -> problem(latest(present.backup())).isPresent() ? 1 : 0));
     try {
       while (term.isActive()) {
         term.awaitUntil(state -> state.backups().running().isPresent(), LONG_WAIT)
@@ -93,12 +99,17 @@ public final class BackupDuty {
   private void drive(BackupState.Backup backup, Counter gaps) {
     var host = new CatalogHost(term, backup.number(), gaps);
     var archiver = new Archiver(backup.id(), backup.number(), replicasOf(leader), host, deletions);
-    driven = new Driven(backup, archiver);
-    archiver.start();
-    while (stopping(term.state()).isEmpty()) {
-      term.awaitUntil(state -> stopping(state).isPresent(), LONG_WAIT);
-    }
-    Stage end = archiver.catchUp() ? Stage.STOPPED : Stage.CUT_SHORT;
+    var guard = new CopyGuard(leader);
+    driven = new Driven(backup, archiver, guard);
+    boolean started = false;
+    do {
+      if (guard.admits() && !started) {
+        archiver.start();
+        started = true;
+      }
+      term.awaitUntil(state -> stopping(state).isPresent(), BETWEEN_PLACE_CHECKS);
+    } while (stopping(term.state()).isEmpty());
+    Stage end = started && archiver.catchUp() ? Stage.STOPPED : Stage.CUT_SHORT;
     term.update(draft -> {
       BackupState.Backup ended = stopping(draft.state()).orElseThrow().with(end);
       draft.add(new Edit.PutBackups(draft.state().backups().with(ended)));
@@ -118,21 +129,31 @@ public final class BackupDuty {
     try {
       return status(
           backup,
-          archiver(backup).flatMap(Archiver::coverage).or(() -> stored(backup.id())),
+          driving(backup).flatMap(present -> present.archiver().coverage()).or(() -> stored(backup.id())),
           problem(backup));
     } catch (SqlException e) {
       return status(backup, Optional.empty(), Optional.ofNullable(e.getMessage()));
     }
   }
 
-  private Optional<Archiver> archiver(BackupState.Backup backup) {
+  private BackupState.Backup latest(BackupState.Backup driven) {
+    try {
+      return term.state().backups().running().orElse(driven);
+    } catch (CallException.NotLeader _) {
+      return driven;
+    }
+  }
+
+  private Optional<Driven> driving(BackupState.Backup backup) {
     return Optional.ofNullable(driven)
-        .filter(present -> present.backup().number() == backup.number())
-        .map(Driven::archiver);
+        .filter(present -> present.backup().number() == backup.number());
   }
 
   private Optional<String> problem(BackupState.Backup backup) {
-    return archiver(backup).flatMap(Archiver::problem).or(() -> damage(backup));
+    return driving(backup)
+        .flatMap(present -> present.guard().problem(backup).or(present.archiver()::problem))
+        .or(() -> Optional.ofNullable(backup.damage()))
+        .or(() -> damage(backup));
   }
 
   /** Asks the store on another thread, so that one which hangs holds up no command. */
@@ -171,7 +192,7 @@ public final class BackupDuty {
         problem.orElse(null));
   }
 
-  /** Returns the first thing that the last reading found. */
+  /** Returns the first thing that this term's last reading found, which may not be logged. */
   private Optional<String> damage(BackupState.Backup backup) {
     return Optional.ofNullable(reading)
         .filter(last ->
@@ -207,9 +228,23 @@ public final class BackupDuty {
             term.state().lastNumber(),
             backup.number(),
             progress,
-            leader.scheduler().spawn("backup-check", () -> read(progress)));
+            leader.scheduler().spawn("backup-check", () -> note(backup, read(progress))));
     reading = next;
     return next;
+  }
+
+  private List<String> note(BackupState.Backup read, List<String> problems) {
+    String damage = problems.isEmpty() ? null : problems.getFirst();
+    term.update(draft -> {
+      BackupState.Backup backup = draft.state().backups().backup();
+      if (VersionGate.allows(FIRST_WITH_LOGGED_DAMAGE)
+          && backup != null
+          && backup.number() == read.number()
+          && !Objects.equals(backup.damage(), damage)) {
+        draft.add(new Edit.PutBackups(draft.state().backups().with(backup.withDamage(damage))));
+      }
+    });
+    return problems;
   }
 
   private List<String> read(ReadBack files) {

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.backup;
 
+import io.anabranch.backup.archive.PatientReads;
 import io.anabranch.api.AuditLog;
 import io.anabranch.api.Problem;
 import io.anabranch.backup.BackupRequests;
@@ -63,6 +64,7 @@ public final class RestoreDriver {
   private final CatalogTerm term;
   private final Replicas replicas;
   private final User admin;
+ private final PatientReads reads;
   private final Map<NodeId, String> silent = new ConcurrentHashMap<>();
 
   /** Takes the cluster's own administrator, whom no backup replaces. */
@@ -71,6 +73,7 @@ public final class RestoreDriver {
     this.term = leader.term();
     this.replicas = BackupDuty.replicasOf(leader);
     this.admin = admin;
+ this.reads = new PatientReads(leader.scheduler(), term::confirm);
   }
 
   /** Waits a while for a restore, and takes it one stage on. */
@@ -89,7 +92,7 @@ public final class RestoreDriver {
   private void step(Restore restore) {
     try {
       switch (restore.stage()) {
-        case Restore.Choosing _ -> choose(restore);
+        case Restore.Choosing _ -> advance(restore, reads.read(() -> choose(restore)), _ -> {});
         case Restore.Rebuilding stage -> rebuild(restore, stage);
         case Restore.Opening stage -> open(restore, stage);
         case Restore.Finished _, Restore.Failed _ -> {}
@@ -126,7 +129,7 @@ public final class RestoreDriver {
         draft -> audit(draft, restore, "restore.failed", failure.message()));
   }
 
-  private void choose(Restore restore) {
+  private Restore.Rebuilding choose(Restore restore) {
     Archive archive = Archive.at(restore.location());
     Label label = archive.label();
     if (label.shards() != leader.production().count()) {
@@ -138,19 +141,19 @@ public final class RestoreDriver {
     Timeline timeline = Timeline.read(archive);
     Timeline.Choice choice =
         restore.wanted() == null ? timeline.latest() : timeline.at(restore.wanted());
-    advance(restore, new Restore.Rebuilding(label.owner(), choice), _ -> {});
+    return new Restore.Rebuilding(label.owner(), choice);
   }
 
   private void rebuild(Restore restore, Restore.Rebuilding stage) {
     var backup = new BackupId(restore.location(), stage.owner());
-    Archive archive = Archive.of(backup);
+    Archive archive = reads.read(() -> Archive.of(backup));
     IndexFile file = stage.choice().file();
     Index.Point point = stage.choice().point();
     SavedRecords records =
-        Wire.decode(SavedRecords.class, archive.blob(Names.RECORDS, point.records()));
+        Wire.decode(SavedRecords.class, reads.read(() -> archive.blob(Names.RECORDS, point.records())));
     Index.Counters counters =
-        Wire.decode(Index.Counters.class, archive.blob(Names.RECORDS, point.counters()));
-    List<Generation.Base> bases = archive.generation(file.generation()).bases();
+        Wire.decode(Index.Counters.class, reads.read(() -> archive.blob(Names.RECORDS, point.counters())));
+    List<Generation.Base> bases = reads.read(() -> archive.generation(file.generation())).bases();
     List<Rebuilt> shards =
         rebuildAll(
             restore,

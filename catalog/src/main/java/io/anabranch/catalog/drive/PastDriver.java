@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import java.util.Optional;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -33,8 +34,7 @@ import java.util.Set;
  * with the reason, if the branch could not show that moment exactly.
  */
 final class PastDriver {
-  /** A failover leaves a few seconds without a moment. */
-  private static final Duration LONGEST_MISSED = Duration.ofSeconds(10);
+  
 
   private final Leader leader;
   private final Task task;
@@ -49,24 +49,22 @@ final class PastDriver {
   PastDriver(Leader leader, Task task, Instant time) {
     this.leader = leader;
     this.task = task;
-    Moment found =
-        leader.production().ask(MomentRequests.Keep.SHARD, new MomentRequests.Find(time)).moment();
-    if (found == null) {
-      throw unfit("production keeps no moment that early");
+    moment = find(time).orElseThrow(() -> unfit("production keeps no moment that early"));
+    List<MomentRequests.Traced> logs = leader.production().askAll(new MomentRequests.Trace(moment));
+    if (!logs.stream().allMatch(MomentRequests.Traced::whole)) {
+      throw unfit("the change log no longer reaches back that far");
     }
-    moment = found;
-    Instant lately = time.minus(LONGEST_MISSED);
-    for (MomentRequests.Traced log : leader.production().askAll(new MomentRequests.Trace(moment))) {
-      if (!log.whole()) {
-        throw unfit("the change log no longer reaches back that far");
-      }
-      if (moment.time().isBefore(lately) && log.next() != null && log.next().isBefore(lately)) {
-        throw unfit(
-            "the last moment before it was fixed at %s, and writes followed"
-                .formatted(moment.time()));
-      }
+    var lapses = new Lapses(later -> find(later).orElse(moment), Instant.ofEpochMilli(leader.scheduler().epochMillis()));
+    if (lapses.missesWrites(moment, logs, time)) {
+      throw unfit(
+          "the last moment before it was fixed at %s, and writes followed".formatted(moment.time()));
     }
     readChangesThrough(leader.term().state().production().current().version());
+  }
+
+  private Optional<Moment> find(Instant time) {
+    return Optional.ofNullable(
+        leader.production().ask(MomentRequests.Keep.SHARD, new MomentRequests.Find(time)).moment());
   }
 
   private void readChangesThrough(long version) {

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.http;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
@@ -26,12 +27,14 @@ import org.jspecify.annotations.Nullable;
 /** Serves the API and the console's files over HTTP. */
 public final class HttpApi implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 64 << 10;
-  private static final int MAX_REQUESTS = 1_024;
+  private static final int MAX_CLUSTER_FILE_BYTES = 4 << 20;
+ private static final int MAX_REQUESTS = 1_024;
   private static final int WRITE_BYTES = 16 << 10;
   private static final Duration ROOM_WAIT = Duration.ofSeconds(5);
   private static final int ROOM_BYTES =
       (int) Math.min(Runtime.getRuntime().maxMemory() / 12, 1 << 30);
   private static final String BEARER = "Bearer ";
+ private static final ApiCall.Answer BUSY = ApiCall.Answer.of(new Problem(Problem.Kind.UNAVAILABLE, "too many requests are in progress"));
   private final Function<ApiCall, ApiCall.Answer> catalog;
   private final HttpServer server;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -40,8 +43,11 @@ public final class HttpApi implements AutoCloseable {
   /** Bytes for large answers. The leader also holds those of the other replicas' callers. */
   private final Semaphore room = new Semaphore(ROOM_BYTES, true);
 
+  /** A body is read before its token is known to be good, so large ones take turns. */
+  private final Semaphore largeBodies = new Semaphore(1, true);
+
   static {
-    // The JDK's server is configured only by properties, which it reads once.
+ // The JDK's server is configured only by properties, which it reads once.
     System.setProperty("sun.net.httpserver.nodelay", "true");
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
     System.setProperty("sun.net.httpserver.maxRspTime", "60");
@@ -88,9 +94,26 @@ public final class HttpApi implements AutoCloseable {
   }
 
   private void serveApi(HttpExchange exchange) throws IOException {
+    byte[] start = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
+    if (start.length <= MAX_BODY_BYTES
+        || !exchange.getRequestURI().getRawPath().equals(Endpoint.PREFIX + Endpoint.CONFIG_APPLY.path())) {
+      serveApi(exchange, start, MAX_BODY_BYTES);
+    } else if (Uninterruptibles.tryAcquireUninterruptibly(largeBodies, ROOM_WAIT)) {
+      try {
+        byte[] rest = exchange.getRequestBody().readNBytes(MAX_CLUSTER_FILE_BYTES + 1 - start.length);
+        serveApi(exchange, Bytes.concat(start, rest), MAX_CLUSTER_FILE_BYTES);
+      } finally {
+        largeBodies.release();
+      }
+    } else {
+      send(exchange, BUSY);
+    }
+  }
+
+  private void serveApi(HttpExchange exchange, byte[] body, int mostBytes) throws IOException {
     ApiCall call;
     try {
-      call = read(exchange);
+      call = read(exchange, body, mostBytes);
     } catch (ApiException refusal) {
       send(exchange, ApiCall.Answer.of(refusal.problem()));
       return;
@@ -114,11 +137,10 @@ public final class HttpApi implements AutoCloseable {
     send(exchange, answer.status(), "application/json", answer.json().array());
   }
 
-  private static ApiCall read(HttpExchange exchange) throws IOException {
-    byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
-    if (body.length > MAX_BODY_BYTES) {
+  private static ApiCall read(HttpExchange exchange, byte[] body, int mostBytes) {
+    if (body.length > mostBytes) {
       throw new ApiException(
-          Problem.Kind.BAD_REQUEST, "a request body may hold at most " + MAX_BODY_BYTES + " bytes");
+          Problem.Kind.BAD_REQUEST, "a request body may hold at most " + mostBytes + " bytes");
     }
     if (exchange.getRequestURI().getRawQuery() != null) {
       throw new ApiException(
@@ -148,8 +170,7 @@ public final class HttpApi implements AutoCloseable {
 
   private ApiCall.Answer answer(ApiCall call) {
     if (!permits.tryAcquire()) {
-      return ApiCall.Answer.of(
-          new Problem(Problem.Kind.UNAVAILABLE, "too many requests are in progress"));
+      return BUSY;
     }
     try {
       return catalog.apply(call);

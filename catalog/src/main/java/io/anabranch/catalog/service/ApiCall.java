@@ -1,5 +1,6 @@
 package io.anabranch.catalog.service;
 
+import io.anabranch.api.Endpoint;
 import io.anabranch.api.Json;
 import io.anabranch.api.Problem;
 import io.anabranch.base.Bytes;
@@ -57,6 +58,11 @@ public record ApiCall(
   public ApiCall(
       String method, String path, String token, String requestId, int attempt, String body) {
     this(method, path, token, requestId, attempt, body, true);
+  }
+
+  boolean isTo(Endpoint<?, ?> endpoint, String name) {
+    return method.equals(endpoint.method().name())
+        && path.equals(Endpoint.PREFIX + endpoint.path().replace("{name}", name));
   }
 
   public ApiCall withRoom(boolean room) {

@@ -1,5 +1,7 @@
 package io.anabranch.catalog.service;
 
+import io.anabranch.catalog.state.User;
+import io.anabranch.base.version.VersionGate;
 import com.google.common.primitives.Longs;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Backups;
@@ -83,8 +85,9 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
                   running.map(Backup::number).orElseGet(draft::nextOrder),
                   id,
                   keep.or(() -> running.map(Backup::keep)).orElse(DEFAULT_KEEP),
-                  BackupState.Stage.RUNNING);
-          draft.add(new Edit.PutBackups(draft.state().backups().with(backup)));
+                  BackupState.Stage.RUNNING,
+ null, running.map(Backup::damage).orElse(null));
+ draft.add(new Edit.PutBackups(draft.state().backups().with(backup)));
           audit(
               draft,
               caller,
@@ -184,7 +187,7 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
           requireNoMove(draft.state());
           var restore =
               new Restore(
-                  draft.nextNumber(), caller.name(), location, wanted, new Restore.Choosing());
+                  draft.nextNumber(), caller.name(), location, wanted, new Restore.Choosing(), VersionGate.allows(6) ? caller.user() : null);
           draft.add(new Edit.PutBackups(draft.state().backups().with(restore)));
           audit(draft, caller, "restore.start", location + (wanted == null ? "" : " at " + wanted));
           return restore.id();
@@ -210,6 +213,13 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
         && layout.shardsOf(NodeKind.PRODUCTION_SHARD).stream().anyMatch(ShardLayout::isMoving)) {
       throw Guards.refused("production's replicas are being moved; try again once they have been");
     }
+  }
+
+  /** Returns who asked for the restore that a call follows. Their token stays good for just that. */
+  static Optional<User> follower(CatalogState state, ApiCall call) {
+    return Optional.ofNullable(state.backups().restore())
+        .filter(restore -> call.isTo(Endpoint.RESTORING, Long.toString(restore.id())))
+        .map(Restore::requester);
   }
 
   private Backups.Restoring follow(long id) {

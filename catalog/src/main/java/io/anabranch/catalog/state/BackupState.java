@@ -1,5 +1,7 @@
 package io.anabranch.catalog.state;
 
+import io.anabranch.net.NodeId;
+import java.util.Map;
 import io.anabranch.backup.archive.BackupId;
 import io.anabranch.base.WireTag;
 import java.time.Duration;
@@ -22,10 +24,26 @@ public record BackupState(
    * One backup.
    *
    * @param number the catalog's when it was started
+   * @param places where the catalog's nodes have run since then, as far as is known
+   * @param damage the first thing that the last reading found
    */
-  public record Backup(long number, BackupId id, Duration keep, Stage stage) {
+  public record Backup(
+      long number,
+      BackupId id,
+      Duration keep,
+      Stage stage,
+      @Nullable Map<NodeId, String> places,
+      @Nullable String damage) {
     public Backup with(Stage next) {
-      return new Backup(number, id, keep, next);
+      return new Backup(number, id, keep, next, places, damage);
+    }
+
+    public Backup withPlaces(Map<NodeId, String> next) {
+      return new Backup(number, id, keep, stage, next, damage);
+    }
+
+    public Backup withDamage(@Nullable String next) {
+      return new Backup(number, id, keep, stage, places, next);
     }
 
     private boolean running() {

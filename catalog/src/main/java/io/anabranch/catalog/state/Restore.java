@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
  * and can fail, leaving the cluster empty, until it is {@link Opening}.
  *
  * @param wanted null for the latest time
+ * @param requester as they were then, since the backup may give that name another token
  */
 public record Restore(
-    long id, String user, Location location, @Nullable Instant wanted, Stage stage) {
+    long id, String user, Location location, @Nullable Instant wanted, Stage stage, @Nullable User requester) {
   /** How far it has come. */
   public sealed interface Stage {}
 
@@ -49,7 +50,7 @@ public record Restore(
   public record Failed(Failure failure) implements Stage {}
 
   public Restore with(Stage next) {
-    return new Restore(id, user, location, wanted, next);
+    return new Restore(id, user, location, wanted, next, requester);
   }
 
   public boolean isUnderWay() {

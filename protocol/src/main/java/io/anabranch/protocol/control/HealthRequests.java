@@ -11,6 +11,12 @@ public final class HealthRequests {
   /** Answered by every node. */
   public record CheckHealth() implements Request<Health> {}
 
+  /** Asks on which machine and in which folder a node runs. */
+  public record ReadPlace() implements Request<Place> {}
+
+  /** It differs for a copy of the node's folder, unless its whole machine was copied too. */
+  public record Place(String description) {}
+
   /**
    * One process.
    *

@@ -1,5 +1,10 @@
 package io.anabranch.system.backup;
 
+import io.anabranch.backup.archive.Archive;
+import io.anabranch.base.DurableFiles;
+import io.anabranch.backup.store.Location;
+import io.anabranch.base.Bytes;
+import io.anabranch.backup.archive.Timeline;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,10 +37,46 @@ class BackupLifeTest {
   void stopSavesAllThatWasAcknowledged() throws Exception {
     startKeeping("1h");
     CLUSTER.execute(PRODUCTION, "CREATE TABLE a (id int PRIMARY KEY)", "INSERT INTO a VALUES (1)");
+ addAdministrator(CLUSTER);
 
     Instant latest = Waits.time(CLUSTER.ok("backup", "stop"), "latest");
 
-    assertThat(restored(latest, "a")).containsExactly("1");
+    try (var restored = TestCluster.start(1, 1)) {
+      // Neither a past branch nor a name that the backup has too is in the way.
+      restored.ok("branch", "create", "smoke");
+      restored.ok("branch", "drop", "smoke");
+      Path token = restored.folder().resolve("token");
+      DurableFiles.write(token, Bytes.utf8(addAdministrator(restored)).array());
+      restored.ok("restore", "--from", location, "--at", latest.toString(), "--token-file", token.toString());
+      assertThat(restored.query(PRODUCTION, "SELECT id FROM a")).containsExactly("1");
+      assertThat(restored.run("user", "list", "--token-file", token.toString()).exitCode()).isEqualTo(1);
+    }
+  }
+
+  private static String addAdministrator(TestCluster cluster) {
+    return cluster.ok("user", "add", "ana", "--role", "administrator").get("token").asText();
+  }
+
+  @Test
+  void aCopyWritesNothingUntilItIsToldToAndRemembersDamage() throws Exception {
+    startKeeping("1h");
+    Path index = Path.of(location, Timeline.read(Archive.at(Location.parse(location))).files().getFirst().name());
+    Waits.saved(CLUSTER);
+    Files.writeString(index, "damage");
+    assertThat(CLUSTER.run("backup", "verify").exitCode()).isEqualTo(4);
+    CLUSTER.ok("down");
+    Path catalog = CLUSTER.folder().resolve("data/catalog-1");
+    Path elsewhere = Files.move(catalog, catalog.resolveSibling("elsewhere"));
+    Files.createSymbolicLink(catalog, elsewhere.getFileName());
+    byte[] latest = Files.readAllBytes(Path.of(location, "latest"));
+
+    CLUSTER.up();
+
+    Waits.status(CLUSTER, status -> status.path("problem").asText().contains("may be a copy"));
+    assertThat(Path.of(location, "latest")).hasBinaryContent(latest);
+    CLUSTER.ok("backup", "start", "--to", location);
+    Waits.saved(CLUSTER);
+    Waits.status(CLUSTER, status -> status.path("problem").asText().contains("is damaged"));
   }
 
   @Test

@@ -1,0 +1,81 @@
+package io.anabranch.catalog.backup;
+
+import java.util.Objects;
+import com.google.common.collect.ImmutableMap;
+import io.anabranch.net.NodeId;
+import java.util.Map;
+import io.anabranch.catalog.state.Draft;
+import io.anabranch.base.version.VersionGate;
+import org.jspecify.annotations.Nullable;
+import java.time.Duration;
+import io.anabranch.catalog.drive.Leader;
+import io.anabranch.catalog.state.BackupState;
+import io.anabranch.catalog.state.Edit;
+import io.anabranch.net.Transport;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import io.anabranch.net.Topology;
+import java.util.Optional;
+import io.anabranch.protocol.control.HealthRequests;
+import io.anabranch.base.Futures;
+/**
+ * Keeps a copy of the cluster from going on with the original's backup. The copy's disks say that
+ * it is the original, so the backup's record notes where the catalog's nodes run. Machines are
+ * replaced one at a time, and a cluster with none of them in its place is a copy.
+ */
+final class CopyGuard {
+  private static final int FIRST_WITH_PLACES = 6;
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private final Leader leader;
+  private volatile boolean admitted;
+  private volatile @Nullable String refusal;
+
+  CopyGuard(Leader leader) {
+    this.leader = leader;
+  }
+
+  /** Returns whether this cluster may write the running backup. If so, it notes the places. */
+  boolean admits() {
+    if (!VersionGate.allows(FIRST_WITH_PLACES)) {
+      admitted = true;
+      return true;
+    }
+    Map<NodeId, String> present = askPlaces();
+    leader.term().update(draft -> draft.state().backups().running().ifPresent(backup -> judge(draft, backup, present)));
+    return admitted;
+  }
+
+  /** Starting the backup again is the operator's word that this cluster is the one. */
+  Optional<String> problem(BackupState.Backup backup) {
+    return Optional.ofNullable(refusal).filter(_ -> !admitted && backup.places() != null);
+  }
+
+  private void judge(Draft draft, BackupState.Backup backup, Map<NodeId, String> present) {
+    Map<NodeId, String> noted = Objects.requireNonNullElse(backup.places(), Map.of());
+    if (!admitted && !noted.isEmpty() && Collections.disjoint(noted.entrySet(), present.entrySet())) {
+      refusal =
+          "this cluster may be a copy, so it writes nothing to %s: none of its catalog's nodes runs where it did, such as in %s. If it has taken the original's place, run: anabranch backup start --to '%1$s'"
+              .formatted(backup.id().location(), Collections.min(noted.values()));
+      return;
+    }
+    admitted = true;
+    Map<NodeId, String> places = new LinkedHashMap<>(noted);
+    places.putAll(present);
+    if (!places.equals(noted)) {
+      draft.add(new Edit.PutBackups(draft.state().backups().with(backup.withPlaces(places))));
+    }
+  }
+
+  private Map<NodeId, String> askPlaces() {
+    Transport transport = leader.production().router().transport();
+    return ImmutableMap.copyOf(
+        leader.scheduler().await(
+            Futures.successes(
+                leader.topology().catalog().stream()
+                    .map(node -> transport
+                        .call(node, Topology.NODE_GROUP, new HealthRequests.ReadPlace(), TIMEOUT)
+                        .thenApply(place -> Map.entry(node, place.description())))
+                    .toList())));
+  }
+}

@@ -1,0 +1,46 @@
+package io.anabranch.catalog.drive;
+
+import io.anabranch.protocol.MomentRequests;
+import java.util.stream.Stream;
+import java.util.List;
+import io.anabranch.protocol.Moment;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import java.util.Map;
+import java.time.Instant;
+import static org.assertj.core.api.Assertions.assertThat;
+/** A moment at second 0 is followed by writes, and the time that is wanted is second 50. */
+class LapsesTest {
+  private static final Moment FIRST = moment(0, 1);
+  private static final long HOUR_AHEAD = 3600;
+
+  @Test
+  void writesInAnOutageAreMissedWhateverTheShardsClockSaid() {
+    assertThat(misses(5, moment(60, 9))).isTrue();
+    assertThat(misses(HOUR_AHEAD, moment(60, 9))).isTrue();
+    assertThat(misses(HOUR_AHEAD)).isTrue();
+    assertThat(misses(55, moment(60, 9))).isFalse();
+  }
+
+  @Test
+  void anIdleSpellThatTheCatalogSawMissesNothingWhateverTheShardsClockSaid() {
+    for (long written : List.of(-HOUR_AHEAD, 61L, HOUR_AHEAD)) {
+      assertThat(misses(written, FIRST.at(second(60)), moment(61, 2), moment(90, 3))).isFalse();
+    }
+  }
+
+  private static boolean misses(long writtenAt, Moment... later) {
+    var kept = new TreeMap<Instant, Moment>();
+    Stream.concat(Stream.of(FIRST), Stream.of(later)).forEach(one -> kept.put(one.time(), one));
+    return new Lapses(time -> kept.floorEntry(time).getValue(), second(100))
+        .missesWrites(FIRST, List.of(new MomentRequests.Traced(true, second(writtenAt))), second(50));
+  }
+
+  private static Moment moment(long second, long position) {
+    return new Moment(position, second(second), 1, List.of(position), List.of(position), List.of(position), Map.of());
+  }
+
+  private static Instant second(long second) {
+    return Instant.ofEpochSecond(1_000_000 + second);
+  }
+}
