@@ -1,11 +1,12 @@
 """Production's nodes are put back from one moment, and a shard that has moved between them since comes up empty.
 
-Promise: rather than lose a write or give a wrong answer, a shard waits or refuses.
+Promise: "put every shard back from one moment, in any order. If the schema has changed since, put the catalog back too",
+and if "all shards are put back together, they answer as of the copy" (operating.md).
 Trigger: production-1 is drained into production-2 after the copy. The schema does not change, so the catalog stays.
-Right: the shard waits, `status` says why, and the copy's replica stays in place. It answers as of the copy once that
-replica is on the node that now holds the shard. The control drains nothing.
+Right: the rows of the copy. But while the new holder's folder is empty, the shard waits, `status` says why, and the copy's
+replica stays in place. The control drains nothing.
 
-Status: fixed
+Status: fixed, checked
 """
 
 import glob
@@ -15,7 +16,7 @@ import time
 from pathlib import Path
 
 import psycopg2
-from lib import CONTROL, PORT, Cluster, expect, run
+from lib import CONTROL, PORT, Cluster, expect, run, until
 
 ADDED = f"""
 [[node]]
@@ -49,25 +50,35 @@ def main():
     cluster.must("down")
     for node in NODES:
         shutil.rmtree(cluster.data(node))
-        shutil.move(f"{cluster.dir}/copy/{node}", cluster.data(node))
+    shutil.move(f"{cluster.dir}/copy/production-1", cluster.data("production-1"))
     for node in (*NODES, "catalog-1", "production-gateway-1"):
         cluster.start(node)
-    time.sleep(8)
-    expect(glob.glob(f"{cluster.dir}/data/*/set-aside/*"), [], "the replicas that were set aside")
     if not CONTROL:
-        holder = next(node for node in cluster.nodes() if node["id"] == "production-2")
-        expect("none of its replicas has its data" in holder.get("problem", ""), True, f"a wait in {holder}")
-        expect([shard["leader"] for shard in holder["shards"]], [False], "whether the empty replica leads")
-        try:
-            expect(cluster.sql("production", "SELECT count(*) FROM t"), [(100,)], "the rows during the wait")
-        except psycopg2.Error as error:
-            expect(error.pgcode == "55000" or "shard 0 is unavailable" in str(error), True, f"a refusal in {error}")
+        until(lambda: "none of its replicas has its data" in str(holder(cluster)), 120, "no wait in status")
+        time.sleep(4)
+        expect([shard["leader"] for shard in holder(cluster)["shards"]], [False], "whether the empty replica leads")
+
+    cluster.kill("production-2")
+    shutil.rmtree(cluster.data("production-2"))
+    shutil.move(f"{cluster.dir}/copy/production-2", cluster.data("production-2"))
+    cluster.start("production-2")
+    expect(until(lambda: count(cluster), 120, "the shard still waits"), [(100,)], "the rows of the copy")
+    if not CONTROL:
+        cluster.must("config", "apply", str(drained))
         cluster.kill("production-1")
-        cluster.kill("production-2")
-        shutil.rmtree(f"{cluster.data('production-2')}/shard-0")
-        shutil.move(f"{cluster.data('production-1')}/shard-0", cluster.data("production-2"))
-        cluster.start("production-2")
-    expect(cluster.sql("production", "SELECT count(*) FROM t"), [(100,)], "the rows of the copy")
+        expect(count(cluster), [(100,)], "the rows once they have moved again")
+    expect(glob.glob(f"{cluster.dir}/data/*/set-aside/*"), [], "the replicas that were set aside")
+
+
+def holder(cluster):
+    return next(node for node in cluster.nodes() if node["id"] == "production-2")
+
+
+def count(cluster):
+    try:
+        return cluster.sql("production", "SELECT count(*) FROM t")
+    except psycopg2.OperationalError:
+        return None
 
 
 run(main)

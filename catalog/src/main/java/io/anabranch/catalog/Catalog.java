@@ -1,5 +1,9 @@
 package io.anabranch.catalog;
 
+import io.anabranch.protocol.control.LayoutRequests;
+import io.anabranch.raft.RaftTuning;
+import io.anabranch.net.Membership;
+import io.anabranch.net.layout.Machine;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.Problem;
 import io.anabranch.base.Loop;
@@ -65,7 +69,8 @@ public final class Catalog implements AutoCloseable {
   /** Longer than the leader works on one request, and shorter than a client waits. */
   private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(7);
 
-  private static final Duration LEADER_CHECK = Duration.ofMillis(100);
+  private static final int NOTARIES = 3;
+ private static final Duration LEADER_CHECK = Duration.ofMillis(100);
   private final Transport transport;
   private final Scheduler scheduler;
   private final KnownLayout layout;
@@ -87,7 +92,7 @@ public final class Catalog implements AutoCloseable {
 
   /** What serves requests during one term. */
   private record Office(
-      CatalogTerm term, ApiService.Leading api, DdlService ddl, StalenessCheck staleness) {
+      CatalogTerm term, ApiService.Leading api, DdlService ddl, StalenessCheck staleness, Layouts layouts) {
     /** A stale catalog still answers questions, so that production's data can be reached. */
     ApiCall.Answer answer(ApiCall call) {
       Optional<String> problem =
@@ -157,8 +162,8 @@ public final class Catalog implements AutoCloseable {
             settings.folder().resolve("raft"),
             Topology.CATALOG_GROUP,
             transport.self(),
-            catalog.topology.catalog(),
-            null);
+            Membership.founding(catalog.topology.catalog()),
+ Optional::empty, () -> false, catalog::notaries, RaftTuning.DEFAULT);
     scheduler.await(
         catalog.raft.completeAsync(
             () -> opener.open(config, transport, scheduler, catalog.loop, catalog.replica),
@@ -188,9 +193,16 @@ public final class Catalog implements AutoCloseable {
         DdlRequests.RiderPrepared.class,
         GATEWAYS,
         (office, gateway, request) -> office.ddl().riderPrepared(gateway, request));
-    catalog.registrations.add(
-        transport.relay(Topology.CATALOG_GROUP, catalog.topology.catalog()::contains, GATEWAYS));
+    catalog.serve(
+        LayoutRequests.OfferReplica.class,
+        Set.of(NodeKind.PRODUCTION_SHARD),
+        (office, node, offer) -> office.layouts().takeOffer(node, offer));
+    catalog.registrations.add( transport.relay(Topology.CATALOG_GROUP, catalog.topology.catalog()::contains, GATEWAYS));
     return catalog;
+  }
+
+  private List<NodeId> notaries() {
+    return layout.get().machinesOf(NodeKind.PRODUCTION_SHARD).stream().map(Machine::id).limit(NOTARIES).toList();
   }
 
   public RaftGroup<Done> raft() {
@@ -268,11 +280,11 @@ public final class Catalog implements AutoCloseable {
             schemaLimit,
             branchRoom);
     var layouts = new Layouts(term, layout, transport, scheduler);
-    var healer = new Healer(term, layouts, scheduler, rebuildAfter);
+    var healer = new Healer(term, layouts, scheduler, rebuildAfter, new HeapShares(schemaLimit, branchRoom));
     var staleness = new StalenessCheck(leader);
     ApiService.Leading leading = api.lead(leader, layouts, healer, sizing, staleness);
     var dispatcher = new Dispatcher(leader, staleness, headStartRows);
-    office = new Office(term, leading, new DdlService(leader), staleness);
+    office = new Office(term, leading, new DdlService(leader), staleness, layouts);
     during(term, "catalog-staleness", staleness::watchProduction);
     during(term, "catalog-branch-check", staleness::checkBranches);
     during(term, "catalog-orders-check", staleness::checkBranchOrders);

@@ -44,6 +44,9 @@ public interface Transport {
     return Optional.empty();
   }
 
+  /** Lets in a shard node that joins the cluster, in place of any that once had its id. */
+  default void admitAnew(Peer node, AddressBook.Entry address) {}
+
   /**
    * Sends a request, at most once. The future fails with a {@link CallException}, or with the
    * handler's {@code SqlException}. Requests that one thread sends on one lane arrive in order, but

@@ -30,8 +30,8 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
             node.cluster().rebuildAfter(),
             members,
             new Token(node.secret(ClusterCredentials.ADMIN_TOKEN)),
-            heapShares(node.cluster(), node.topology()),
-            CatalogService::heapShares,
+            Memory.heapShares(node.cluster(), node.topology()),
+ Memory::heapShares,
             CatalogSettings.HEAD_START_ROWS);
     Catalog catalog = Catalog.start(settings, node.transport(), node.scheduler());
     return new CatalogService(
@@ -65,10 +65,7 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
     catalog.close();
   }
 
-  private static HeapShares heapShares(ClusterConfig cluster, Topology topology) {
-    return HeapShares.of(
-        Memory.schemaBytes(cluster, topology), Memory.branchBytes(cluster, topology));
-  }
+  
 
   private static Member member(NodeConfig node) {
     String sqlAddress = node.role() == NodeRole.GATEWAY ? GatewayService.sqlAddress(node) : null;

@@ -1,5 +1,7 @@
 package io.anabranch.node;
 
+import java.util.Objects;
+import com.google.common.collect.Maps;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
@@ -132,6 +134,13 @@ final class LayoutExchange {
   }
 
   private void keep(ClusterLayout later) {
+    Map<NodeId, Machine> before = Maps.uniqueIndex(Objects.requireNonNull(known).get().machines(), Machine::id);
+    for (Machine machine : later.machines()) {
+      Machine old = before.get(machine.id());
+      if (old == null || !old.address().equals(machine.address())) {
+        transport.admitAnew(new Peer(machine.id(), machine.kind()), machine.address());
+      }
+    }
     admit(later);
     try {
       file.write(later);

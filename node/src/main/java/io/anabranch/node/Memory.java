@@ -1,5 +1,6 @@
 package io.anabranch.node;
 
+import io.anabranch.catalog.drive.HeapShares;
 import io.anabranch.api.ClusterStatus.Cluster;
 import io.anabranch.api.ClusterStatus.NodeRole;
 import io.anabranch.api.config.ClusterConfig;
@@ -60,24 +61,16 @@ public final class Memory {
     return memory < SMALL_BYTES ? 0 : Math.clamp(memory / 8, 160L << 20, 2L << 30);
   }
 
-  /** Returns the heap for one shard's schema where that is least. Schemas may take half a heap. */
-  static long schemaBytes(ClusterConfig cluster, Topology topology) {
-    long least = Long.MAX_VALUE;
-    for (NodeConfig node : cluster.nodes()) {
-      int schemas = node.role() == NodeRole.SHARD ? Placement.shardsOn(node, topology).size() : 1;
-      least = Math.min(least, heapBytes(node) / 2 / Math.max(1, schemas));
-    }
-    return least;
-  }
-
-  /** Returns the heap for one shard's branches where that is least. They may take 45% of a heap. */
-  static long branchBytes(ClusterConfig cluster, Topology topology) {
+  /** Returns the heap for one shard's schema, and for its branches, where each is least. */
+  static HeapShares heapShares(ClusterConfig cluster, Topology topology) {
     return cluster.nodes().stream()
-        .filter(node -> node.role() == NodeRole.SHARD && node.cluster() == Cluster.BRANCH)
-        .mapToLong(node ->
-            heapBytes(node) * 45 / 100 / Math.max(1, Placement.shardsOn(node, topology).size()))
-        .min()
-        .orElse(Long.MAX_VALUE);
+        .map(node ->
+            HeapShares.ofNode(
+                Placement.kindOf(node),
+                heapBytes(node),
+                node.role() == NodeRole.SHARD ? Placement.shardsOn(node, topology).size() : 1))
+        .reduce(HeapShares::least)
+        .orElseThrow();
   }
 
   private static long heapBytes(NodeConfig node) {

@@ -1,5 +1,8 @@
 package io.anabranch.node;
 
+import io.anabranch.net.layout.ClusterLayout;
+import io.anabranch.raft.Notary;
+import io.anabranch.api.ClusterStatus.NodeRole;
 import io.anabranch.protocol.control.HealthRequests;
 import com.google.common.io.Closer;
 import io.anabranch.api.ClusterStatus;
@@ -128,13 +131,16 @@ public final class Node implements java.io.Closeable {
         VersionRequests.Raise.class,
         Set.of(NodeKind.CATALOG),
         (_, request) -> scheduler.offload(() -> request.applyTo(gate)));
-    HealthRequests.Place place = Whereabouts.of(config.dataDir());
+    Notary.serve(
+ transport, config.role() == NodeRole.CATALOG ? Set.of(NodeKind.PRODUCTION_SHARD, NodeKind.BRANCH_SHARD) : Set.of(NodeKind.CATALOG));
+ HealthRequests.Place place = Whereabouts.of(config.dataDir());
     transport.serve(
         Topology.NODE_GROUP,
         HealthRequests.ReadPlace.class,
         Set.of(NodeKind.CATALOG),
         (_, _) -> CompletableFuture.completedFuture(place));
-    var exchange = new LayoutExchange(cluster, layoutFile, transport, scheduler);
+    Optional<ClusterLayout> saved = layoutFile.read();
+ var exchange = new LayoutExchange(cluster, layoutFile, transport, scheduler);
     transport.listen(config.listenAddress(config.port()));
 
     if (config.generation() > 1) {
@@ -155,8 +161,10 @@ public final class Node implements java.io.Closeable {
     DataFolder.requireOnlyCopiesIn(layout.get(), config, lossAccepted);
     var runtime =
         new NodeRuntime(cluster, config, layout, folder, credentials, transport, scheduler);
-    service = parts.register(startService(runtime));
-    monitor.start(service::replicas);
+    Service started = parts.register(startService(runtime));
+ service = started;
+ saved.filter(_ -> config.role() == NodeRole.SHARD).ifPresent(first -> new UndoneMoves(runtime, first, started).start());
+    monitor.start(started::replicas);
     LOG.info("Listening on {}:{}", config.bind(), config.port());
     return transport;
   }

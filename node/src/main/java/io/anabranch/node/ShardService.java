@@ -132,6 +132,7 @@ record ShardService(
             node.layout().get().shardsOf(kind).get(shard).settled(),
             Suppliers.memoizeWithExpiration(() -> preferredLeader(node, shard), PREFERENCE_LIFE),
             () -> node.layout().get().mustHaveData(kind, shard),
+ () -> node.layout().get().catalog(),
             RaftTuning.DEFAULT,
             StagingLimits.DEFAULT);
     return ShardServer.start(

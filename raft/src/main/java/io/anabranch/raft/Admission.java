@@ -25,17 +25,21 @@ final class Admission {
   private final Set<NodeId> askers = new LinkedHashSet<>();
 
   private final long life;
+ private final Departure departure;
+ private final Redemption redemption;
   private boolean admitted;
   private boolean left;
   private boolean mayOverride;
   private int leaderlessTicks;
-  private CompletableFuture<Void> tokenSaved = new CompletableFuture<>();
+  
 
   Admission(Replica replica) {
     this.replica = replica;
     gate = new RestartGate(replica.roster, replica.scheduler.random());
     life = replica.scheduler.random().nextLong();
-    admitted = gate.informed();
+    departure = new Departure(replica);
+ redemption = new Redemption(replica, life);
+ admitted = gate.informed();
   }
 
   /** Returns whether the replica may answer Raft's own messages. */
@@ -87,9 +91,10 @@ final class Admission {
   }
 
   private void probe() {
-    var probe =
-        new Probe(
-            gate.nonce(), admitted ? null : replica.log.ballot().stopTokenFor(replica.log.last()));
+    var probe = new Probe(gate.nonce(), admitted ? null : redemption.token());
+ if (!admitted) {
+   redemption.askNotaries(this::admitOnToken);
+ }
     gate.unheard().forEach(peer -> replica.send(peer, probe));
     askers.forEach(stranger -> replica.send(stranger, probe));
     askers.clear();
@@ -131,10 +136,23 @@ final class Admission {
     }
     replica.hearOf(report.membership());
     gate.hear(peer, report);
+    redemption.hear(peer, report);
+    if (admitOnToken()) {
+      return;
+    }
     if (gate.nonce() != nonce) {
       probe();
     }
-    admit(!gate.vouches(report));
+    admit(true);
+  }
+
+  private boolean admitOnToken() {
+    boolean vouched = !admitted && redemption.isComplete();
+    if (vouched) {
+      gate.vouched();
+      admit(false);
+    }
+    return vouched;
   }
 
   /** The peers get a second to answer first, since an override that is not needed can only lose. */
@@ -168,9 +186,7 @@ final class Admission {
   CompletableFuture<Void> leave(@Nullable NodeId holder) {
     left = true;
     if (replica.roster.peers().isEmpty()) {
-      // Nobody holds a token, but where the log ended tells the next start what damage has cost.
-      held(new TokenHeld(life));
-      return inTime(tokenSaved);
+      return departure.alone();
     }
     if (holder == null
         || !isOpen()
@@ -178,13 +194,7 @@ final class Admission {
         || replica.roster.voters().size() != StopTokens.GROUP_SIZE) {
       return CompletableFuture.completedFuture(null);
     }
-    replica.log.whenDurable(() -> replica.send(holder, new HoldToken(life)));
-    return inTime(tokenSaved);
-  }
-
-  private CompletableFuture<Void> inTime(CompletableFuture<Void> saved) {
-    replica.strand.schedule(Ticks.LENGTH.multipliedBy(Ticks.ALIVE), () -> saved.complete(null));
-    return saved;
+    return departure.from(holder);
   }
 
   void hold(NodeId peer, HoldToken request) {
@@ -192,14 +202,7 @@ final class Admission {
     replica.send(peer, new TokenHeld(request.token()));
   }
 
-  /**
-   * Saved only once the peer holds it: a token that arrived after the next start would never be
-   * spent.
-   */
-  void held(TokenHeld answer) {
-    if (left && answer.token() == life) {
-      replica.log.save(replica.log.ballot().withStopToken(life, replica.log.last()));
-      replica.log.whenDurable(() -> tokenSaved.complete(null));
-    }
+  void held(NodeId peer, TokenHeld answer) {
+    departure.held(peer, answer.token());
   }
 }

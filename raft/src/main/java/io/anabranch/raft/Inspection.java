@@ -1,5 +1,6 @@
 package io.anabranch.raft;
 
+import com.google.common.hash.Hashing;
 import io.anabranch.base.Futures;
 import io.anabranch.base.budget.Priority;
 import java.nio.file.Path;
@@ -10,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds out whether this replica's files are damaged, when a copy of them was. The copier's word is
+ * Finds out whether this replica's files are damaged, when a copy of them was, and every few days. The copier's word is
  * not enough, since its own disk may be at fault. A replica that is damaged goes on working until a
  * peer offers it another state, so a group never loses its last one to an inspection.
  */
@@ -23,23 +24,32 @@ final class Inspection {
   private final Replica replica;
   private final StateMachine<?> machine;
   private CompletableFuture<?> checkpointing = CompletableFuture.completedFuture(null);
-  private boolean wanted;
+  private volatile Priority priority = Priority.AWAITED;
+ private boolean wanted;
   private boolean running;
   private int installs;
   private int restTicks = FIRST_REST_TICKS;
   private int ticksUntilNext = FIRST_REST_TICKS;
   private @Nullable String damage;
+ private long ticksUntilRoutine;
   private @Nullable CompletableFuture<Void> doubt;
 
   Inspection(Replica replica, StateMachine<?> machine) {
     this.replica = replica;
     this.machine = machine;
+    // Replicas that start together take turns, and a node that restarts often still has some.
+    int phase = Hashing.murmur3_32_fixed().hashUnencodedChars(replica.config.self().name() + replica.config.group()).asInt();
+    ticksUntilRoutine = routineTicks() / 10 + Math.floorMod(phase, routineTicks());
+  }
+
+  private long routineTicks() {
+    return replica.config.tuning().betweenInspections().dividedBy(Ticks.LENGTH);
   }
 
   void start() {
     if (damage == null) {
-      inspect();
-    }
+ inspect(Priority.AWAITED);
+ }
   }
 
   /** For a check that nothing has failed yet, and that can wait out any other trouble. */
@@ -53,17 +63,22 @@ final class Inspection {
       wanted = false;
       start();
     }
+    if (--ticksUntilRoutine <= 0 && fit && damage == null) {
+      ticksUntilRoutine = routineTicks();
+      inspect(Priority.BEHIND);
+    }
     // No inspection can tell a wrong state, so a doubt stands for as long as a peer may lend one.
     if (damage == null || (doubt != null && !replica.leads())) {
       ticksUntilNext = restTicks;
     } else if (!running && --ticksUntilNext <= 0) {
       restTicks = Math.min(2 * restTicks, LONGEST_REST_TICKS);
       ticksUntilNext = restTicks;
-      inspect();
+ inspect(Priority.AWAITED);
     }
   }
 
-  private void inspect() {
+  private void inspect(Priority least) {
+ priority = running && least == Priority.BEHIND ? priority : least;
     if (running || replica.applier.needsSnapshot()) {
       return;
     }
@@ -75,7 +90,7 @@ final class Inspection {
     checkpointing =
         replica.scheduler.offload(() -> machine.checkpoint(replica.snapshots.prepare(folder)));
     checkpointing
-        .thenCompose(_ -> verify(folder, () -> Priority.AWAITED))
+        .thenCompose(_ -> verify(folder, () -> priority))
         .whenCompleteAsync(
             (_, failure) -> {
               running = false;

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param preference names, on any thread, who takes over whenever it has been healthy for a while
  * @param founded says, on any thread, whether the group is known to have had a leader. Replicas
  *     that are all empty then wait for its data.
+ * @param notaries names, on any thread, a few nodes outside the group that serve a {@link Notary}
  */
 public record RaftConfig(
     Path folder,
@@ -28,6 +29,7 @@ public record RaftConfig(
     Membership membership,
     Supplier<Optional<NodeId>> preference,
     BooleanSupplier founded,
+ Supplier<List<NodeId>> notaries,
     RaftTuning tuning) {
   /** Describes one of the founders, which are in the same order on each. */
   public RaftConfig(
@@ -44,6 +46,7 @@ public record RaftConfig(
         Membership.founding(founders),
         () -> Optional.ofNullable(preferredLeader),
         () -> false,
+ List::of,
         tuning);
     Preconditions.checkArgument(
         founders.contains(self), "the members %s must include %s", founders, self);

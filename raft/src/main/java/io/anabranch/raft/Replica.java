@@ -160,7 +160,7 @@ final class Replica {
       case Probe probe -> admission.answer(peer, probe);
       case Report report -> admission.hear(peer, report);
       case HoldToken hold -> admission.hold(peer, hold);
-      case TokenHeld held -> admission.held(held);
+      case TokenHeld held -> admission.held(peer, held);
       case Timing timing -> delayProbe.hear(peer, timing);
       case SnapshotInUse _ -> snapshots.renew(peer);
       case SnapshotDone _ -> snapshots.release(peer);

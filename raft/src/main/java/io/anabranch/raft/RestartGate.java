@@ -66,10 +66,11 @@ final class RestartGate {
       return;
     }
     highestTerm = Math.max(highestTerm, report.term());
-    if (vouches(report)) {
-      floor = Position.START;
+    if (report.vouches()) {
+      // Asking anew would void the other peer's word, which it gives only once.
       return;
     }
+    
     if (!Objects.equals(lives.put(peer, report.life()), report.life())) {
       // An entry may have passed from this peer's memory to a peer that has answered already.
       askAgain();
@@ -82,9 +83,9 @@ final class RestartGate {
     }
   }
 
-  /** A holder that has missed a change of members may have missed a start as well. */
-  boolean vouches(Report report) {
-    return report.vouches() && report.membership().hasVotersOf(roster.members());
+  /** The disk has forgotten nothing, so nobody else need be heard. */
+  void vouched() {
+    floor = Position.START;
   }
 
   private boolean leaderConfirmed() {

@@ -203,6 +203,7 @@ class RaftGroupTest {
                     Membership.founding(ids),
                     Optional::empty,
                     () -> true,
+                    List::of,
                     SMALL))));
     members.forEach(Member::open);
     until(() ->

@@ -1,5 +1,6 @@
 package io.anabranch.shard;
 
+import io.anabranch.base.version.VersionGate;
 import com.google.common.collect.Maps;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Failpoints;
@@ -117,7 +118,8 @@ public final class HeldReplicas implements AutoCloseable {
     return new LayoutRequests.Room(
         disk.freeBytes().getAsLong(),
         Map.copyOf(Maps.transformValues(servers, ShardServer::diskBytes)),
-        Duration.ofNanos(Math.max(0, scheduler.nanos() - startedNanos)));
+        Duration.ofNanos(Math.max(0, scheduler.nanos() - startedNanos)),
+ VersionGate.allows(6) ? Runtime.getRuntime().maxMemory() : null);
   }
 
   private Done follow() {

@@ -157,6 +157,7 @@ final class Replica implements ShardHost, LocalShard {
             config.membership(),
             config.preference(),
             config.founded(),
+ config.notaries(),
             config.tuning());
     raft = opener.open(raftConfig, transport, scheduler, loop, machine);
     if (folders.isDoubted()) {
@@ -234,6 +235,7 @@ final class Replica implements ShardHost, LocalShard {
 
   private void expireVersions() {
     versions.tick(disks.isShort());
+ versions.arrival().tick(isVoter());
     loop.schedule(Versions.TICK, this::expireVersions);
   }
 
@@ -256,7 +258,15 @@ final class Replica implements ShardHost, LocalShard {
     Store old = store;
     adopt(installed);
     reload();
+    if (!isVoter()) {
+      versions.arrival().filledAt(state.stamp());
+    }
     return old;
+  }
+
+  /** Any thread. */
+  boolean isVoter() {
+    return voters().contains(transport.self());
   }
 
   private void adopt(Store installed) {

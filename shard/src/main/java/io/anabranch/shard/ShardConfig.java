@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kind which cluster it belongs to
  * @param replicas the replicas of every shard of that cluster, by shard number
- * @param membership as in {@link io.anabranch.raft.RaftConfig}, and so are the next two
+ * @param membership as in {@link io.anabranch.raft.RaftConfig}, and so are the next three
  */
 public record ShardConfig(
     Path folder,
@@ -27,6 +27,7 @@ public record ShardConfig(
     Membership membership,
     Supplier<Optional<NodeId>> preference,
     BooleanSupplier founded,
+ Supplier<List<NodeId>> notaries,
     RaftTuning tuning,
     StagingLimits stagingLimits) {
   /** Describes a founder of its group. */
@@ -46,6 +47,7 @@ public record ShardConfig(
         Membership.founding(replicas.get(shard)),
         () -> Optional.ofNullable(preferredLeader),
         () -> false,
+ List::of,
         tuning,
         stagingLimits);
   }

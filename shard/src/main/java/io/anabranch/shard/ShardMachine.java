@@ -235,7 +235,7 @@ final class ShardMachine implements StateMachine<Long> {
 
   @Override
   public int unfinishedWork() {
-    return replica.unfinished().count();
+    return replica.unfinished().count() + replica.versions().arrival().unfinishedWork();
   }
 
   @Override
@@ -320,7 +320,9 @@ final class ShardMachine implements StateMachine<Long> {
 
   @Override
   public Room roomFor(long bytes) {
-    return DiskWatch.roomFor(bytes, replica.store().freeDiskBytes(), folders.bytes());
+    // Only a voter's repair is worth the reserve, without which the node's other shards take no write.
+ long spared = replica.isVoter() ? 0 : DiskWatch.RESERVE_BYTES;
+ return DiskWatch.roomFor(bytes, replica.store().freeDiskBytes() - spared, folders.bytes());
   }
 
   @Override

@@ -139,6 +139,17 @@ public final class Archive {
     return Wire.decode(BaseFiles.class, blob(Names.bases(shard), base.manifest()));
   }
 
+  /** Returns the pieces of bases that were begun after the last finished one. No sweep takes them. */
+  public List<Blob> unfinishedPieces(int shard) {
+    var finished = new TreeSet<Long>();
+    list(Names.GENERATIONS, name -> finished.addAll(Names.numbersIn(Names.GENERATIONS, name)));
+    List<Blob> pieces = new ArrayList<>();
+    list(
+        Names.bases(shard),
+        name -> Names.blobIn(Names.bases(shard), name).filter(piece -> finished.ceiling(piece.generation()) == null).ifPresent(pieces::add));
+    return pieces;
+  }
+
   /** Fails unless every piece of a base is listed. */
   public void requirePieces(int shard, Generation.Base base) {
     Set<String> absent = new TreeSet<>();

@@ -1,5 +1,9 @@
 package io.anabranch.backup.archive;
 
+import java.util.HexFormat;
+import io.anabranch.base.Bytes;
+import java.util.regex.Matcher;
+import java.util.Optional;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
@@ -32,7 +36,9 @@ public final class Names {
   private static final Splitter PARTS = Splitter.onPattern("[/-]");
   private static final Pattern OWN = Pattern.compile("\\d{10,19}([/-]\\d{10,19})*(/[0-9a-f]{64})?");
 
-  private Names() {}
+  private static final Pattern BLOB = Pattern.compile("(\\d{10,19})/([0-9a-f]{64})");
+
+ private Names() {}
 
   public static String bases(int shard) {
     return "shard-" + shard + "/bases/";
@@ -44,6 +50,13 @@ public final class Names {
 
   public static String of(String folder, Blob blob) {
     return folder + numbers(blob.generation()) + "/" + blob.sha256();
+  }
+
+  static Optional<Blob> blobIn(String folder, String name) {
+    Matcher parts = BLOB.matcher(name.substring(folder.length()));
+    return parts.matches()
+        ? Optional.ofNullable(Longs.tryParse(parts.group(1))).map(generation -> new Blob(generation, Bytes.wrap(HexFormat.of().parseHex(parts.group(2)))))
+        : Optional.empty();
   }
 
   static String numbers(long... values) {

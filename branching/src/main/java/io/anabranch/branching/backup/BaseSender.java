@@ -35,7 +35,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves a copy of this replica's tables, but for the pieces that the previous base has.
+ * Saves a copy of this replica's tables, but for the pieces that the previous base has, or that an
+ * unfinished one has left.
  *
  * @param export copies a store's trees into a folder
  */
@@ -82,6 +83,7 @@ record BaseSender(ShardHost host, Path folder, BiFunction<Store, Path, Exported>
 
   private Map<Bytes, Blob> held(Archive archive, Generation.@Nullable Base previous) {
     Map<Bytes, Blob> held = new HashMap<>();
+ archive.unfinishedPieces(host.shard()).forEach(piece -> held.put(piece.sha256(), piece));
     if (previous == null) {
       return held;
     }

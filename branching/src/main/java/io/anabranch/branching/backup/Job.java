@@ -57,7 +57,11 @@ final class Job<Q extends Order> {
     if (started != null && !started.order().equals(order)) {
       started.replaced().set(true);
       if (!started.report().isDone()) {
-        throw new CallException.NotDelivered("it is still at work on an earlier order");
+        if (isStalled()) {
+          throw new CallException.NotDelivered("it is still at work on an earlier order");
+        }
+        // That ends at its next step, and another replica would have to send all its files anew.
+        return waiters.until(started.report()::isDone, REPORT_AFTER).thenApply(_ -> new BackupRequests.Working());
       }
       started = null;
     }
@@ -66,10 +70,14 @@ final class Job<Q extends Order> {
     return waiters.until(present.report()::isDone, REPORT_AFTER).thenApply(_ -> reportOf(present));
   }
 
+  private boolean isStalled() {
+    return host.scheduler().nanos() - steppedAtNanos > LONGEST_STEP.toNanos();
+  }
+
   private Report reportOf(Started asked) {
     if (!asked.report().isCompletedExceptionally()) {
       boolean stalled =
- VersionGate.allows(FIRST_WITH_STALLS) && host.scheduler().nanos() - steppedAtNanos > LONGEST_STEP.toNanos();
+ VersionGate.allows(FIRST_WITH_STALLS) && isStalled();
  return asked.report().getNow(stalled ? new BackupRequests.Stalled() : new BackupRequests.Working());
     }
     if (asked.equals(started)) {

@@ -1,5 +1,12 @@
 package io.anabranch.catalog.moves;
 
+import com.google.common.collect.Comparators;
+import com.google.common.cache.CacheLoader;
+import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.catalog.drive.HeapShares;
+import java.util.function.Predicate;
+import com.google.common.cache.LoadingCache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
 import io.anabranch.base.Scheduler;
 import io.anabranch.catalog.state.Bystander;
@@ -32,16 +39,21 @@ public final class Healer {
    */
   private static final int NODES_PER_LOSS = 20;
 
-  private static final long RESERVE_BYTES = 1L << 30;
+  
 
   private final CatalogTerm term;
   private final Layouts layouts;
   private final Scheduler scheduler;
-  private volatile Silences silences;
+  private final HeapShares heap;
+ private volatile Silences silences;
   private volatile Set<NodeId> ailing = Set.of();
   private long lookedNanos;
 
-  public Healer(CatalogTerm term, Layouts layouts, Scheduler scheduler, Duration rebuildAfter) {
+  /** Only the time between two looks counts, so a term's first come soon, in case it is short. */
+  private Duration pause = Duration.ofMillis(500);
+
+  public Healer(CatalogTerm term, Layouts layouts, Scheduler scheduler, Duration rebuildAfter, HeapShares heap) {
+ this.heap = heap;
     this.term = term;
     this.layouts = layouts;
     this.scheduler = scheduler;
@@ -81,7 +93,8 @@ public final class Healer {
 
   /** Waits a few seconds, and takes one look. */
   public void look() {
-    scheduler.sleep(INTERVAL);
+    scheduler.sleep(pause);
+    pause = Comparators.min(pause.multipliedBy(2), INTERVAL);
     List<Machine> machines = layouts.latest().machines();
     Map<Machine, Room> rooms = layouts.ask(machines, new LayoutRequests.ReadRoom());
     long now = scheduler.nanos();
@@ -95,10 +108,12 @@ public final class Healer {
     }
     Set<NodeId> lost = seen.lost();
     if (!lost.isEmpty()) {
+ CatalogState state = term.state();
+ LoadingCache<HeapShares, Boolean> sufficient = CacheBuilder.newBuilder().build(CacheLoader.from(shares -> shares.refusalInPlaceOf(heap, state).isEmpty()));
       layouts.update(
           layout ->
               Layouts.CLUSTERS.stream()
-                  .flatMap(kind -> heal(layout, kind, rooms, lost).stream())
+                  .flatMap(kind -> heal(layout, kind, rooms, lost, sufficient::getUnchecked).stream())
                   .toList(),
           draft ->
               draft.audit(Bystander.SYSTEM_USER, "config.rebuild", "cluster", "silent: " + lost));
@@ -106,7 +121,7 @@ public final class Healer {
   }
 
   static List<ShardLayout> heal(
-      ClusterLayout layout, NodeKind kind, Map<Machine, Room> answers, Set<NodeId> lost) {
+      ClusterLayout layout, NodeKind kind, Map<Machine, Room> answers, Set<NodeId> lost, Predicate<HeapShares> suffices) {
     List<Machine> machines = layout.machinesOf(kind);
     List<ShardLayout> shards = layout.shardsOf(kind);
     Map<Machine, Room> rooms = Maps.filterKeys(answers, machine -> machine.kind() == kind);
@@ -121,25 +136,15 @@ public final class Healer {
     if (missed.size() > Math.max(1, machines.size() / NODES_PER_LOSS)) {
       return shards;
     }
-    var sizes = new HashMap<Integer, Long>();
-    var room = new HashMap<NodeId, Long>();
-    rooms.forEach((machine, its) -> {
-      its.replicaBytes().forEach((shard, bytes) -> sizes.merge(shard, bytes, Math::max));
-      // A merge that rewrites its tables needs as much again.
-      room.put(machine.id(), (its.freeBytes() - RESERVE_BYTES) / 2);
-    });
+    var vacancies = new Vacancies(rooms, Vacancies.Margin.HEALING);
     for (int shard = 0; shard < shards.size(); shard++) {
-      long bytes = sizes.getOrDefault(shard, 0L);
-      shards
-          .get(shard)
-          .arriving()
-          .forEach(node -> room.computeIfPresent(node, (_, free) -> free - bytes));
+      for (NodeId node : shards.get(shard).arriving()) {
+        vacancies.promiseRest(node, shard);
+      }
     }
     for (NodeId node : missed) {
       if (lost.contains(node)) {
-        shards =
-            new Planner(machines, shards)
-                .rebuild(node, room, shard -> sizes.getOrDefault(shard, 0L));
+        shards = new Planner(machines, shards).rebuild(node, vacancies, suffices);
       }
     }
     return shards;

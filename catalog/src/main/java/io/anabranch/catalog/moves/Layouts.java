@@ -1,5 +1,8 @@
 package io.anabranch.catalog.moves;
 
+import io.anabranch.net.Done;
+import io.anabranch.catalog.state.Bystander;
+import io.anabranch.net.Peer;
 import com.google.common.collect.ImmutableMap;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
@@ -34,6 +37,7 @@ import java.util.stream.Stream;
 public final class Layouts {
   static final List<NodeKind> CLUSTERS = List.of(NodeKind.PRODUCTION_SHARD, NodeKind.BRANCH_SHARD);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+ private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
   private final CatalogTerm term;
   private final KnownLayout known;
@@ -74,8 +78,15 @@ public final class Layouts {
     Set<NodeId> present = ids(latest().machines());
     List<Machine> added =
         wanted.stream().filter(machine -> !present.contains(machine.id())).toList();
-    Set<Machine> answered = ask(added, new LayoutRequests.ReadRoom()).keySet();
-    return added.stream().filter(machine -> !answered.contains(machine)).map(Machine::id).toList();
+    added.forEach(machine -> transport.admitAnew(new Peer(machine.id(), machine.kind()), machine.address()));
+    // One that was shut out until now needs a moment to get its layout and start.
+    var absent = new ArrayList<>(added);
+    for (long end = scheduler.nanos() + TIMEOUT.toNanos(); ; scheduler.sleep(RETRY_PAUSE)) {
+      absent.removeAll(ask(absent, new LayoutRequests.ReadRoom()).keySet());
+      if (absent.isEmpty() || scheduler.nanos() - end > 0) {
+        return absent.stream().map(Machine::id).toList();
+      }
+    }
   }
 
   /** Plans for just these shard nodes, from where the replicas are now. */
@@ -107,6 +118,40 @@ public final class Layouts {
     ClusterLayout next = layout.next(machines, shards);
     draft.add(new Edit.PutLayout(next));
     return next;
+  }
+
+  /**
+   * Gives a shard of one replica back to its former holder, if both that node and the present one
+   * were put back to before the move. The plan stays, so the move is made again.
+   */
+  public Done takeOffer(Peer caller, LayoutRequests.OfferReplica offer) {
+    int shard = offer.shard();
+    ShardLayout asked = latest().shardsOf(NodeKind.PRODUCTION_SHARD).get(shard);
+    if (!caller.equals(new Peer(offer.holder().id(), offer.holder().kind()))
+        || asked.holders().size() != 1
+        || !scheduler
+            .await(transport.call(asked.holders().getFirst(), Topology.NODE_GROUP, new LayoutRequests.IsPutBack(shard), TIMEOUT))
+            .beforeTheMove()) {
+      return Done.DONE;
+    }
+    catchUp();
+    term.update(draft -> {
+      ClusterLayout layout = in(draft.state());
+      var shards = new ArrayList<>(layout.shards());
+      if (shards.set(shard, asked.backAt(caller.id())).equals(asked)) {
+        var machines = new ArrayList<>(layout.machines());
+        if (!layout.has(caller.id())) {
+          machines.add(offer.holder().drained());
+        }
+        draft.add(new Edit.PutLayout(layout.next(machines, shards)));
+        draft.audit(
+            Bystander.SYSTEM_USER,
+            "config.rebuild",
+            "cluster",
+            "shard %d was put back to before its move, and is taken from %s".formatted(shard, caller.id()));
+      }
+    });
+    return Done.DONE;
   }
 
   /** Logs what a function makes of the shards if that differs, and then a note with it. */

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.moves;
 
+import java.util.stream.Stream;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.anabranch.base.Failpoints;
@@ -13,6 +14,7 @@ import io.anabranch.net.layout.ClusterLayout;
 import io.anabranch.net.layout.Machine;
 import io.anabranch.net.layout.ShardLayout;
 import io.anabranch.protocol.control.LayoutRequests;
+import io.anabranch.protocol.control.LayoutRequests.Room;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,11 +37,15 @@ public final class MoveDriver {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration IDLE = Duration.ofSeconds(10);
   private static final Duration PATIENCE = Duration.ofSeconds(1);
+ private static final Duration ROOMS_LIFE = Duration.ofSeconds(2);
 
   private final Leader leader;
   private final Layouts layouts;
   private final Healer healer;
   private long postedEpoch;
+  private Map<Machine, Room> rooms = Map.of();
+  private long roomsEpoch = -1;
+  private long roomsAtNanos;
 
   public MoveDriver(Leader leader, Layouts layouts, Healer healer) {
     this.leader = leader;
@@ -59,16 +65,35 @@ public final class MoveDriver {
       boolean busy = layout.shards().stream().anyMatch(ShardLayout::isMoving);
       if (busy) {
         Map<Integer, Membership> reached = askLeaders(layout);
+ Map<Machine, Room> present = rooms(layout);
         layouts.update(
             latest ->
                 startMoves(
                     latest.next(latest.machines(), settle(latest.shards(), reached)),
                     healer.silent(),
-                    healer.ailing()),
+                    healer.ailing(),
+ new Vacancies(present, Vacancies.Margin.MOVE)),
             _ -> {});
       }
       leader.term().awaitUntil(_ -> layouts.latest().epoch() > layout.epoch(), busy ? POLL : IDLE);
     }
+  }
+
+  /** Asks the nodes of the moves that have yet to start. */
+  private Map<Machine, Room> rooms(ClusterLayout layout) {
+    if (layout.epoch() != roomsEpoch || leader.scheduler().nanos() - roomsAtNanos > ROOMS_LIFE.toNanos()) {
+      boolean waiting = layout.shards().stream().anyMatch(shard -> shard.move() == null ? shard.isMoving() : shard.arriving().size() > 1);
+      Set<NodeId> asked =
+          layout.shards().stream()
+              .filter(shard -> waiting && shard.isMoving())
+              .flatMap(shard -> Stream.concat(shard.holders().stream(), shard.arriving().stream()))
+              .filter(node -> !healer.silent().contains(node))
+              .collect(Collectors.toSet());
+      rooms = layouts.ask(layout.machines().stream().filter(machine -> asked.contains(machine.id())).toList(), new LayoutRequests.ReadRoom());
+      roomsEpoch = layout.epoch();
+      roomsAtNanos = leader.scheduler().nanos();
+    }
+    return rooms;
   }
 
   /** Returns the memberships that have settled, by their place in the layout's shards. */
@@ -84,8 +109,7 @@ public final class MoveDriver {
             cluster
                 .withPatience(PATIENCE)
                 .call(
-                    place % layout.shardCount(),
-                    new LayoutRequests.Reconfigure(move.order(), move.voters()))
+                    layout.numberAt(place), new LayoutRequests.Reconfigure(move.order(), move.voters()))
                 .thenApply(answer -> {
                   if (answer.settled() != null) {
                     reached.put(place, answer.settled());
@@ -115,25 +139,33 @@ public final class MoveDriver {
 
   /** Redirects the moves that the plan has left behind, and starts those whose turn has come. */
   static List<ShardLayout> startMoves(
-      ClusterLayout layout, Set<NodeId> silent, Set<NodeId> ailing) {
-    List<ShardLayout> shards = layout.shards();
+      ClusterLayout layout, Set<NodeId> silent, Set<NodeId> ailing, Vacancies vacancies) {
+ List<ShardLayout> shards = layout.shards();
     Map<NodeId, String> zones =
         layout.machines().stream().collect(Collectors.toMap(Machine::id, Machine::zone));
     var next = new ArrayList<ShardLayout>();
     Multiset<NodeId> busy = HashMultiset.create();
-    for (ShardLayout shard : shards) {
+    for (int place = 0; place < shards.size(); place++) {
+      ShardLayout shard = shards.get(place);
+      for (NodeId node : joining(shard)) {
+        vacancies.promiseRest(node, layout.numberAt(place));
+      }
       // A move that waits for a node keeps no other waiting.
       if (shard.move() != null && Collections.disjoint(shard.move().voters(), silent)) {
         busy.addAll(shard.holders());
       }
     }
-    for (ShardLayout shard : shards) {
+    for (int place = 0; place < shards.size(); place++) {
+      ShardLayout shard = shards.get(place);
+      int number = layout.numberAt(place);
       List<NodeId> voters = nextVoters(shard, zones, silent, ailing);
       ShardLayout moving = shard.movingTo(layout.epoch(), voters);
       if (shard.move() != null) {
         next.add(shard.move().voters().equals(voters) ? shard : moving);
       } else if (!silent.containsAll(shard.arriving())
-          && moving.holders().stream().allMatch(node -> busy.count(node) < MOST_MOVES_OF_A_NODE)) {
+          && joining(moving).stream().noneMatch(node -> vacancies.lacksDisk(node, number))
+ && moving.holders().stream().allMatch(node -> busy.count(node) < MOST_MOVES_OF_A_NODE)) {
+ joining(moving).forEach(node -> vacancies.promise(node, number));
         busy.addAll(moving.holders());
         next.add(moving);
       } else {
@@ -141,6 +173,10 @@ public final class MoveDriver {
       }
     }
     return next;
+  }
+
+  private static List<NodeId> joining(ShardLayout shard) {
+    return shard.holders().stream().filter(node -> !shard.settled().voters().contains(node)).toList();
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.moves;
 
+import io.anabranch.catalog.drive.HeapShares;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.anabranch.net.NodeId;
@@ -63,22 +64,23 @@ final class Planner {
   /**
    * Finds other nodes for the replicas of a lost one, where that keeps zones as far apart.
    *
-   * @param room the bytes that each node which answers can take
+   * @param suffices says whether a replica can do with some heap
    */
-  List<ShardLayout> rebuild(NodeId lost, Map<NodeId, Long> room, IntToLongFunction shardBytes) {
-    for (int shard = 0; shard < plans.size(); shard++) {
+  List<ShardLayout> rebuild(NodeId lost, Vacancies vacancies, Predicate<HeapShares> suffices) {
+    for (int number = 0; number < plans.size(); number++) {
+      int shard = number;
       List<NodeId> plan = plans.get(shard);
-      long bytes = shardBytes.applyAsLong(shard);
       if (plan.size() > 1 && plan.contains(lost)) {
         bestPlace(
                 plan,
                 lost,
                 node ->
-                    room.getOrDefault(node, -1L) >= bytes
-                        && neighbours(plan, lost, node) <= neighbours(plan, lost, lost))
+                    vacancies.hasAnswered(node) && !vacancies.lacksDisk(node, shard)
+                        && neighbours(plan, lost, node) <= neighbours(plan, lost, lost)
+ && vacancies.heap(node, load.count(node) + 1).map(suffices::test).orElse(true))
             .ifPresent(node -> {
               replace(plan, lost, node);
-              room.merge(node, -bytes, Long::sum);
+              vacancies.promise(node, shard);
             });
       }
     }

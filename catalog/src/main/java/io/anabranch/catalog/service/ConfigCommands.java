@@ -96,7 +96,7 @@ final class ConfigCommands {
         moves.add(
             new MoveList.Move(
                 place < layout.shardCount() ? Cluster.PRODUCTION : Cluster.BRANCH,
-                place % layout.shardCount(),
+                layout.numberAt(place),
                 names(shard.leaving().stream()),
                 names(shard.arriving().stream()),
                 shard.move() != null,

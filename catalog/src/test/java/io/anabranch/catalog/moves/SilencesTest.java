@@ -59,7 +59,7 @@ class SilencesTest {
     return before.after(
         STEP,
         List.of(SILENT, PEER, OF_BRANCHES),
-        Maps.toMap(List.of(answering), _ -> new Room(0, Map.of(), uptime)));
+        Maps.toMap(List.of(answering), _ -> new Room(0, Map.of(), uptime, null)));
   }
 
   private static Machine machine(String name, NodeKind kind) {

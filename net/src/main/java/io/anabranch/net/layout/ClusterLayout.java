@@ -44,6 +44,11 @@ public record ClusterLayout(
     return shards.size() / 2;
   }
 
+  /** Returns the number, in its own cluster, of the shard at a place in {@link #shards}. */
+  public int numberAt(int place) {
+    return place < shardCount() ? place : place - shardCount();
+  }
+
   /** Returns the shards that one kind of node holds, by number. */
   public List<ShardLayout> shardsOf(NodeKind kind) {
     return kind == NodeKind.BRANCH_SHARD

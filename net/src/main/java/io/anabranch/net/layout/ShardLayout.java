@@ -60,6 +60,12 @@ public record ShardLayout(Membership settled, List<NodeId> planned, @Nullable Mo
     return new ShardLayout(settled, planned, new Move(order, List.copyOf(voters), joiners));
   }
 
+  /** Returns this shard as held by one node again, from where it goes on to its planned place. */
+  public ShardLayout backAt(NodeId holder) {
+    var stamp = new Membership.Stamp(settled.stamp().term(), settled.stamp().version() + 1);
+    return settledAs(new Membership(stamp, settled.order(), List.of(holder), List.of()));
+  }
+
   public ShardLayout settledAs(Membership reached) {
     return new ShardLayout(reached, planned, null);
   }

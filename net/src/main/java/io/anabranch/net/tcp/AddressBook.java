@@ -87,13 +87,26 @@ public final class AddressBook {
     learn(id, address);
   }
 
+  /** Takes the address of a node that joins the cluster, whose id an earlier machine may have had. */
+  synchronized void admitAnew(NodeId id, Entry address) {
+    Entry known = entries.get(id);
+    if (known != null && known.generation == address.generation && !known.equals(address)) {
+      put(id, address);
+    }
+    admit(id, address);
+  }
+
   synchronized void learn(NodeId id, Entry announced) {
     Entry known = entries.get(id);
     if (known == null || known.generation < announced.generation) {
-      LOG.info("{} is now at {}:{}", id, announced.host, announced.port);
-      entries.put(id, announced);
-      save();
+      put(id, announced);
     }
+  }
+
+  private void put(NodeId id, Entry address) {
+    LOG.info("{} is now at {}:{}", id, address.host, address.port);
+    entries.put(id, address);
+    save();
   }
 
   /** Gives the whole book to the listener. */

@@ -116,6 +116,12 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
     endpoint.noteFellow(node);
   }
 
+  @Override
+  public void admitAnew(Peer node, AddressBook.Entry address) {
+    endpoint.addresses().admitAnew(node.id(), address);
+    endpoint.noteFellow(node);
+  }
+
   /** Returns whether this node has been refused, because another machine has its place. */
   public boolean isReplaced() {
     return endpoint.replaced().get();

@@ -1,5 +1,6 @@
 package io.anabranch.protocol.control;
 
+import io.anabranch.net.layout.Machine;
 import io.anabranch.net.Done;
 import io.anabranch.net.Mark;
 import io.anabranch.net.Membership;
@@ -37,9 +38,22 @@ public final class LayoutRequests {
   /** A group lacks a commit only if it was put back, or an operator has accepted a loss. */
   public record Members(Membership membership, boolean hasAll) {}
 
+  /** Tells the catalog that the caller still has a shard's only replica, from before its move. */
+  public record OfferReplica(int shard, Machine holder) implements Request<Done> {}
+
+  /** Asks a shard's only holder whether its folder is from before it got that shard. */
+  public record IsPutBack(int shard) implements Request<PutBack> {}
+
+  /** An empty folder is not, since the disk may only be unmounted. */
+  public record PutBack(boolean beforeTheMove) {}
+
   /** Asks a shard node how full it is. */
   public record ReadRoom() implements Request<Room> {}
 
-  /** A node's free disk, the size of each of its replicas by shard, and how long it has run. */
-  public record Room(long freeBytes, Map<Integer, Long> replicaBytes, Duration uptime) {}
+  /**
+   * A node's free disk, the size of each of its replicas by shard, and how long it has run.
+   *
+   * @param heapBytes null before version 6
+   */
+  public record Room(long freeBytes, Map<Integer, Long> replicaBytes, Duration uptime, @Nullable Long heapBytes) {}
 }

@@ -1,5 +1,6 @@
 package io.anabranch.raft.log;
 
+import java.util.List;
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshot where the last snapshot was taken, saved before it is installed
  * @param stoppedAt where the log ended when the stop token was written
  * @param membership the latest that it has learned, or null if the group has never changed
+ * @param notaries those who hold the stop token beside both peers, or null if just one peer does
  */
 public record Ballot(
     long term,
@@ -23,8 +25,9 @@ public record Ballot(
     @Nullable Position stoppedAt,
     @Nullable GroupId groupId,
     @Nullable Landmarks landmarks,
-    @Nullable Membership membership) {
-  static final Ballot BLANK = new Ballot(0, null, null, false, null, null, null, null, null);
+    @Nullable Membership membership,
+ @Nullable List<NodeId> notaries) {
+  static final Ballot BLANK = new Ballot(0, null, null, false, null, null, null, null, null, null);
 
   public Landmarks savedLandmarks() {
     return landmarks == null ? Landmarks.NONE : landmarks;
@@ -32,12 +35,12 @@ public record Ballot(
 
   public Ballot withVote(long newTerm, @Nullable NodeId vote) {
     return new Ballot(
-        newTerm, vote, null, diverged, snapshot, null, groupId, landmarks, membership);
+        newTerm, vote, null, diverged, snapshot, null, groupId, landmarks, membership, null);
   }
 
-  public Ballot withStopToken(long token, Position last) {
+  public Ballot withStopToken(long token, Position last, @Nullable List<NodeId> holders) {
     return new Ballot(
-        term, votedFor, token, diverged, snapshot, last, groupId, landmarks, membership);
+        term, votedFor, token, diverged, snapshot, last, groupId, landmarks, membership, holders);
   }
 
   /** Returns the stop token, unless the log that ends here has lost entries since the stop. */
@@ -58,23 +61,22 @@ public record Ballot(
         value ? null : snapshot,
         stoppedAt,
         groupId,
-        value ? null : landmarks,
-        membership);
+        value ? null : landmarks, membership, notaries);
   }
 
   public Ballot withSnapshot(Position position) {
     return new Ballot(
-        term, votedFor, stopToken, diverged, position, stoppedAt, groupId, landmarks, membership);
+        term, votedFor, stopToken, diverged, position, stoppedAt, groupId, landmarks, membership, notaries);
   }
 
   public Ballot withGroupId(GroupId id) {
     return new Ballot(
-        term, votedFor, stopToken, diverged, snapshot, stoppedAt, id, landmarks, membership);
+        term, votedFor, stopToken, diverged, snapshot, stoppedAt, id, landmarks, membership, notaries);
   }
 
   public Ballot withLandmarks(Landmarks known) {
     return new Ballot(
-        term, votedFor, stopToken, diverged, snapshot, stoppedAt, groupId, known, membership);
+        term, votedFor, stopToken, diverged, snapshot, stoppedAt, groupId, known, membership, notaries);
   }
 
   public Ballot withoutStopToken() {
@@ -83,7 +85,7 @@ public record Ballot(
 
   public Ballot withMembership(Membership next) {
     return new Ballot(
-        term, votedFor, stopToken, diverged, snapshot, stoppedAt, groupId, landmarks, next);
+        term, votedFor, stopToken, diverged, snapshot, stoppedAt, groupId, landmarks, next, notaries);
   }
 
   /** Returns the saved membership, unless the given one is later. */

@@ -58,9 +58,14 @@ public final class Versions {
   private final NavigableMap<Long, Kept> byFirstStamp = new TreeMap<>();
   private final Map<TransactionId, Awaited> awaited = new HashMap<>();
   private final RecentWrites writes = new RecentWrites();
-  private long newestTakenAtIndex = -1;
+  private final Arrival arrival = new Arrival();
+ private long newestTakenAtIndex = -1;
 
-  public RecentWrites writes() {
+  public Arrival arrival() {
+ return arrival;
+}
+
+ public RecentWrites writes() {
     return writes;
   }
 
@@ -99,6 +104,7 @@ public final class Versions {
 
   /** Notes that a gateway still reads at a stamp. */
   public void keep(long stamp) {
+ arrival.stillRead(stamp);
     Kept kept = showing(stamp);
     if (kept != null) {
       kept.idleTicks = 0;

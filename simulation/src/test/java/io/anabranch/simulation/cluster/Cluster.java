@@ -203,6 +203,7 @@ public final class Cluster implements AutoCloseable {
                   place.get().settled(),
                   () -> Optional.of(place.get().planned().getFirst()),
                   () -> layout.get().mustHaveData(machine.kind, shard),
+                  List::of,
                   RaftTuning.DEFAULT,
                   TINY_COMMITS),
               transport,

@@ -23,6 +23,11 @@ class HealingSimulationTest {
   }
 
   @Test
+  void soDoLeadersThatLastOnlySeconds() {
+    Seeds.runInForks(1, BriefTerms.class);
+  }
+
+  @Test
   void anAnswerOrAStopOfTheClusterStartsTheCountAgain() {
     Seeds.runInForks(2, BrokenSilence.class);
   }
@@ -30,7 +35,14 @@ class HealingSimulationTest {
   private static final class ShortTerms implements Consumer<World> {
     @Override
     public void accept(World world) {
-      Run.play(world, Run::loseANodeUnderShortTerms);
+      Run.play(world, run -> run.loseANodeUnderTermsOf(TERM));
+    }
+  }
+
+  private static final class BriefTerms implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      Run.play(world, run -> run.loseANodeUnderTermsOf(Duration.ofSeconds(9)));
     }
   }
 
@@ -55,11 +67,11 @@ class HealingSimulationTest {
       }
     }
 
-    void loseANodeUnderShortTerms() {
+    void loseANodeUnderTermsOf(Duration term) {
       requireQuietLog("nothing is logged while all nodes are well");
       cluster.shardNodes().getFirst().destroy();
       long lostAt = world.nanos();
-      while (!rebuildsWithin(TERM)) {
+      while (!rebuildsWithin(term)) {
         leader().process().crash();
       }
       requireFullWaitSince(lostAt);

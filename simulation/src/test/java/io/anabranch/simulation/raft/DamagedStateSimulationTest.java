@@ -38,6 +38,18 @@ class DamagedStateSimulationTest {
   }
 
   @Test
+  void damageThatNothingReadsIsFoundAndRepairedInTime() {
+    Group.runInspectingEvery(
+        Duration.ofSeconds(5),
+        group -> {
+          Member damaged = group.world.pick(group.members);
+          damaged.damage = Damage.BAD_BLOCK;
+          group.until("it is repaired", () -> damaged.damage == Damage.NONE);
+          group.converges();
+        });
+  }
+
+  @Test
   void aLostDiskUncoversDamageInTheReplicaThatLentNothing() {
     Group.run(
         3,

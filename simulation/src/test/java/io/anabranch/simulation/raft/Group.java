@@ -40,6 +40,10 @@ final class Group {
     run(size, spares, _ -> {}, scenario, mustReach);
   }
 
+  static void runInspectingEvery(Duration period, Consumer<Group> scenario) {
+    run(3, 0, member -> member.tuning = new RaftTuning(64, 512, 0, 512, period), scenario);
+  }
+
   /** Its messages and its cache hold as much as a real group's. */
   static void runWithRoom(int size, int processors, Consumer<Group> scenario) {
     RaftTuning real = RaftTuning.DEFAULT;

@@ -62,6 +62,7 @@ final class Member {
   boolean awaitsFirstCopy;
   boolean writing = true;
   boolean needsInstall;
+ List<NodeId> notaries = List.of();
   boolean stoppedCleanly;
   Consumer<String> atFailpoint = _ -> {};
 
@@ -115,6 +116,7 @@ final class Member {
                     Membership.founding(ids.subList(0, size)),
                     () -> Optional.ofNullable(preferred),
                     () -> false,
+ List::of,
                     tuning)))
         .toList();
   }
@@ -151,6 +153,7 @@ final class Member {
               told,
               config.preference(),
               config.founded(),
+ () -> notaries,
               tuning),
           transport,
           disk.mount(process));

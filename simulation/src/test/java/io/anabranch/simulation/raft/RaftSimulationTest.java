@@ -65,6 +65,22 @@ class RaftSimulationTest {
         "read");
   }
 
+  /** Its stop tokens also lie with nodes outside it, which crash too. */
+  @Test
+  void doesSoWithNotaries() {
+    Seeds.run(
+        1_000,
+        world -> {
+          var scenario = new Scenario(world, world.pick(List.of(0, 0, 1)));
+          var notaries = new Notaries(world, scenario.network, scenario.members);
+          scenario.certainFaults.add(Member::stopCleanly);
+          scenario.certainFaults.add(_ -> notaries.crashOne());
+          world.run(Duration.ofMinutes(5), scenario::play);
+        },
+        "old disk",
+        "clean stop");
+  }
+
   private static final class Scenario {
     private final World world;
     private final SimulatedNetwork network;
@@ -72,7 +88,8 @@ class RaftSimulationTest {
     private final List<Member> members;
     private final int size;
     private final Mover mover;
-    private boolean healing;
+    private final List<Consumer<Member>> certainFaults = new ArrayList<>(List.of(member -> member.process.crash()));
+ private boolean healing;
 
     Scenario(World world, int spares) {
       this.world = world;
@@ -91,7 +108,7 @@ class RaftSimulationTest {
       members.forEach(Member::start);
       network.loseWithChance(world.pick(List.of(0.0, 0.0, 0.01, 0.1)));
       // Each run has its own mix, because one kind of fault can hide what another would show.
-      var faults = new ArrayList<Consumer<Member>>(List.of(member -> member.process.crash()));
+      var faults = new ArrayList<>(certainFaults);
       allFaults(director).stream().filter(_ -> world.chance(0.6)).forEach(faults::add);
       Duration calm = world.pick(List.of(Duration.ofMillis(800), Duration.ofSeconds(3)));
       while (world.nanos() < Duration.ofSeconds(25).toNanos()) {

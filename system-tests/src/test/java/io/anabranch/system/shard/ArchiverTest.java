@@ -1,5 +1,10 @@
 package io.anabranch.system.shard;
 
+import io.anabranch.backup.BackupRequests;
+import io.anabranch.backup.archive.Blob;
+import java.util.ArrayList;
+import io.anabranch.backup.archive.Generation;
+import io.anabranch.net.NodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -139,6 +144,23 @@ class ArchiverTest extends ShardsFixture {
         () -> archiver.coverage().filter(held -> held.newestFile().run() > lost.run()).isPresent());
     assertThat(host.gaps).singleElement().asString().contains("is missing");
     Archive.of(backup).requireRestorable(archiver.coverage().orElseThrow().newestFile());
+  }
+
+  @Test
+  void aBaseTakesOverThePiecesOfOneThatWasNeverFinished() {
+    var replicas = new Replicas(shards.catalog, shards.scheduler, shards::replicas);
+    NodeId sender = shards.replicas(0).getFirst();
+    Archive archive = Archive.of(backup);
+    List<List<Blob>> pieces = new ArrayList<>();
+    for (long generation = 1; generation <= 2; generation++) {
+      var order = new BackupRequests.SendBase(backup, generation, 0, null);
+      shards.until(() -> replicas.ask(sender, 0, order) instanceof BackupRequests.BaseSent);
+      pieces.add(archive.files(0, ((BackupRequests.BaseSent) replicas.ask(sender, 0, order)).base()).pieces());
+    }
+
+    assertThat(pieces.getLast()).containsAnyElementsOf(pieces.getFirst());
+    archive.put(new Generation(2, List.of()));
+    assertThat(archive.unfinishedPieces(0)).isEmpty();
   }
 
   @Test
