@@ -57,4 +57,4 @@ So one move is about as fast as one seed, and a whole plan half as fast.
 Three of four shards waited when one node died while another restarted cleanly, since the dead one held their tokens. Giving the token to both peers is unsound, and no exchange of messages mends that. Let B restart on A's word while C is cut off, commit with A, and then be put back to its image while A is cut off.
 C sees just what it sees when A has died and B starts for the first time. It must refuse in one case and vouch in the other.
 
-So it takes evidence that no image of the disk holds. A token in the machine's own memory, such as a tmpfs, would serve a restart of the process. It would have to replace the peer's, and so lose the reboot and the container. That was not built, and the case stands as a known issue.
+So it takes evidence that no image of the disk holds. A token in the machine's own memory, such as a tmpfs, would serve a restart of the process. It would have to replace the peer's, and so lose the reboot and the container. That was not built. [Nodes outside the group hold it instead](bugs/loss-during-a-clean-restart-stops-shards.md).

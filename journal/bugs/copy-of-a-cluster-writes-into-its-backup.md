@@ -16,7 +16,7 @@ Nothing on its disks tells a copy from a cluster that was put back, which must g
 
 Detection while running was not enough alone: the first to notice is the original, which would leave the backup to the copy.
 
-A copy that starts while the original is down still takes the backup over, and the original is then the one that is told. A restore does not yet compare the log's checksum with its index's.
+A copy that starts while the original is down needed [another fix](copy-takes-over-the-backup-while-the-original-is-down.md). A restore does not yet compare the log's checksum with its index's.
 
 ## Tests
 

@@ -12,9 +12,10 @@ An all-empty group started whatever the stamp of its members.
 
 ## Fix
 
-A shard whose members have changed [is never founded again](../founded-once.md). With no leader, the old holder keeps its files. The operator moves that folder across, or puts the catalog back too. It does not answer as of the copy by itself, as the manual had said.
+A shard whose members have changed [is never founded again](../founded-once.md). With no leader, the old holder keeps its files. At first that was all, and the operator had to move the folder across. With the only shard waiting, nobody could even log in.
 
-The report's script still fails: it allows a refusal only as `55000`, and with the only shard waiting nobody can log in. The script that replaces it requires the wait in `status`, nothing set aside, and every row of the copy once the folder is moved.
+A shard of one replica now returns by itself. The old holder offers its replica to the catalog, which gives the shard back to it if the new holder's folder is from before the move too, and then moves it again. An empty folder does not count, since the disk may only be unmounted.
+The new holder knows that only until it restarts. With several replicas, all of which have moved, no single old one is sure to hold the copy's last commits, so that stays with the operator. It waits for `upgrade finish`.
 
 ## Tests
 

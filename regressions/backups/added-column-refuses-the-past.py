@@ -2,7 +2,7 @@
 
 A row is deleted, and then a column is added whose expression would have failed on it. In the control it fits that row.
 
-Status: open, unchecked
+Status: fixed
 """
 import datetime
 import time

@@ -3,7 +3,7 @@
 After a restart of the catalog it offers the damaged times with no problem. And a new, sound backup in the emptied
 location is given the old one's problem. The control damages nothing.
 
-Status: open, unchecked
+Status: fixed
 """
 import glob
 import os

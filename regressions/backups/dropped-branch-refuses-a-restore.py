@@ -1,6 +1,6 @@
 """A cluster that has no branch and never had a table cannot be restored into, if it once had a branch.
 
-Status: open, unchecked
+Status: fixed
 """
 import shutil
 import tempfile

@@ -2,7 +2,7 @@
 
 Only that node's syncs of files in the folder hang, as on a hard NFS mount. In the control they fail instead. Needs gcc.
 
-Status: open, unchecked
+Status: fixed
 """
 import os
 import shutil

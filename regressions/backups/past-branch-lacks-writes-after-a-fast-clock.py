@@ -3,7 +3,7 @@
 A time at which writes had gone on for over 10 s without a moment must be refused. With every clock right again,
 it is given the last moment before the catalog went down. Only one node's wall clock is changed. Needs gcc.
 
-Status: open, unchecked
+Status: fixed
 """
 import datetime
 import struct

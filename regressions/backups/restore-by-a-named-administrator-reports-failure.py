@@ -2,7 +2,7 @@
 
 The control's administrator has another name.
 
-Status: open, unchecked
+Status: fixed
 """
 import shutil
 import tempfile

@@ -4,7 +4,7 @@ Promise: "Shard nodes and their zones change by `config apply`", in clusters of 
 Trigger: a valid file of 400 nodes. All but five are gateways, so none need run.
 Right: the file is applied. The control has 40 nodes.
 
-Status: open, unchecked
+Status: fixed
 """
 
 from pathlib import Path

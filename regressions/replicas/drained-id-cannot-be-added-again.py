@@ -5,7 +5,7 @@ other machines the new file when convenient" (operating.md, Add or drain machine
 Trigger: production-2 is added, drained and stopped. A new, empty production-2 is then added on another port.
 Right: `config apply` takes it in. The control uses the old port again.
 
-Status: open, unchecked
+Status: fixed
 """
 
 import shutil

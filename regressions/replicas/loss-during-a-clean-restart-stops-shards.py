@@ -4,7 +4,7 @@ Trigger: production-1 is stopped with SIGTERM, production-2 is killed, and produ
 the one that holds the stop's token, so production-3 is tried too.
 Right: the two sound replicas answer. In the control the node is lost before the restart.
 
-Status: open, unchecked
+Status: fixed
 """
 import signal
 

@@ -6,7 +6,7 @@ Right: the move waits or is refused, and writes go on. The control has 900 MB fr
 
 Needs root, to mount a small file system.
 
-Status: open, unchecked
+Status: fixed
 """
 
 import os
