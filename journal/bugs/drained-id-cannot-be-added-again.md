@@ -14,6 +14,8 @@ An address changed only with a higher generation.
 
 The catalog takes a newcomer's address from the applied file, and every node takes it from the layout in which it joins. A node's own word still changes nothing, or a copy of it could take its place.
 
+A [generated sequence](../../regressions/replicas/generated-changes-of-machines.py) then added an id that had been replaced before its drain. Its first generation must stay refused, so `config apply` now says which to give.
+
 ## Tests
 
 `AddressBookTest`, and `regressions/replicas/drained-id-cannot-be-added-again.py`

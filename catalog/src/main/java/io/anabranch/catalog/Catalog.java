@@ -1,9 +1,5 @@
 package io.anabranch.catalog;
 
-import io.anabranch.protocol.control.LayoutRequests;
-import io.anabranch.raft.RaftTuning;
-import io.anabranch.net.Membership;
-import io.anabranch.net.layout.Machine;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.Problem;
 import io.anabranch.base.Loop;
@@ -33,6 +29,7 @@ import io.anabranch.catalog.state.CatalogReplica;
 import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
+import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Peer;
@@ -40,14 +37,17 @@ import io.anabranch.net.Request;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.net.layout.KnownLayout;
+import io.anabranch.net.layout.Machine;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.control.DdlRequests;
+import io.anabranch.protocol.control.LayoutRequests;
 import io.anabranch.raft.Raft;
 import io.anabranch.raft.RaftConfig;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftOpener;
+import io.anabranch.raft.RaftTuning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -70,7 +70,7 @@ public final class Catalog implements AutoCloseable {
   private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(7);
 
   private static final int NOTARIES = 3;
- private static final Duration LEADER_CHECK = Duration.ofMillis(100);
+  private static final Duration LEADER_CHECK = Duration.ofMillis(100);
   private final Transport transport;
   private final Scheduler scheduler;
   private final KnownLayout layout;
@@ -92,7 +92,11 @@ public final class Catalog implements AutoCloseable {
 
   /** What serves requests during one term. */
   private record Office(
-      CatalogTerm term, ApiService.Leading api, DdlService ddl, StalenessCheck staleness, Layouts layouts) {
+      CatalogTerm term,
+      ApiService.Leading api,
+      DdlService ddl,
+      StalenessCheck staleness,
+      Layouts layouts) {
     /** A stale catalog still answers questions, so that production's data can be reached. */
     ApiCall.Answer answer(ApiCall call) {
       Optional<String> problem =
@@ -163,7 +167,10 @@ public final class Catalog implements AutoCloseable {
             Topology.CATALOG_GROUP,
             transport.self(),
             Membership.founding(catalog.topology.catalog()),
- Optional::empty, () -> false, catalog::notaries, RaftTuning.DEFAULT);
+            Optional::empty,
+            () -> false,
+            catalog::notaries,
+            RaftTuning.DEFAULT);
     scheduler.await(
         catalog.raft.completeAsync(
             () -> opener.open(config, transport, scheduler, catalog.loop, catalog.replica),
@@ -197,12 +204,16 @@ public final class Catalog implements AutoCloseable {
         LayoutRequests.OfferReplica.class,
         Set.of(NodeKind.PRODUCTION_SHARD),
         (office, node, offer) -> office.layouts().takeOffer(node, offer));
-    catalog.registrations.add( transport.relay(Topology.CATALOG_GROUP, catalog.topology.catalog()::contains, GATEWAYS));
+    catalog.registrations.add(
+        transport.relay(Topology.CATALOG_GROUP, catalog.topology.catalog()::contains, GATEWAYS));
     return catalog;
   }
 
   private List<NodeId> notaries() {
-    return layout.get().machinesOf(NodeKind.PRODUCTION_SHARD).stream().map(Machine::id).limit(NOTARIES).toList();
+    return layout.get().machinesOf(NodeKind.PRODUCTION_SHARD).stream()
+        .map(Machine::id)
+        .limit(NOTARIES)
+        .toList();
   }
 
   public RaftGroup<Done> raft() {
@@ -280,7 +291,8 @@ public final class Catalog implements AutoCloseable {
             schemaLimit,
             branchRoom);
     var layouts = new Layouts(term, layout, transport, scheduler);
-    var healer = new Healer(term, layouts, scheduler, rebuildAfter, new HeapShares(schemaLimit, branchRoom));
+    var healer =
+        new Healer(term, layouts, scheduler, rebuildAfter, new HeapShares(schemaLimit, branchRoom));
     var staleness = new StalenessCheck(leader);
     ApiService.Leading leading = api.lead(leader, layouts, healer, sizing, staleness);
     var dispatcher = new Dispatcher(leader, staleness, headStartRows);

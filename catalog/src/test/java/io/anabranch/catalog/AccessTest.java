@@ -113,8 +113,10 @@ class AccessTest extends CatalogFixture {
 
   @Test
   void aClusterFileMayBeFarLargerThanOtherBodies() throws Exception {
-    assertThat(post("/config/apply", " ".repeat(1 << 20) + "{}").body()).contains("must hold the cluster file");
-    assertThat(post("/config/apply", " ".repeat((4 << 20) - 1) + "{}").body()).contains("at most 4194304 bytes");
+    assertThat(post("/config/apply", " ".repeat(1 << 20) + "{}").body())
+        .contains("must hold the cluster file");
+    assertThat(post("/config/apply", " ".repeat((4 << 20) - 1) + "{}").body())
+        .contains("at most 4194304 bytes");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.anabranch.catalog;
 
 import com.google.common.collect.Maps;
+import io.anabranch.backup.BackupRequests;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -40,6 +41,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +91,11 @@ final class FakeShards {
 
   List<List<NodeId>> replicas() {
     return shards.stream().map(shard -> List.of(shard.transport.self())).toList();
+  }
+
+  void rebuildBy(IntFunction<BackupRequests.Report> reports) {
+    shards.forEach(
+        shard -> shard.serve(BackupRequests.Rebuild.class, _ -> reports.apply(shard.number)));
   }
 
   synchronized Set<Schema> schemas(DatabaseId database) {

@@ -1,17 +1,14 @@
 package io.anabranch.node;
 
 import io.anabranch.api.ClusterStatus.NodeRole;
-import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.NodeConfig;
 import io.anabranch.catalog.Catalog;
 import io.anabranch.catalog.CatalogSettings;
 import io.anabranch.catalog.MergeRehearsal;
-import io.anabranch.catalog.drive.HeapShares;
 import io.anabranch.catalog.http.HttpApi;
 import io.anabranch.catalog.service.Member;
 import io.anabranch.catalog.service.Token;
 import io.anabranch.net.NodeId;
-import io.anabranch.net.Topology;
 import io.anabranch.raft.RaftGroup;
 import java.io.IOException;
 import java.util.List;
@@ -31,7 +28,7 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
             members,
             new Token(node.secret(ClusterCredentials.ADMIN_TOKEN)),
             Memory.heapShares(node.cluster(), node.topology()),
- Memory::heapShares,
+            Memory::heapShares,
             CatalogSettings.HEAD_START_ROWS);
     Catalog catalog = Catalog.start(settings, node.transport(), node.scheduler());
     return new CatalogService(
@@ -64,8 +61,6 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
     api.close();
     catalog.close();
   }
-
-  
 
   private static Member member(NodeConfig node) {
     String sqlAddress = node.role() == NodeRole.GATEWAY ? GatewayService.sqlAddress(node) : null;

@@ -1,6 +1,5 @@
 package io.anabranch.node;
 
-import java.util.Objects;
 import com.google.common.collect.Maps;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.base.Futures;
@@ -24,6 +23,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -134,7 +134,8 @@ final class LayoutExchange {
   }
 
   private void keep(ClusterLayout later) {
-    Map<NodeId, Machine> before = Maps.uniqueIndex(Objects.requireNonNull(known).get().machines(), Machine::id);
+    Map<NodeId, Machine> before =
+        Maps.uniqueIndex(Objects.requireNonNull(known).get().machines(), Machine::id);
     for (Machine machine : later.machines()) {
       Machine old = before.get(machine.id());
       if (old == null || !old.address().equals(machine.address())) {

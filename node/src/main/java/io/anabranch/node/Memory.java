@@ -1,10 +1,10 @@
 package io.anabranch.node;
 
-import io.anabranch.catalog.drive.HeapShares;
 import io.anabranch.api.ClusterStatus.Cluster;
 import io.anabranch.api.ClusterStatus.NodeRole;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.NodeConfig;
+import io.anabranch.catalog.drive.HeapShares;
 import io.anabranch.net.Topology;
 import java.util.ArrayList;
 import java.util.List;

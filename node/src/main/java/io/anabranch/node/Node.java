@@ -1,11 +1,8 @@
 package io.anabranch.node;
 
-import io.anabranch.net.layout.ClusterLayout;
-import io.anabranch.raft.Notary;
-import io.anabranch.api.ClusterStatus.NodeRole;
-import io.anabranch.protocol.control.HealthRequests;
 import com.google.common.io.Closer;
 import io.anabranch.api.ClusterStatus;
+import io.anabranch.api.ClusterStatus.NodeRole;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.api.config.ConfigException;
 import io.anabranch.api.config.NodeConfig;
@@ -19,15 +16,18 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
+import io.anabranch.net.layout.ClusterLayout;
 import io.anabranch.net.layout.KnownLayout;
 import io.anabranch.net.tcp.AddressBook;
 import io.anabranch.net.tcp.TcpTransport;
 import io.anabranch.net.tls.Credentials;
 import io.anabranch.protocol.ShardRequests;
+import io.anabranch.protocol.control.HealthRequests;
 import io.anabranch.protocol.control.HealthRequests.CheckHealth;
 import io.anabranch.protocol.control.HealthRequests.Health;
 import io.anabranch.protocol.control.HealthRequests.ReplicaHealth;
 import io.anabranch.protocol.control.VersionRequests;
+import io.anabranch.raft.Notary;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftStatus;
 import java.io.IOException;
@@ -132,15 +132,18 @@ public final class Node implements java.io.Closeable {
         Set.of(NodeKind.CATALOG),
         (_, request) -> scheduler.offload(() -> request.applyTo(gate)));
     Notary.serve(
- transport, config.role() == NodeRole.CATALOG ? Set.of(NodeKind.PRODUCTION_SHARD, NodeKind.BRANCH_SHARD) : Set.of(NodeKind.CATALOG));
- HealthRequests.Place place = Whereabouts.of(config.dataDir());
+        transport,
+        config.role() == NodeRole.CATALOG
+            ? Set.of(NodeKind.PRODUCTION_SHARD, NodeKind.BRANCH_SHARD)
+            : Set.of(NodeKind.CATALOG));
+    HealthRequests.Place place = Whereabouts.of(config.dataDir());
     transport.serve(
         Topology.NODE_GROUP,
         HealthRequests.ReadPlace.class,
         Set.of(NodeKind.CATALOG),
         (_, _) -> CompletableFuture.completedFuture(place));
     Optional<ClusterLayout> saved = layoutFile.read();
- var exchange = new LayoutExchange(cluster, layoutFile, transport, scheduler);
+    var exchange = new LayoutExchange(cluster, layoutFile, transport, scheduler);
     transport.listen(config.listenAddress(config.port()));
 
     if (config.generation() > 1) {
@@ -162,8 +165,10 @@ public final class Node implements java.io.Closeable {
     var runtime =
         new NodeRuntime(cluster, config, layout, folder, credentials, transport, scheduler);
     Service started = parts.register(startService(runtime));
- service = started;
- saved.filter(_ -> config.role() == NodeRole.SHARD).ifPresent(first -> new UndoneMoves(runtime, first, started).start());
+    service = started;
+    saved
+        .filter(_ -> config.role() == NodeRole.SHARD)
+        .ifPresent(first -> new UndoneMoves(runtime, first, started).start());
     monitor.start(started::replicas);
     LOG.info("Listening on {}:{}", config.bind(), config.port());
     return transport;

@@ -24,6 +24,7 @@ import io.anabranch.raft.RaftTuning;
 import io.anabranch.shard.HeldReplicas;
 import io.anabranch.shard.ShardConfig;
 import io.anabranch.shard.ShardServer;
+import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.term.StagingLimits;
@@ -52,6 +53,7 @@ record ShardService(
     node.transport().delegateTo(storage.worker());
     Preloader.load("model", "protocol", "raft", "store", "shard", "branching");
     SharedMachine.connect(node);
+    scheduler.budget().buffers().stayWithin(MemoryAccount::spareBytes);
     List<Integer> shards = Placement.shardsOn(node.config(), node.topology());
     scheduler.budget().turns().shareAmong(Math.max(1, shards.size()));
     Metrics.gauge("anabranch.background.processors", scheduler.budget(), Budget::processorsGranted);
@@ -132,7 +134,7 @@ record ShardService(
             node.layout().get().shardsOf(kind).get(shard).settled(),
             Suppliers.memoizeWithExpiration(() -> preferredLeader(node, shard), PREFERENCE_LIFE),
             () -> node.layout().get().mustHaveData(kind, shard),
- () -> node.layout().get().catalog(),
+            () -> node.layout().get().catalog(),
             RaftTuning.DEFAULT,
             StagingLimits.DEFAULT);
     return ShardServer.start(

@@ -1,21 +1,21 @@
 package io.anabranch.node;
 
-import io.anabranch.net.Topology;
-import java.time.Duration;
-import io.anabranch.raft.RaftGroup;
-import io.anabranch.protocol.control.LayoutRequests;
+import io.anabranch.base.Futures;
+import io.anabranch.base.version.VersionGate;
+import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
-import java.util.stream.IntStream;
+import io.anabranch.net.Topology;
+import io.anabranch.net.layout.ClusterLayout;
+import io.anabranch.net.layout.Machine;
+import io.anabranch.net.layout.ShardLayout;
+import io.anabranch.protocol.control.LayoutRequests;
+import io.anabranch.raft.RaftGroup;
 import io.anabranch.shard.HeldReplicas;
+import java.nio.file.Files;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import io.anabranch.base.version.VersionGate;
-import io.anabranch.net.layout.ShardLayout;
-import io.anabranch.net.layout.ClusterLayout;
-import java.nio.file.Files;
-import io.anabranch.net.NodeId;
-import io.anabranch.base.Futures;
-import io.anabranch.net.layout.Machine;
+import java.util.stream.IntStream;
 
 /**
  * Finds the shards of one replica whose move was undone when production's nodes were put back
@@ -35,15 +35,22 @@ record UndoneMoves(NodeRuntime node, ClusterLayout saved, Service service) {
             Topology.NODE_GROUP,
             LayoutRequests.IsPutBack.class,
             Set.of(NodeKind.CATALOG),
-            (_, question) -> CompletableFuture.completedFuture(new LayoutRequests.PutBack(lacks(question.shard()))));
+            (_, question) ->
+                CompletableFuture.completedFuture(
+                    new LayoutRequests.PutBack(lacks(question.shard()))));
     if (node.transport().kind() == NodeKind.PRODUCTION_SHARD && node.cluster().replicas() == 1) {
-      saved.machines().stream().filter(machine -> machine.id().equals(node.transport().self())).forEach(this::offerAs);
+      saved.machines().stream()
+          .filter(machine -> machine.id().equals(node.transport().self()))
+          .forEach(this::offerAs);
     }
   }
 
   private boolean lacks(int shard) {
     RaftGroup<?> replica = service.replicas().get(shard);
-    return replica != null && hasMovedSince(shard) && replica.status().lastIndex() == 0 && replica.status().appliedIndex() == 0;
+    return replica != null
+        && hasMovedSince(shard)
+        && replica.status().lastIndex() == 0
+        && replica.status().appliedIndex() == 0;
   }
 
   private boolean hasMovedSince(int shard) {
@@ -61,13 +68,25 @@ record UndoneMoves(NodeRuntime node, ClusterLayout saved, Service service) {
   private void offerAs(Machine self) {
     node.scheduler()
         .after(INTERVAL)
-        .thenCompose(_ -> node.scheduler().offload(() -> IntStream.range(0, saved.shardCount()).filter(shard -> VersionGate.allows(FIRST_WITH_OFFERS) && isLeftOver(shard)).boxed().toList()))
+        .thenCompose(_ ->
+            node.scheduler()
+                .offload(() ->
+                    IntStream.range(0, saved.shardCount())
+                        .filter(shard -> VersionGate.allows(FIRST_WITH_OFFERS) && isLeftOver(shard))
+                        .boxed()
+                        .toList()))
         .thenCompose(shards ->
             Futures.successes(
                 shards.stream()
                     .flatMap(shard ->
                         saved.catalog().stream()
-                            .map(catalog -> node.transport().call(catalog, Topology.CATALOG_GROUP, new LayoutRequests.OfferReplica(shard, self), TIMEOUT)))
+                            .map(catalog ->
+                                node.transport()
+                                    .call(
+                                        catalog,
+                                        Topology.CATALOG_GROUP,
+                                        new LayoutRequests.OfferReplica(shard, self),
+                                        TIMEOUT)))
                     .toList()))
         .thenRun(() -> offerAs(self));
   }

@@ -22,6 +22,8 @@ final class Whereabouts {
   }
 
   private static String read(Path file) throws IOException {
-    return Files.isReadable(file) ? Files.readString(file, StandardCharsets.ISO_8859_1).strip() : "";
+    return Files.isReadable(file)
+        ? Files.readString(file, StandardCharsets.ISO_8859_1).strip()
+        : "";
   }
 }

@@ -54,8 +54,9 @@ public final class MomentMaker {
   /** Does the same if any log has changed since an earlier moment was begun, and says whether. */
   public boolean beginIfChanged(Moment since) {
     List<Looked> shards = askAll(new MomentRequests.Look());
-    boolean changed = !since.starts().equals(since.positions())
-        || !since.checksums().equals(shards.stream().map(Looked::checksum).toList());
+    boolean changed =
+        !since.starts().equals(since.positions())
+            || !since.checksums().equals(shards.stream().map(Looked::checksum).toList());
     if (changed) {
       begin(shards);
     }

@@ -25,21 +25,20 @@ final class Admission {
   private final Set<NodeId> askers = new LinkedHashSet<>();
 
   private final long life;
- private final Departure departure;
- private final Redemption redemption;
+  private final Departure departure;
+  private final Redemption redemption;
   private boolean admitted;
   private boolean left;
   private boolean mayOverride;
   private int leaderlessTicks;
-  
 
   Admission(Replica replica) {
     this.replica = replica;
     gate = new RestartGate(replica.roster, replica.scheduler.random());
     life = replica.scheduler.random().nextLong();
     departure = new Departure(replica);
- redemption = new Redemption(replica, life);
- admitted = gate.informed();
+    redemption = new Redemption(replica, life);
+    admitted = gate.informed();
   }
 
   /** Returns whether the replica may answer Raft's own messages. */
@@ -67,6 +66,13 @@ final class Admission {
     return isEmpty() && isOpen() && !mayOverride && replica.config.founded().getAsBoolean();
   }
 
+  /** Once the data has turned up, a part of it must not pass for the whole. */
+  void heardOfLog(Position last) {
+    if (awaitsData() && last.index() > 0) {
+      gate.closeUntil(last);
+    }
+  }
+
   private boolean isEmpty() {
     return replica.log.last().index() == 0 && replica.knownCommitted() == 0;
   }
@@ -92,9 +98,9 @@ final class Admission {
 
   private void probe() {
     var probe = new Probe(gate.nonce(), admitted ? null : redemption.token());
- if (!admitted) {
-   redemption.askNotaries(this::admitOnToken);
- }
+    if (!admitted) {
+      redemption.askNotaries(this::admitOnToken);
+    }
     gate.unheard().forEach(peer -> replica.send(peer, probe));
     askers.forEach(stranger -> replica.send(stranger, probe));
     askers.clear();

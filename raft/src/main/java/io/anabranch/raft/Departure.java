@@ -1,16 +1,16 @@
 package io.anabranch.raft;
 
-import java.util.Set;
-import java.time.Duration;
 import io.anabranch.base.Futures;
-import org.jspecify.annotations.Nullable;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.NodeId;
-import java.util.List;
-import java.util.HashSet;
-import java.util.concurrent.CompletableFuture;
 import io.anabranch.net.Topology;
 import io.anabranch.raft.RaftMessage.HoldToken;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Leaves a {@linkplain StopTokens stop token} at a clean stop: with both peers and the notaries if
@@ -50,7 +50,8 @@ final class Departure {
     var deposit = new Notary.Deposit(replica.config.group(), shared);
     Futures.successes(
             notaries.stream()
-                .map(notary -> replica.transport.call(notary, Topology.NODE_GROUP, deposit, NOTARY_PATIENCE))
+                .map(notary ->
+                    replica.transport.call(notary, Topology.NODE_GROUP, deposit, NOTARY_PATIENCE))
                 .toList())
         .thenAcceptAsync(
             holders -> {
@@ -75,7 +76,8 @@ final class Departure {
     awaited.clear();
     awaited.addAll(peers);
     onceHeld = () -> save(notaries);
-    replica.log.whenDurable(() -> peers.forEach(peer -> replica.send(peer, new HoldToken(offered))));
+    replica.log.whenDurable(
+        () -> peers.forEach(peer -> replica.send(peer, new HoldToken(offered))));
     replica.strand.schedule(
         PEER_PATIENCE,
         () -> {
@@ -87,14 +89,14 @@ final class Departure {
         });
   }
 
-  /** Saved only once the peers hold it: a token that arrived after the next start is never spent. */
+  /**
+   * Saved only once the peers hold it: a token that arrived after the next start is never spent.
+   */
   void held(NodeId peer, long answered) {
     if (answered == token && awaited.remove(peer) && awaited.isEmpty()) {
       onceHeld.run();
     }
   }
-
-  
 
   private void save(@Nullable List<NodeId> notaries) {
     replica.log.save(replica.log.ballot().withStopToken(token, replica.log.last(), notaries));

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Health {
   private static final String LEADERLESS = "has no leader";
   private static final String WITHOUT_DATA =
-      "none of its replicas has its data, and it is not started empty. Give one of their nodes the shard's latest folder, which a node that held it earlier may have. To go on without its rows, start one with --accept-data-loss";
+      "none of its replicas has its data, and it is not started empty. Give one of their nodes the shard's latest folder, which a node that held it earlier may have. Without that folder, restore a backup into a new cluster";
   private static final String ELECTED = "was elected, and is committing and applying its log";
 
   /** A leader whose disk falls so far behind its followers hands over, which bounds its memory. */

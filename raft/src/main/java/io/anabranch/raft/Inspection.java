@@ -11,9 +11,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds out whether this replica's files are damaged, when a copy of them was, and every few days. The copier's word is
- * not enough, since its own disk may be at fault. A replica that is damaged goes on working until a
- * peer offers it another state, so a group never loses its last one to an inspection.
+ * Finds out whether this replica's files are damaged, when a copy of them was, and every few days.
+ * The copier's word is not enough, since its own disk may be at fault. A replica that is damaged
+ * goes on working until a peer offers it another state, so a group never loses its last one to an
+ * inspection.
  */
 final class Inspection {
   private static final Logger LOG = LoggerFactory.getLogger(Inspection.class);
@@ -25,20 +26,23 @@ final class Inspection {
   private final StateMachine<?> machine;
   private CompletableFuture<?> checkpointing = CompletableFuture.completedFuture(null);
   private volatile Priority priority = Priority.AWAITED;
- private boolean wanted;
+  private boolean wanted;
   private boolean running;
   private int installs;
   private int restTicks = FIRST_REST_TICKS;
   private int ticksUntilNext = FIRST_REST_TICKS;
   private @Nullable String damage;
- private long ticksUntilRoutine;
+  private long ticksUntilRoutine;
   private @Nullable CompletableFuture<Void> doubt;
 
   Inspection(Replica replica, StateMachine<?> machine) {
     this.replica = replica;
     this.machine = machine;
     // Replicas that start together take turns, and a node that restarts often still has some.
-    int phase = Hashing.murmur3_32_fixed().hashUnencodedChars(replica.config.self().name() + replica.config.group()).asInt();
+    int phase =
+        Hashing.murmur3_32_fixed()
+            .hashUnencodedChars(replica.config.self().name() + replica.config.group())
+            .asInt();
     ticksUntilRoutine = routineTicks() / 10 + Math.floorMod(phase, routineTicks());
   }
 
@@ -48,8 +52,8 @@ final class Inspection {
 
   void start() {
     if (damage == null) {
- inspect(Priority.AWAITED);
- }
+      inspect(Priority.AWAITED);
+    }
   }
 
   /** For a check that nothing has failed yet, and that can wait out any other trouble. */
@@ -73,12 +77,12 @@ final class Inspection {
     } else if (!running && --ticksUntilNext <= 0) {
       restTicks = Math.min(2 * restTicks, LONGEST_REST_TICKS);
       ticksUntilNext = restTicks;
- inspect(Priority.AWAITED);
+      inspect(Priority.AWAITED);
     }
   }
 
   private void inspect(Priority least) {
- priority = running && least == Priority.BEHIND ? priority : least;
+    priority = running && least == Priority.BEHIND ? priority : least;
     if (running || replica.applier.needsSnapshot()) {
       return;
     }

@@ -70,7 +70,10 @@ final class Lineage {
    */
   boolean hear(NodeId peer, Report report, boolean logUnchanged) {
     Relation relation = compare(report.landmarks());
-    boolean missedTerm = logUnchanged && report.trusted() && report.term() < log.last().term();
+    // Replicas that all came back empty trust each other, and wait for just such a log.
+    boolean waits = report.last().index() == 0 && replica.config.founded().getAsBoolean();
+    boolean missedTerm =
+        logUnchanged && report.trusted() && !waits && report.term() < log.last().term();
     relations.put(
         peer, relation == Relation.COMPATIBLE && missedTerm ? Relation.LEFT_BEHIND : relation);
     return !disputed().contains(peer);

@@ -1,17 +1,18 @@
 package io.anabranch.raft;
 
-import java.util.Set;
-import java.util.Map;
-import io.anabranch.net.NodeKind;
-import io.anabranch.net.Transport;
-import org.jspecify.annotations.Nullable;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
 import io.anabranch.net.Topology;
-import io.anabranch.net.NodeId;
+import io.anabranch.net.Transport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Holds {@linkplain StopTokens stop tokens} for the replicas of other nodes' groups, and honours
  * each for one life of its replica. They are only in memory, where no older disk brings one back.

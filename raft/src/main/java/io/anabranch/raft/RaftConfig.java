@@ -29,7 +29,7 @@ public record RaftConfig(
     Membership membership,
     Supplier<Optional<NodeId>> preference,
     BooleanSupplier founded,
- Supplier<List<NodeId>> notaries,
+    Supplier<List<NodeId>> notaries,
     RaftTuning tuning) {
   /** Describes one of the founders, which are in the same order on each. */
   public RaftConfig(
@@ -46,7 +46,7 @@ public record RaftConfig(
         Membership.founding(founders),
         () -> Optional.ofNullable(preferredLeader),
         () -> false,
- List::of,
+        List::of,
         tuning);
     Preconditions.checkArgument(
         founders.contains(self), "the members %s must include %s", founders, self);

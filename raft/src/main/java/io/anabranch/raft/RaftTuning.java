@@ -1,6 +1,7 @@
 package io.anabranch.raft;
 
 import java.time.Duration;
+
 /**
  * A group's sizes. Tests shrink them to reach rare paths often.
  *
@@ -11,7 +12,12 @@ import java.time.Duration;
  *     the state machine is asked to flush
  * @param betweenInspections how often a replica reads its files through unasked
  */
-public record RaftTuning(int fragmentBytes, int segmentBytes, long cacheBytes, long retainBytes, Duration betweenInspections) {
+public record RaftTuning(
+    int fragmentBytes,
+    int segmentBytes,
+    long cacheBytes,
+    long retainBytes,
+    Duration betweenInspections) {
   public static final RaftTuning DEFAULT = new RaftTuning(256 << 10, 8 << 20, 4 << 20, 64 << 20);
 
   public RaftTuning(int fragmentBytes, int segmentBytes, long cacheBytes, long retainBytes) {

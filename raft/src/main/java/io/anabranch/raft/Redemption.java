@@ -1,13 +1,14 @@
 package io.anabranch.raft;
 
-import java.util.Set;
-import java.util.List;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Topology;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import io.anabranch.net.Topology;
-import io.anabranch.net.NodeId;
+
 /** Gathers, at a start, the word of those who hold the last {@linkplain StopTokens stop token}. */
 final class Redemption {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
@@ -48,7 +49,11 @@ final class Redemption {
       if (token != null && asked.add(notary)) {
         replica
             .transport
-            .call(notary, Topology.NODE_GROUP, new Notary.Redeem(replica.config.group(), token, life), PATIENCE)
+            .call(
+                notary,
+                Topology.NODE_GROUP,
+                new Notary.Redeem(replica.config.group(), token, life),
+                PATIENCE)
             .whenCompleteAsync(
                 (verdict, failure) -> {
                   if (failure != null) {

@@ -218,6 +218,7 @@ final class Replica {
     voter.abandonElection();
     identity.adopt(append.groupId());
     peerAway = append.peerAway();
+    admission.heardOfLog(append.previous());
     if (following != null) {
       following.append(append);
       return;

@@ -70,7 +70,7 @@ final class RestartGate {
       // Asking anew would void the other peer's word, which it gives only once.
       return;
     }
-    
+
     if (!Objects.equals(lives.put(peer, report.life()), report.life())) {
       // An entry may have passed from this peer's memory to a peer that has answered already.
       askAgain();
@@ -92,6 +92,11 @@ final class RestartGate {
     return reports.values().stream().filter(Report::trusted).count() >= roster.majority()
         && reports.values().stream()
             .anyMatch(report -> report.leads() && report.term() == highestTerm);
+  }
+
+  void closeUntil(Position later) {
+    floor = later;
+    open = false;
   }
 
   void override() {

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * restored later therefore holds a token that nobody honours.
  *
  * <p>Either peer may be lost meanwhile, yet two peers cannot each vouch alone: one would miss a
- * start that the other allowed. So if both hold the token, it also lies with some {@linkplain Notary
- * notaries}, and takes the word of both peers, or of one and most notaries. Any two such sets meet,
- * and a start without a token has asked both peers.
+ * start that the other allowed. So if both hold the token, it also lies with some {@linkplain
+ * Notary notaries}, and takes the word of both peers, or of one and most notaries. Any two such
+ * sets meet, and a start without a token has asked both peers.
  */
 final class StopTokens {
   /**

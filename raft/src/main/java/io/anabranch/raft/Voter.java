@@ -57,6 +57,7 @@ final class Voter {
 
   void considerVote(NodeId candidate, VoteRequest request) {
     replica.hearOf(request.membership());
+    replica.admission.heardOfLog(request.last());
     if (replica.roster.members().isAfter(request.membership())) {
       replica.send(candidate, new RaftMessage.NewerMembership(replica.roster.members()));
       return;

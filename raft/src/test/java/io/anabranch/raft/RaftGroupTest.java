@@ -184,6 +184,30 @@ class RaftGroupTest {
     return scheduler.await(leader.group.propose(leader.leading, Bytes.wrap(new byte[length])));
   }
 
+  private void startWaiting(int size, String folderPrefix) {
+    IntStream.range(0, size)
+        .forEach(
+            i -> members.add(new Member(foundedConfig(new NodeId("n" + i), size, folderPrefix))));
+    members.forEach(Member::open);
+    until(() ->
+        members.stream()
+            .allMatch(member ->
+                String.valueOf(member.group.status().waiting())
+                    .contains("none of its replicas has its data")));
+  }
+
+  private RaftConfig foundedConfig(NodeId id, int size, String folderPrefix) {
+    return new RaftConfig(
+        folder.resolve(folderPrefix + id.name()),
+        0,
+        id,
+        Membership.founding(IntStream.range(0, size).mapToObj(i -> new NodeId("n" + i)).toList()),
+        Optional::empty,
+        () -> true,
+        List::of,
+        SMALL);
+  }
+
   private void awaitEverywhere(Integer... lengths) {
     until(
         () -> members.stream().allMatch(member -> member.state.lengths().equals(List.of(lengths))));
@@ -192,29 +216,28 @@ class RaftGroupTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void emptyReplicasOfAFoundedGroupWaitForAnOverride(int size) {
-    var ids = IntStream.range(0, size).mapToObj(i -> new NodeId("n" + i)).toList();
-    ids.forEach(id ->
-        members.add(
-            new Member(
-                new RaftConfig(
-                    folder.resolve(id.name()),
-                    0,
-                    id,
-                    Membership.founding(ids),
-                    Optional::empty,
-                    () -> true,
-                    List::of,
-                    SMALL))));
-    members.forEach(Member::open);
-    until(() ->
-        members.stream()
-            .allMatch(member ->
-                String.valueOf(member.group.status().waiting())
-                    .contains("none of its replicas has its data")));
+    startWaiting(size, "");
     assertThat(members).allMatch(member -> member.leading == 0);
     members.getLast().group.overrideGate();
     write(1);
     awaitEverywhere(1);
+  }
+
+  @Test
+  void replicasThatWaitForTheirDataTakeOneFolderOfIt() {
+    start(3);
+    write(1);
+    awaitEverywhere(1);
+    members.forEach(Member::crash);
+    members.clear();
+    startWaiting(3, "empty-");
+
+    members.removeLast().crash();
+    members.add(new Member(foundedConfig(new NodeId("n2"), 3, "")));
+    members.getLast().open();
+
+    write(2);
+    awaitEverywhere(1, 2);
   }
 
   @Test

@@ -157,7 +157,7 @@ final class Replica implements ShardHost, LocalShard {
             config.membership(),
             config.preference(),
             config.founded(),
- config.notaries(),
+            config.notaries(),
             config.tuning());
     raft = opener.open(raftConfig, transport, scheduler, loop, machine);
     if (folders.isDoubted()) {
@@ -235,7 +235,7 @@ final class Replica implements ShardHost, LocalShard {
 
   private void expireVersions() {
     versions.tick(disks.isShort());
- versions.arrival().tick(isVoter());
+    versions.arrival().tick(isVoter());
     loop.schedule(Versions.TICK, this::expireVersions);
   }
 

@@ -27,7 +27,7 @@ public record ShardConfig(
     Membership membership,
     Supplier<Optional<NodeId>> preference,
     BooleanSupplier founded,
- Supplier<List<NodeId>> notaries,
+    Supplier<List<NodeId>> notaries,
     RaftTuning tuning,
     StagingLimits stagingLimits) {
   /** Describes a founder of its group. */
@@ -47,7 +47,7 @@ public record ShardConfig(
         Membership.founding(replicas.get(shard)),
         () -> Optional.ofNullable(preferredLeader),
         () -> false,
- List::of,
+        List::of,
         tuning,
         stagingLimits);
   }

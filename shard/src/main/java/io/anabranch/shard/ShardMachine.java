@@ -320,9 +320,10 @@ final class ShardMachine implements StateMachine<Long> {
 
   @Override
   public Room roomFor(long bytes) {
-    // Only a voter's repair is worth the reserve, without which the node's other shards take no write.
- long spared = replica.isVoter() ? 0 : DiskWatch.RESERVE_BYTES;
- return DiskWatch.roomFor(bytes, replica.store().freeDiskBytes() - spared, folders.bytes());
+    // Only a voter's repair is worth the reserve, without which the node's other shards take no
+    // write.
+    long spared = replica.isVoter() ? 0 : DiskWatch.RESERVE_BYTES;
+    return DiskWatch.roomFor(bytes, replica.store().freeDiskBytes() - spared, folders.bytes());
   }
 
   @Override

@@ -139,14 +139,19 @@ public final class Archive {
     return Wire.decode(BaseFiles.class, blob(Names.bases(shard), base.manifest()));
   }
 
-  /** Returns the pieces of bases that were begun after the last finished one. No sweep takes them. */
+  /**
+   * Returns the pieces of bases that were begun after the last finished one. No sweep takes them.
+   */
   public List<Blob> unfinishedPieces(int shard) {
     var finished = new TreeSet<Long>();
     list(Names.GENERATIONS, name -> finished.addAll(Names.numbersIn(Names.GENERATIONS, name)));
     List<Blob> pieces = new ArrayList<>();
     list(
         Names.bases(shard),
-        name -> Names.blobIn(Names.bases(shard), name).filter(piece -> finished.ceiling(piece.generation()) == null).ifPresent(pieces::add));
+        name ->
+            Names.blobIn(Names.bases(shard), name)
+                .filter(piece -> finished.ceiling(piece.generation()) == null)
+                .ifPresent(pieces::add));
     return pieces;
   }
 
@@ -306,6 +311,7 @@ public final class Archive {
   }
 
   private <T> T access(String verb, String name, Access<T> access) {
+    Failpoints.reach("backup." + verb);
     try {
       return access.run();
     } catch (IOException e) {

@@ -1,17 +1,28 @@
 package io.anabranch.backup.archive;
 
+import io.anabranch.base.version.VersionGate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some moments that can be restored. It is written after all that they need.
  *
  * @param age how long the backup had run, by clocks that nobody sets
  * @param saved by shard
+ * @param version that the cluster was writing, or null before 6
  */
-public record Index(Duration age, List<LogEnd> saved, List<Point> points) {
+public record Index(
+    Duration age, List<LogEnd> saved, List<Point> points, @Nullable Integer version) {
+  private static final int FIRST_WITH_VERSION = 6;
+
+  /** Makes one with the version that this cluster writes. */
+  public Index(Duration age, List<LogEnd> saved, List<Point> points) {
+    this(age, saved, points, VersionGate.allows(FIRST_WITH_VERSION) ? VersionGate.used() : null);
+  }
+
   /**
    * One moment.
    *

@@ -1,15 +1,15 @@
 package io.anabranch.backup.archive;
 
-import java.util.HexFormat;
-import io.anabranch.base.Bytes;
-import java.util.regex.Matcher;
-import java.util.Optional;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.primitives.Longs;
+import io.anabranch.base.Bytes;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -38,7 +38,7 @@ public final class Names {
 
   private static final Pattern BLOB = Pattern.compile("(\\d{10,19})/([0-9a-f]{64})");
 
- private Names() {}
+  private Names() {}
 
   public static String bases(int shard) {
     return "shard-" + shard + "/bases/";
@@ -55,7 +55,9 @@ public final class Names {
   static Optional<Blob> blobIn(String folder, String name) {
     Matcher parts = BLOB.matcher(name.substring(folder.length()));
     return parts.matches()
-        ? Optional.ofNullable(Longs.tryParse(parts.group(1))).map(generation -> new Blob(generation, Bytes.wrap(HexFormat.of().parseHex(parts.group(2)))))
+        ? Optional.ofNullable(Longs.tryParse(parts.group(1)))
+            .map(generation ->
+                new Blob(generation, Bytes.wrap(HexFormat.of().parseHex(parts.group(2)))))
         : Optional.empty();
   }
 

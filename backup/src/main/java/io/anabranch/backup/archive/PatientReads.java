@@ -1,10 +1,11 @@
 package io.anabranch.backup.archive;
 
-import java.time.Duration;
-import io.anabranch.base.SqlState;
 import io.anabranch.base.Scheduler;
-import java.util.function.Supplier;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
+import java.time.Duration;
+import java.util.function.Supplier;
+
 /**
  * Repeats a read that the store fails, so that a restore's work so far is not lost to it.
  *

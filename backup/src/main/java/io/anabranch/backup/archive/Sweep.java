@@ -10,7 +10,8 @@ import java.util.stream.Stream;
 
 /**
  * Deletes what no kept generation needs. A new base takes over pieces only from the newest finished
- * one and from later ones, so what is unused here stays unused, and a sweep is safe however late it runs.
+ * one and from later ones, so what is unused here stays unused, and a sweep is safe however late it
+ * runs.
  */
 public record Sweep(Archive archive) {
   /** Takes the first index of each generation that stays, oldest first. */

@@ -149,11 +149,36 @@ public record Timeline(Archive archive, List<IndexFile> files) {
     return List.copyOf(first.values());
   }
 
+  /**
+   * Fails unless a run has all its indexes between two, and each generation among them has all that
+   * its last moment needs.
+   */
+  public void requireWhole(IndexFile first, IndexFile last) {
+    var lastOfEach = new TreeMap<Long, IndexFile>();
+    long next = first.number();
+    for (IndexFile file : files) {
+      if (file.run() == last.run()
+          && file.number() >= first.number()
+          && file.number() <= last.number()) {
+        if (file.number() > next) {
+          throw missing(next);
+        }
+        next = file.number() + 1;
+        lastOfEach.put(file.generation(), file);
+      }
+    }
+    lastOfEach.tailMap(first.generation()).values().forEach(archive::requireRestorable);
+  }
+
+  private SqlException missing(long number) {
+    return archive.missing(Names.MOMENTS + "*/" + Names.numbers(number) + "-*");
+  }
+
   /** Fails if an index is missing between the one at a place and the next. */
   void requireSuccessor(int place) {
     long next = files.get(place).number() + 1;
     if (files.get(place + 1).number() > next) {
-      throw archive.missing(Names.MOMENTS + "*/" + Names.numbers(next) + "-*");
+      throw missing(next);
     }
   }
 

@@ -63,6 +63,7 @@ public final class Archiver {
   private volatile long savedAtNanos;
   private volatile boolean resumed;
   private volatile @Nullable Run run;
+  private @Nullable IndexFile lastButOne;
   private Map<Bytes, Blob> lastRecords = Map.of();
 
   /**
@@ -106,7 +107,12 @@ public final class Archiver {
   }
 
   public Optional<String> problem() {
-    return Stream.of(failure, Optional.ofNullable(run).flatMap(Run::problem).orElse(null), gap, queue.problem().orElse(null), upkeep.problem().orElse(null))
+    return Stream.of(
+            failure,
+            Optional.ofNullable(run).flatMap(Run::problem).orElse(null),
+            gap,
+            queue.problem().orElse(null),
+            upkeep.problem().orElse(null))
         .filter(Objects::nonNull)
         .findFirst()
         .or(() ->
@@ -222,7 +228,10 @@ public final class Archiver {
             .orElse(Duration.ZERO));
   }
 
-  /** A store that has fallen back to an earlier state has lost the last index with the rest. */
+  /**
+   * A store that has fallen back to an earlier state has lost the last index with the rest, or the
+   * one before if it fell back in the last round.
+   */
   private Optional<String> findHole(Archive archive) {
     Coverage held = coverage;
     if (run == null || held == null || held.newestFile().run() != run.id()) {
@@ -231,12 +240,16 @@ public final class Archiver {
     return upkeep
         .holeIn(run.id())
         .or(() ->
-            Archive.damageIn(() -> archive.index(held.newestFile())).map(Throwable::getMessage));
+            Archive.damageIn(() ->
+                    Stream.concat(Stream.ofNullable(lastButOne), Stream.of(held.newestFile()))
+                        .forEach(archive::index))
+                .map(Throwable::getMessage));
   }
 
   private void breakOff(String reason) {
     Optional.ofNullable(run).ifPresent(Run::end);
     run = null;
+    lastButOne = null;
     gap = reason + ". No later time can be restored until a new base is whole";
     host.reportGap(reason);
   }
@@ -302,6 +315,8 @@ public final class Archiver {
     writer.writes(file);
     archive.put(file, index, after.beginnings().getFirst());
     coverage = after;
+    lastButOne =
+        before == null || before.newestFile().run() != file.run() ? null : before.newestFile();
     savedAtNanos = now;
     gap = null;
   }

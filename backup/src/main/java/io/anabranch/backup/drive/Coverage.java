@@ -100,13 +100,15 @@ public record Coverage(
 
   /** Returns the first time after the last gap. */
   public Instant earliest() {
-    return Comparators.max(
-        lapseEnd,
-        beginnings().stream()
-            .filter(file -> file.run() == newestFile.run())
-            .findFirst()
-            .orElseThrow()
-            .earliest());
+    return Comparators.max(lapseEnd, startOfRun().earliest());
+  }
+
+  /** Returns the oldest index that is kept of the newest run. */
+  IndexFile startOfRun() {
+    return beginnings().stream()
+        .filter(file -> file.run() == newestFile.run())
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Returns whether it holds any time since the catalog gave this number. */

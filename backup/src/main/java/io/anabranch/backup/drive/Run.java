@@ -79,7 +79,10 @@ final class Run {
 
   /** Returns why the log or a base is not getting on. Any thread. */
   Optional<String> problem() {
-    return logSenders.problem().or(() -> baseProblems.values().stream().findFirst()).or(baseSenders::problem);
+    return logSenders
+        .problem()
+        .or(() -> baseProblems.values().stream().findFirst())
+        .or(baseSenders::problem);
   }
 
   /**

@@ -1,9 +1,5 @@
 package io.anabranch.backup.drive;
 
-import java.util.Optional;
-import java.util.Deque;
-import java.util.stream.Collectors;
-import java.util.ArrayDeque;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.BackupRequests.Order;
 import io.anabranch.backup.BackupRequests.Report;
@@ -12,13 +8,17 @@ import io.anabranch.base.SqlState;
 import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Chooses the replica of each shard that sends: a follower if one can, and the same as last time,
@@ -30,7 +30,7 @@ final class Senders {
   private final Replicas replicas;
   private final int tries;
   private final Map<Integer, NodeId> lastUsed = new ConcurrentHashMap<>();
- private final Map<Integer, String> stalls = new ConcurrentHashMap<>();
+  private final Map<Integer, String> stalls = new ConcurrentHashMap<>();
 
   /** Takes how often in a row a replica at work may be silent before another starts over. */
   Senders(Replicas replicas, int tries) {
@@ -61,7 +61,10 @@ final class Senders {
             return report;
           }
           stalled.add(replica);
-          stalls.put(shard, "%s does not get on with sending shard %d: the store is slow, or hangs there".formatted(replica, shard));
+          stalls.put(
+              shard,
+              "%s does not get on with sending shard %d: the store is slow, or hangs there"
+                  .formatted(replica, shard));
         } catch (SqlException e) {
           failures.addFirst(replica + ": " + e.getMessage());
         } catch (CallException e) {
@@ -95,7 +98,7 @@ final class Senders {
           return report;
         }
         stalls.remove(shard);
- left = tries;
+        left = tries;
       } catch (CallException e) {
         if (--left == 0) {
           throw e;

@@ -4,6 +4,7 @@ import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BackupId;
 import io.anabranch.backup.archive.IndexFile;
 import io.anabranch.backup.archive.Sweep;
+import io.anabranch.backup.archive.Timeline;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import java.time.Duration;
@@ -13,8 +14,9 @@ import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that the store still has all that the newest moment needs, and only then deletes what has
- * expired. One thread takes its steps, and any may ask what it found.
+ * Checks that the store still has all that the newest moment needs, and at each new base what the
+ * earlier ones need. Only then does it delete what has expired. One thread takes its steps, and any
+ * may ask what it found.
  */
 final class Upkeep {
   private static final Duration BETWEEN_CHECKS = Duration.ofSeconds(30);
@@ -60,14 +62,23 @@ final class Upkeep {
       Optional<SqlException> damage =
           Archive.damageIn(() -> archive.requireRestorable(held.newestFile()));
       rest = Math.max(rest, REST_PER_CHECK * (scheduler.nanos() - began));
-      damage.ifPresentOrElse(
-          found -> hole = new Hole(held.newestFile().run(), String.valueOf(found.getMessage())),
-          () -> sweep(archive));
+      damage
+          .or(() -> earlierDamage(archive, held))
+          .ifPresentOrElse(
+              found -> hole = new Hole(held.newestFile().run(), String.valueOf(found.getMessage())),
+              () -> sweep(archive));
       failure = null;
     } catch (SqlException e) {
       failure = checked.equals(swept) ? null : "old files cannot be deleted: " + e.getMessage();
     }
     dueAtNanos = scheduler.nanos() + rest;
+  }
+
+  private Optional<SqlException> earlierDamage(Archive archive, Coverage held) {
+    return checked.equals(swept)
+        ? Optional.empty()
+        : Archive.damageIn(() ->
+            Timeline.list(archive, List.of()).requireWhole(held.startOfRun(), held.newestFile()));
   }
 
   private void sweep(Archive archive) {

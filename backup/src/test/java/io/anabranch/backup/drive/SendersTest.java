@@ -1,25 +1,26 @@
 package io.anabranch.backup.drive;
 
-import io.anabranch.base.Scheduler;
-import java.util.ArrayList;
-import io.anabranch.net.NodeId;
-import java.util.function.Supplier;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.backup.BackupRequests;
+import io.anabranch.backup.BackupRequests.Report;
 import io.anabranch.backup.archive.BackupId;
 import io.anabranch.backup.archive.LogEnd;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.CompletableFuture;
-import java.util.UUID;
-import io.anabranch.net.memory.MemoryNetwork;
-import java.util.Set;
-import java.util.List;
-import io.anabranch.net.NodeKind;
 import io.anabranch.backup.store.Location;
-import io.anabranch.protocol.Router;
-import io.anabranch.backup.BackupRequests;
+import io.anabranch.base.Scheduler;
 import io.anabranch.base.SystemScheduler;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.anabranch.backup.BackupRequests.Report;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.memory.MemoryNetwork;
+import io.anabranch.protocol.Router;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 
 class SendersTest {
   private static final LogEnd END = new LogEnd(1, 1L);
@@ -52,14 +53,23 @@ class SendersTest {
     members.add(new NodeId("production-" + members.size()));
     network
         .join(members.getLast(), NodeKind.PRODUCTION_SHARD)
-        .serve(0, BackupRequests.SendLog.class, Set.of(NodeKind.CATALOG), (_, _) -> CompletableFuture.completedFuture(report.get()));
+        .serve(
+            0,
+            BackupRequests.SendLog.class,
+            Set.of(NodeKind.CATALOG),
+            (_, _) -> CompletableFuture.completedFuture(report.get()));
   }
 
   private Report carryOut() {
-    var router = new Router(network.join(new NodeId("catalog"), NodeKind.CATALOG), scheduler, List.of(members));
+    var router =
+        new Router(
+            network.join(new NodeId("catalog"), NodeKind.CATALOG), scheduler, List.of(members));
     var backup = new BackupId(Location.parse("/unused"), new UUID(0, 0));
     var asked = new AtomicInteger();
     return new Senders(new Replicas(router, scheduler, _ -> members), 1)
-        .carryOut(0, new BackupRequests.SendLog(backup, 1, END, List.of(END)), () -> asked.incrementAndGet() < 100);
+        .carryOut(
+            0,
+            new BackupRequests.SendLog(backup, 1, END, List.of(END)),
+            () -> asked.incrementAndGet() < 100);
   }
 }

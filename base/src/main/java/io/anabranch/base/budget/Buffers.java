@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,7 @@ public final class Buffers {
   private final long mostBytes;
   private final long mostReaders;
   private final Deque<CompletableFuture<Void>> waiting = new ArrayDeque<>();
+  private LongSupplier spareBytes = () -> Long.MAX_VALUE;
   private long lentBytes;
   private int readers;
 
@@ -61,6 +63,14 @@ public final class Buffers {
     this.scheduler = scheduler;
     mostBytes = heapBytes / 8;
     mostReaders = Math.max(1, heapBytes / HEAP_PER_READER);
+  }
+
+  /**
+   * Keeps the loans within what clients' work leaves of its own budget. One is always granted, and
+   * none is charged to that budget, so that a store which hangs refuses no transaction.
+   */
+  public synchronized void stayWithin(LongSupplier spare) {
+    spareBytes = spare;
   }
 
   /**
@@ -107,7 +117,8 @@ public final class Buffers {
   private synchronized void adjust(int moreReaders, long moreBytes) {
     readers += moreReaders;
     lentBytes += moreBytes;
-    while (!waiting.isEmpty() && readers < mostReaders && lentBytes < mostBytes) {
+    long room = Math.clamp(spareBytes.getAsLong(), 1, mostBytes);
+    while (!waiting.isEmpty() && readers < mostReaders && lentBytes < room) {
       readers++;
       waiting.remove().complete(null);
     }

@@ -44,6 +44,11 @@ public final class VersionGate {
     return ofProcess.level.used >= version;
   }
 
+  /** Returns the latest version that this process {@linkplain #allows may} write. */
+  public static int used() {
+    return ofProcess.level.used;
+  }
+
   /** Makes this the gate that {@link #allows} asks. */
   public void install() {
     ofProcess = this;

@@ -29,6 +29,14 @@ class BuffersTest {
   }
 
   @Test
+  void whileClientsHoldTheirWholeBudgetOnePageIsLent() {
+    buffers.stayWithin(() -> 0);
+    try (var _ = readUnlessItWaits(1)) {
+      assertThatThrownBy(() -> readUnlessItWaits(1)).hasMessage("it waited");
+    }
+  }
+
+  @Test
   void pagesOfUnknownSizeAreReadInTurnAndAFailedReadFreesItsTurn() {
     assertThatThrownBy(() -> buffers.read(() -> readUnlessItWaits(1), _ -> 0, () -> {}))
         .hasMessage("it waited");

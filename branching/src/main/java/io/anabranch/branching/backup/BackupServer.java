@@ -1,10 +1,10 @@
 package io.anabranch.branching.backup;
 
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.base.Folders;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.support.Handlers;
 import io.anabranch.branching.support.Waiters;
 import io.anabranch.net.CallException;
@@ -30,12 +30,12 @@ public final class BackupServer implements AutoCloseable {
   private final Path restoring;
   private final Waiters applied;
   private final LongSupplier position;
- private final BooleanSupplier hasHadTables;
+  private final BooleanSupplier hasHadTables;
   private final Job<BackupRequests.SendLog> logs;
   private final Job<BackupRequests.SendBase> bases;
   private final Job<BackupRequests.Rebuild> rebuilds;
   private boolean inUse;
- private long latestRestore;
+  private long latestRestore;
 
   /**
    * Prepares to take orders.
@@ -47,12 +47,12 @@ public final class BackupServer implements AutoCloseable {
       ShardHost host,
       Waiters applied,
       LongSupplier position,
- BooleanSupplier hasHadTables,
- BiFunction<Store, Path, Exported> export) {
+      BooleanSupplier hasHadTables,
+      BiFunction<Store, Path, Exported> export) {
     this.host = host;
     this.applied = applied;
     this.position = position;
- this.hasHadTables = hasHadTables;
+    this.hasHadTables = hasHadTables;
     Path sending = host.folder().resolve("backup");
     Folders.delete(sending);
     logs = new Job<>(host, new LogSender(host.shard(), host.scheduler().budget().buffers()));

@@ -83,7 +83,7 @@ record BaseSender(ShardHost host, Path folder, BiFunction<Store, Path, Exported>
 
   private Map<Bytes, Blob> held(Archive archive, Generation.@Nullable Base previous) {
     Map<Bytes, Blob> held = new HashMap<>();
- archive.unfinishedPieces(host.shard()).forEach(piece -> held.put(piece.sha256(), piece));
+    archive.unfinishedPieces(host.shard()).forEach(piece -> held.put(piece.sha256(), piece));
     if (previous == null) {
       return held;
     }

@@ -1,12 +1,12 @@
 package io.anabranch.branching.backup;
 
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.BackupRequests.Order;
 import io.anabranch.backup.BackupRequests.Report;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.support.Waiters;
 import io.anabranch.net.CallException;
 import io.anabranch.shard.role.ShardHost;
@@ -43,7 +43,7 @@ final class Job<Q extends Order> {
   private final Waiters waiters;
   private @Nullable Started started;
   private volatile long askedAtNanos;
- private volatile long steppedAtNanos;
+  private volatile long steppedAtNanos;
   private volatile boolean closed;
 
   Job(ShardHost host, Work<Q> work) {
@@ -61,7 +61,9 @@ final class Job<Q extends Order> {
           throw new CallException.NotDelivered("it is still at work on an earlier order");
         }
         // That ends at its next step, and another replica would have to send all its files anew.
-        return waiters.until(started.report()::isDone, REPORT_AFTER).thenApply(_ -> new BackupRequests.Working());
+        return waiters
+            .until(started.report()::isDone, REPORT_AFTER)
+            .thenApply(_ -> new BackupRequests.Working());
       }
       started = null;
     }
@@ -76,9 +78,10 @@ final class Job<Q extends Order> {
 
   private Report reportOf(Started asked) {
     if (!asked.report().isCompletedExceptionally()) {
-      boolean stalled =
- VersionGate.allows(FIRST_WITH_STALLS) && isStalled();
- return asked.report().getNow(stalled ? new BackupRequests.Stalled() : new BackupRequests.Working());
+      boolean stalled = VersionGate.allows(FIRST_WITH_STALLS) && isStalled();
+      return asked
+          .report()
+          .getNow(stalled ? new BackupRequests.Stalled() : new BackupRequests.Working());
     }
     if (asked.equals(started)) {
       started = null;

@@ -1,10 +1,10 @@
 package io.anabranch.branching.backup;
 
-import io.anabranch.backup.archive.PatientReads;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BaseFiles;
 import io.anabranch.backup.archive.LogFile;
+import io.anabranch.backup.archive.PatientReads;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
@@ -59,7 +59,7 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
       replay.begin(base, exported);
       long opened = millis();
       LogTail tail = exported.tail();
- var reads = new PatientReads(host.scheduler(), heed);
+      var reads = new PatientReads(host.scheduler(), heed);
       for (LogFile file : log) {
         heed.run();
         try (var run =

@@ -1,18 +1,18 @@
 package io.anabranch.branching.past;
 
-import io.anabranch.model.change.RowMapping;
 import com.google.common.collect.Streams;
-import io.anabranch.model.schema.Schema;
-import io.anabranch.model.expr.Exprs;
-import io.anabranch.model.schema.ColumnId;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.Casts;
 import java.util.ArrayDeque;
@@ -47,7 +47,7 @@ final class Undoing {
 
   private final Set<TableId> dropped = new HashSet<>();
   private final Map<Row, RowChange> net = new LinkedHashMap<>();
-  
+
   /** Of each table, the columns from which those of the moment are made after the swaps so far. */
   private final Map<TableId, Set<ColumnId>> needed = new HashMap<>();
 
@@ -74,7 +74,9 @@ final class Undoing {
   /** Returns a swap's mapping with NULL for each column that the moment has no need of. */
   private RowMapping neededOf(TableChange.Altered change) {
     Set<ColumnId> columns = needed.computeIfAbsent(change.id(), _ -> new HashSet<>());
-    wanted.findTable(change.id()).ifPresent(table -> table.columns().forEach(column -> columns.add(column.id())));
+    wanted
+        .findTable(change.id())
+        .ifPresent(table -> table.columns().forEach(column -> columns.add(column.id())));
     RowMapping all = change.rows();
     columns.addAll(all.to().key());
     var some =
@@ -84,7 +86,8 @@ final class Undoing {
             Streams.zip(
                     all.to().fields().stream(),
                     all.values().stream(),
-                    (field, value) -> columns.contains(field.id()) ? value : Exprs.constant(field.type(), null))
+                    (field, value) ->
+                        columns.contains(field.id()) ? value : Exprs.constant(field.type(), null))
                 .toList());
     columns.addAll(some.columnsRead());
     return some;

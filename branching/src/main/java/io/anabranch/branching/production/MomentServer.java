@@ -83,7 +83,8 @@ record MomentServer(ShardHost host, Supplier<ProductionData> data, AgeLimit age)
     return old.thenComposeAsync(
             found -> {
               var note = new Note(moment, found.stream().skip(1).map(Moment::time).toList());
-              return host.propose(Wire.encode(RoleCommand.class, new RoleCommand(0, null, note, null)));
+              return host.propose(
+                  Wire.encode(RoleCommand.class, new RoleCommand(0, null, note, null)));
             },
             host.loop())
         .thenApply(_ -> Done.DONE);

@@ -194,15 +194,15 @@ final class ProductionData {
 
   /** Takes staged trees. Positions go on from the backup's, in a log that no old one leads to. */
   void take(Batch batch, RoleCommand command) {
- tablesOf(command)
+    tablesOf(command)
         .ifPresent(taken -> {
           state =
               new State(
                   new ProductionTables(taken.tables(), null, 0, null, null), taken.nextId(), null);
           pending = new PendingSwitches(state.tables());
-          long saved = Objects.requireNonNull(command.restored()).position();
- batch.trimLog(position());
- tail = new LogTail(Math.max(saved, position() + 1), 0, 0);
+          BackupRequests.TakeTables restored = Objects.requireNonNull(command.restored());
+          batch.trimLog(position());
+          tail = new LogTail(Math.max(restored.position(), position() + 1), 0, 0);
           STATE.write(batch, state);
           TAIL.write(batch, tail);
           if (restored.keyMarks() != null) {

@@ -28,7 +28,6 @@ import io.anabranch.store.TreeId;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -65,7 +64,13 @@ public final class ProductionRole implements ShardRole {
     new LogServer(host, this::data, waiters, () -> trimmer != null).register(handlers);
     checkpoints = new CheckpointServer(host, transport, this::data, waiters, handlers);
     pins = new PinServer(host, this::data, handlers);
-    backups = new BackupServer(host, waiters, () -> data().position(), () -> data().hasHadTables(), ProductionData::export);
+    backups =
+        new BackupServer(
+            host,
+            waiters,
+            () -> data().position(),
+            () -> data().hasHadTables(),
+            ProductionData::export);
     backups.register(handlers);
     moments = new MomentServer(host, this::data, logAge);
     moments.register(handlers);
@@ -210,7 +215,8 @@ public final class ProductionRole implements ShardRole {
   @Override
   public Set<TreeId> requires(Bytes command) {
     Set<TreeId> trees =
-        data().tablesOf(Wire.decode(RoleCommand.class, command))
+        data()
+            .tablesOf(Wire.decode(RoleCommand.class, command))
             .map(restored -> restored.tables().trees())
             .orElse(Set.of());
     lacksRestoredTables = !host.store().staged().containsAll(trees);

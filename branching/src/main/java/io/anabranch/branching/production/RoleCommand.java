@@ -1,7 +1,7 @@
 package io.anabranch.branching.production;
 
-import io.anabranch.branching.backup.BackupServer;
 import io.anabranch.backup.BackupRequests;
+import io.anabranch.branching.backup.BackupServer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +15,8 @@ record RoleCommand(
     long trimThrough,
     BackupRequests.@Nullable TakeTables restored,
     MomentServer.@Nullable Note note,
- @Nullable Boolean pastMarkers) {
- static RoleCommand taking(BackupRequests.TakeTables restored) {
-   return new RoleCommand(0, restored, null, BackupServer.restoresPastMarkers() ? true : null);
- }
- }
+    @Nullable Boolean pastMarkers) {
+  static RoleCommand taking(BackupRequests.TakeTables restored) {
+    return new RoleCommand(0, restored, null, BackupServer.restoresPastMarkers() ? true : null);
+  }
+}

@@ -1,8 +1,5 @@
 package io.anabranch.catalog.backup;
 
-import java.util.Objects;
-import io.anabranch.base.version.VersionGate;
-import io.anabranch.net.CallException;
 import io.anabranch.api.Backups;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BackupId;
@@ -13,12 +10,14 @@ import io.anabranch.backup.drive.Replicas;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.state.BackupState;
 import io.anabranch.catalog.state.BackupState.Stage;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Edit;
+import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -26,6 +25,7 @@ import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -129,10 +129,13 @@ public final class BackupDuty {
     try {
       return status(
           backup,
-          driving(backup).flatMap(present -> present.archiver().coverage()).or(() -> stored(backup.id())),
+          driving(backup)
+              .flatMap(present -> present.archiver().coverage())
+              .or(() -> stored(backup.id())),
           problem(backup));
     } catch (SqlException e) {
-      return status(backup, Optional.empty(), Optional.ofNullable(e.getMessage()));
+      return status(
+          backup, Optional.empty(), refusal(backup).or(() -> Optional.ofNullable(e.getMessage())));
     }
   }
 
@@ -149,9 +152,13 @@ public final class BackupDuty {
         .filter(present -> present.backup().number() == backup.number());
   }
 
+  private Optional<String> refusal(BackupState.Backup backup) {
+    return driving(backup).flatMap(present -> present.guard().problem(backup));
+  }
+
   private Optional<String> problem(BackupState.Backup backup) {
-    return driving(backup)
-        .flatMap(present -> present.guard().problem(backup).or(present.archiver()::problem))
+    return refusal(backup)
+        .or(() -> driving(backup).flatMap(present -> present.archiver().problem()))
         .or(() -> Optional.ofNullable(backup.damage()))
         .or(() -> damage(backup));
   }

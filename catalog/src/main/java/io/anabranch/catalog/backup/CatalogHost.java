@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.anabranch.backup.drive.BackupHost;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
+import io.anabranch.catalog.drive.SchemaLimit;
 import io.anabranch.catalog.state.Bystander;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.CatalogTerm;
@@ -14,13 +15,17 @@ import io.anabranch.catalog.state.ProductionHistory;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.SavedRecords;
 import io.anabranch.catalog.state.User;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.net.CallException;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,13 +43,16 @@ final class CatalogHost implements BackupHost {
       SequencedMap<Long, Merge> merges,
       SequencedMap<Long, RevertWindow> windows,
       long lastAudited,
-      ProductionHistory.Ages ages) {}
+      ProductionHistory.Ages ages,
+      CatalogState.@Nullable Loss loss,
+      long schemaHeapBytes) {}
 
   private record Encoded(Snapshot snapshot, Bytes bytes) {}
 
   private final CatalogTerm term;
   private final long number;
   private final Counter gaps;
+  private final Map<Long, Long> heapOfLastVersion = new ConcurrentHashMap<>();
   private @Nullable Encoded last;
 
   CatalogHost(CatalogTerm term, long number, Counter gaps) {
@@ -96,10 +104,17 @@ final class CatalogHost implements BackupHost {
             state.merges(),
             state.windows(),
             state.audit().lastEntry().getKey(),
-            state.production().ages());
+            state.production().ages(),
+            state.loss(),
+            heapOf(state.production().current()));
     return state.production().current().version() == schemaVersion
         ? Optional.of(new Records(state.lastNumber(), () -> encode(snapshot)))
         : Optional.empty();
+  }
+
+  private long heapOf(Schema schema) {
+    heapOfLastVersion.keySet().retainAll(Set.of(schema.version()));
+    return heapOfLastVersion.computeIfAbsent(schema.version(), _ -> SchemaLimit.heapOf(schema));
   }
 
   private synchronized Bytes encode(Snapshot snapshot) {
@@ -109,7 +124,13 @@ final class CatalogHost implements BackupHost {
               Maps.filterKeys(term.state().audit(), entry -> entry <= snapshot.lastAudited()));
       var records =
           new SavedRecords(
-              snapshot.users(), snapshot.merges(), snapshot.windows(), audit, snapshot.ages());
+              snapshot.users(),
+              snapshot.merges(),
+              snapshot.windows(),
+              audit,
+              snapshot.ages(),
+              snapshot.loss(),
+              snapshot.schemaHeapBytes());
       last =
           new Encoded(snapshot, Wire.encode(SavedRecords.class, records.settled().inUsedVersion()));
     }

@@ -1,23 +1,24 @@
 package io.anabranch.catalog.backup;
 
-import java.util.Objects;
 import com.google.common.collect.ImmutableMap;
-import io.anabranch.net.NodeId;
-import java.util.Map;
-import io.anabranch.catalog.state.Draft;
+import io.anabranch.base.Futures;
 import io.anabranch.base.version.VersionGate;
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.state.BackupState;
+import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
+import io.anabranch.protocol.control.HealthRequests;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import io.anabranch.net.Topology;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import io.anabranch.protocol.control.HealthRequests;
-import io.anabranch.base.Futures;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Keeps a copy of the cluster from going on with the original's backup. The copy's disks say that
  * it is the original, so the backup's record notes where the catalog's nodes run. Machines are
@@ -42,7 +43,10 @@ final class CopyGuard {
       return true;
     }
     Map<NodeId, String> present = askPlaces();
-    leader.term().update(draft -> draft.state().backups().running().ifPresent(backup -> judge(draft, backup, present)));
+    leader
+        .term()
+        .update(draft ->
+            draft.state().backups().running().ifPresent(backup -> judge(draft, backup, present)));
     return admitted;
   }
 
@@ -53,7 +57,9 @@ final class CopyGuard {
 
   private void judge(Draft draft, BackupState.Backup backup, Map<NodeId, String> present) {
     Map<NodeId, String> noted = Objects.requireNonNullElse(backup.places(), Map.of());
-    if (!admitted && !noted.isEmpty() && Collections.disjoint(noted.entrySet(), present.entrySet())) {
+    if (!admitted
+        && !noted.isEmpty()
+        && Collections.disjoint(noted.entrySet(), present.entrySet())) {
       refusal =
           "this cluster may be a copy, so it writes nothing to %s: none of its catalog's nodes runs where it did, such as in %s. If it has taken the original's place, run: anabranch backup start --to '%1$s'"
               .formatted(backup.id().location(), Collections.min(noted.values()));
@@ -70,12 +76,19 @@ final class CopyGuard {
   private Map<NodeId, String> askPlaces() {
     Transport transport = leader.production().router().transport();
     return ImmutableMap.copyOf(
-        leader.scheduler().await(
-            Futures.successes(
-                leader.topology().catalog().stream()
-                    .map(node -> transport
-                        .call(node, Topology.NODE_GROUP, new HealthRequests.ReadPlace(), TIMEOUT)
-                        .thenApply(place -> Map.entry(node, place.description())))
-                    .toList())));
+        leader
+            .scheduler()
+            .await(
+                Futures.successes(
+                    leader.topology().catalog().stream()
+                        .map(node ->
+                            transport
+                                .call(
+                                    node,
+                                    Topology.NODE_GROUP,
+                                    new HealthRequests.ReadPlace(),
+                                    TIMEOUT)
+                                .thenApply(place -> Map.entry(node, place.description())))
+                        .toList())));
   }
 }

@@ -1,7 +1,5 @@
 package io.anabranch.catalog.backup;
 
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
 import io.anabranch.base.SqlException;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.net.CallException;
@@ -9,8 +7,9 @@ import io.anabranch.protocol.Moment;
 import io.anabranch.protocol.MomentMaker;
 import io.anabranch.protocol.MomentRequests;
 import java.time.Duration;
-import java.util.Optional;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fixes a moment in each second in which production is written, and has production keep it, so that
@@ -59,7 +58,9 @@ public final class MomentDuty {
   }
 
   private void keep(Moment moment) {
-    leader.production().ask(MomentRequests.Keep.SHARD, new MomentRequests.Keep(moment.withoutCounters()));
+    leader
+        .production()
+        .ask(MomentRequests.Keep.SHARD, new MomentRequests.Keep(moment.withoutCounters()));
     kept = moment;
     idleUntil = moment.time();
   }

@@ -1,6 +1,5 @@
 package io.anabranch.catalog.backup;
 
-import io.anabranch.backup.archive.PatientReads;
 import io.anabranch.api.AuditLog;
 import io.anabranch.api.Problem;
 import io.anabranch.backup.BackupRequests;
@@ -12,6 +11,7 @@ import io.anabranch.backup.archive.Index;
 import io.anabranch.backup.archive.IndexFile;
 import io.anabranch.backup.archive.Label;
 import io.anabranch.backup.archive.Names;
+import io.anabranch.backup.archive.PatientReads;
 import io.anabranch.backup.archive.Timeline;
 import io.anabranch.backup.drive.Replicas;
 import io.anabranch.base.Failpoints;
@@ -43,6 +43,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -64,7 +65,7 @@ public final class RestoreDriver {
   private final CatalogTerm term;
   private final Replicas replicas;
   private final User admin;
- private final PatientReads reads;
+  private final PatientReads reads;
   private final Map<NodeId, String> silent = new ConcurrentHashMap<>();
 
   /** Takes the cluster's own administrator, whom no backup replaces. */
@@ -73,7 +74,7 @@ public final class RestoreDriver {
     this.term = leader.term();
     this.replicas = BackupDuty.replicasOf(leader);
     this.admin = admin;
- this.reads = new PatientReads(leader.scheduler(), term::confirm);
+    this.reads = new PatientReads(leader.scheduler(), term::confirm);
   }
 
   /** Waits a while for a restore, and takes it one stage on. */
@@ -141,7 +142,21 @@ public final class RestoreDriver {
     Timeline timeline = Timeline.read(archive);
     Timeline.Choice choice =
         restore.wanted() == null ? timeline.latest() : timeline.at(restore.wanted());
+    Optional.ofNullable(archive.index(choice.file()).version()).ifPresent(this::requireVersion);
     return new Restore.Rebuilding(label.owner(), choice);
+  }
+
+  /** The backup's records and tables are taken as they are. */
+  private void requireVersion(int version) {
+    // A new catalog logs its version with its first user.
+    CatalogState state = term.awaitUntil(now -> !now.users().isEmpty(), LONG_WAIT);
+    int used = state.machines().versions().used();
+    if (used < version) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the backup of that time has version %d, and this cluster writes %d; bring every node to a release that knows it, and run: anabranch upgrade finish"
+              .formatted(version, used));
+    }
   }
 
   private void rebuild(Restore restore, Restore.Rebuilding stage) {
@@ -150,21 +165,33 @@ public final class RestoreDriver {
     IndexFile file = stage.choice().file();
     Index.Point point = stage.choice().point();
     SavedRecords records =
-        Wire.decode(SavedRecords.class, reads.read(() -> archive.blob(Names.RECORDS, point.records())));
+        Wire.decode(
+            SavedRecords.class, reads.read(() -> archive.blob(Names.RECORDS, point.records())));
     Index.Counters counters =
-        Wire.decode(Index.Counters.class, reads.read(() -> archive.blob(Names.RECORDS, point.counters())));
+        Wire.decode(
+            Index.Counters.class, reads.read(() -> archive.blob(Names.RECORDS, point.counters())));
     List<Generation.Base> bases = reads.read(() -> archive.generation(file.generation())).bases();
-    List<Rebuilt> shards =
-        rebuildAll(
-            restore,
-            shard ->
-                new BackupRequests.Rebuild(
-                    restore.id(),
-                    backup,
-                    file.run(),
-                    bases.get(shard),
-                    point.stamp(),
-                    point.positions().get(shard)));
+    Optional.ofNullable(records.schemaHeapBytes())
+        .flatMap(leader.schemaLimit()::refusalOfRestored)
+        .ifPresent(reason -> {
+          throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, reason);
+        });
+    IntFunction<BackupRequests.Rebuild> orders =
+        shard ->
+            new BackupRequests.Rebuild(
+                restore.id(),
+                backup,
+                file.run(),
+                bases.get(shard),
+                point.stamp(),
+                point.positions().get(shard));
+    // A replica that was done early may have lost its disk since, and no peer gives it these
+    // tables.
+    var waited = new AtomicBoolean();
+    List<Rebuilt> shards = rebuildAll(restore, orders, waited);
+    while (waited.getAndSet(false)) {
+      rebuildAll(restore, orders, waited);
+    }
     Failpoints.reach("restore.rebuilt");
     Schema schema = shards.getFirst().schema();
     Map<Integer, Map<TableId, Long>> keyMarks = new HashMap<>();
@@ -187,7 +214,8 @@ public final class RestoreDriver {
   }
 
   /** Returns what each shard made once every replica has, or throws the first failure of any. */
-  private List<Rebuilt> rebuildAll(Restore restore, IntFunction<BackupRequests.Rebuild> orders) {
+  private List<Rebuilt> rebuildAll(
+      Restore restore, IntFunction<BackupRequests.Rebuild> orders, AtomicBoolean waited) {
     List<List<CompletableFuture<Rebuilt>>> shards =
         IntStream.range(0, leader.production().count())
             .mapToObj(shard ->
@@ -196,7 +224,8 @@ public final class RestoreDriver {
                         leader
                             .scheduler()
                             .spawnVirtual(
-                                "restore", () -> follow(restore, node, shard, orders.apply(shard))))
+                                "restore",
+                                () -> follow(restore, node, shard, orders.apply(shard), waited)))
                     .toList())
             .toList();
     List<CompletableFuture<Rebuilt>> all = shards.stream().flatMap(List::stream).toList();
@@ -221,7 +250,8 @@ public final class RestoreDriver {
     return shards.stream().map(replicas -> replicas.getFirst().resultNow()).toList();
   }
 
-  private Rebuilt follow(Restore restore, NodeId node, int shard, BackupRequests.Rebuild order) {
+  private Rebuilt follow(
+      Restore restore, NodeId node, int shard, BackupRequests.Rebuild order, AtomicBoolean waited) {
     int failures = 0;
     while (isCurrent(term.state(), restore) && replicas.members().apply(shard).contains(node)) {
       try {
@@ -238,6 +268,7 @@ public final class RestoreDriver {
         silent.put(node, "waiting for " + node + ": " + e.getMessage());
         leader.scheduler().sleep(RETRY_PAUSE);
       }
+      waited.set(true);
     }
     throw new CancellationException();
   }

@@ -1,8 +1,8 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.net.NodeKind;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.catalog.state.CatalogState;
+import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
 import java.util.Optional;
 
@@ -25,7 +25,9 @@ public record HeapShares(SchemaLimit schemas, BranchRoom branches) {
     int shares = Math.max(1, replicas);
     return of(
         heapBytes * SCHEMAS_PERCENT / 100 / shares,
-        kind == NodeKind.BRANCH_SHARD ? heapBytes * BRANCHES_PERCENT / 100 / shares : Long.MAX_VALUE);
+        kind == NodeKind.BRANCH_SHARD
+            ? heapBytes * BRANCHES_PERCENT / 100 / shares
+            : Long.MAX_VALUE);
   }
 
   public HeapShares least(HeapShares other) {

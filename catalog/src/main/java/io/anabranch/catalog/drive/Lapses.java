@@ -1,12 +1,13 @@
 package io.anabranch.catalog.drive;
 
-import java.time.Duration;
-import java.util.List;
 import io.anabranch.protocol.Moment;
-import java.util.function.Function;
-import java.util.Optional;
-import java.time.Instant;
 import io.anabranch.protocol.MomentRequests;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
 /**
  * Judges whether a moment stands for a later time. The catalog's own moments say so if it saw
  * production stay idle. Otherwise only the shards' clocks tell when the next write came.
@@ -28,7 +29,8 @@ record Lapses(Function<Instant, Moment> kept, Instant now) {
     Instant latest = next.map(Moment::time).orElse(now).plus(LONGEST_MISSED);
     for (int shard = 0; shard < logs.size(); shard++) {
       Instant written = logs.get(shard).next();
-      boolean idle = next.isPresent() && next.get().positions().get(shard).equals(moment.starts().get(shard));
+      boolean idle =
+          next.isPresent() && next.get().positions().get(shard).equals(moment.starts().get(shard));
       if (written != null && !idle && (written.isBefore(lately) || written.isAfter(latest))) {
         return true;
       }

@@ -1,6 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import java.util.Optional;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -22,11 +21,11 @@ import io.anabranch.protocol.BranchRequests.Rewinding;
 import io.anabranch.protocol.Moment;
 import io.anabranch.protocol.MomentRequests;
 import io.anabranch.protocol.ShardRequests;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -34,7 +33,6 @@ import java.util.Set;
  * with the reason, if the branch could not show that moment exactly.
  */
 final class PastDriver {
-  
 
   private final Leader leader;
   private final Task task;
@@ -54,10 +52,14 @@ final class PastDriver {
     if (!logs.stream().allMatch(MomentRequests.Traced::whole)) {
       throw unfit("the change log no longer reaches back that far");
     }
-    var lapses = new Lapses(later -> find(later).orElse(moment), Instant.ofEpochMilli(leader.scheduler().epochMillis()));
+    var lapses =
+        new Lapses(
+            later -> find(later).orElse(moment),
+            Instant.ofEpochMilli(leader.scheduler().epochMillis()));
     if (lapses.missesWrites(moment, logs, time)) {
       throw unfit(
-          "the last moment before it was fixed at %s, and writes followed".formatted(moment.time()));
+          "the last moment before it was fixed at %s, and writes followed"
+              .formatted(moment.time()));
     }
     readChangesThrough(leader.term().state().production().current().version());
   }

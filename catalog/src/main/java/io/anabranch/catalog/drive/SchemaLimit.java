@@ -74,6 +74,11 @@ public record SchemaLimit(long heapBytes) {
     return Optional.of(heapOf(schema)).filter(needed -> needed > heapBytes).map(this::refusalOf);
   }
 
+  /** A restore holds one schema, where the estimate covers two. */
+  public Optional<String> refusalOfRestored(long needed) {
+    return needed / 2 > heapBytes ? Optional.of(refusalOf(needed)) : Optional.empty();
+  }
+
   private String refusalOf(long needed) {
     return ("the schema would take %d MB of heap on each shard, and the smallest node has %d MB for it;"
             + " drop tables, comments or long constants, or give the nodes more memory")
@@ -145,7 +150,7 @@ public record SchemaLimit(long heapBytes) {
     Exprs.constant(fill.type(), Evaluator.constant(fill, List.of(), Environment.DEFAULT));
   }
 
-  private static long heapOf(Schema schema) {
+  public static long heapOf(Schema schema) {
     long bytes = HEAP_PER_ENCODED_BYTE * Wire.encode(Schema.class, schema).length();
     for (Table table : schema.tables()) {
       bytes += HEAP_PER_TREE * (1 + table.indexes().size() + table.checks().size());

@@ -28,13 +28,14 @@ import org.jspecify.annotations.Nullable;
 public final class HttpApi implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 64 << 10;
   private static final int MAX_CLUSTER_FILE_BYTES = 4 << 20;
- private static final int MAX_REQUESTS = 1_024;
+  private static final int MAX_REQUESTS = 1_024;
   private static final int WRITE_BYTES = 16 << 10;
   private static final Duration ROOM_WAIT = Duration.ofSeconds(5);
   private static final int ROOM_BYTES =
       (int) Math.min(Runtime.getRuntime().maxMemory() / 12, 1 << 30);
   private static final String BEARER = "Bearer ";
- private static final ApiCall.Answer BUSY = ApiCall.Answer.of(new Problem(Problem.Kind.UNAVAILABLE, "too many requests are in progress"));
+  private static final ApiCall.Answer BUSY =
+      ApiCall.Answer.of(new Problem(Problem.Kind.UNAVAILABLE, "too many requests are in progress"));
   private final Function<ApiCall, ApiCall.Answer> catalog;
   private final HttpServer server;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -47,7 +48,7 @@ public final class HttpApi implements AutoCloseable {
   private final Semaphore largeBodies = new Semaphore(1, true);
 
   static {
- // The JDK's server is configured only by properties, which it reads once.
+    // The JDK's server is configured only by properties, which it reads once.
     System.setProperty("sun.net.httpserver.nodelay", "true");
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
     System.setProperty("sun.net.httpserver.maxRspTime", "60");
@@ -96,11 +97,15 @@ public final class HttpApi implements AutoCloseable {
   private void serveApi(HttpExchange exchange) throws IOException {
     byte[] start = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
     if (start.length <= MAX_BODY_BYTES
-        || !exchange.getRequestURI().getRawPath().equals(Endpoint.PREFIX + Endpoint.CONFIG_APPLY.path())) {
+        || !exchange
+            .getRequestURI()
+            .getRawPath()
+            .equals(Endpoint.PREFIX + Endpoint.CONFIG_APPLY.path())) {
       serveApi(exchange, start, MAX_BODY_BYTES);
     } else if (Uninterruptibles.tryAcquireUninterruptibly(largeBodies, ROOM_WAIT)) {
       try {
-        byte[] rest = exchange.getRequestBody().readNBytes(MAX_CLUSTER_FILE_BYTES + 1 - start.length);
+        byte[] rest =
+            exchange.getRequestBody().readNBytes(MAX_CLUSTER_FILE_BYTES + 1 - start.length);
         serveApi(exchange, Bytes.concat(start, rest), MAX_CLUSTER_FILE_BYTES);
       } finally {
         largeBodies.release();

@@ -1,15 +1,14 @@
 package io.anabranch.catalog.moves;
 
-import com.google.common.collect.Comparators;
-import com.google.common.cache.CacheLoader;
-import io.anabranch.catalog.state.CatalogState;
-import io.anabranch.catalog.drive.HeapShares;
-import java.util.function.Predicate;
-import com.google.common.cache.LoadingCache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
 import io.anabranch.base.Scheduler;
+import io.anabranch.catalog.drive.HeapShares;
 import io.anabranch.catalog.state.Bystander;
+import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Edit;
 import io.anabranch.net.NodeId;
@@ -21,10 +20,10 @@ import io.anabranch.protocol.control.HealthRequests;
 import io.anabranch.protocol.control.LayoutRequests;
 import io.anabranch.protocol.control.LayoutRequests.Room;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Watches the shard nodes, and plans new places for the replicas of one that stays silent. */
@@ -39,21 +38,24 @@ public final class Healer {
    */
   private static final int NODES_PER_LOSS = 20;
 
-  
-
   private final CatalogTerm term;
   private final Layouts layouts;
   private final Scheduler scheduler;
   private final HeapShares heap;
- private volatile Silences silences;
+  private volatile Silences silences;
   private volatile Set<NodeId> ailing = Set.of();
   private long lookedNanos;
 
   /** Only the time between two looks counts, so a term's first come soon, in case it is short. */
   private Duration pause = Duration.ofMillis(500);
 
-  public Healer(CatalogTerm term, Layouts layouts, Scheduler scheduler, Duration rebuildAfter, HeapShares heap) {
- this.heap = heap;
+  public Healer(
+      CatalogTerm term,
+      Layouts layouts,
+      Scheduler scheduler,
+      Duration rebuildAfter,
+      HeapShares heap) {
+    this.heap = heap;
     this.term = term;
     this.layouts = layouts;
     this.scheduler = scheduler;
@@ -108,12 +110,15 @@ public final class Healer {
     }
     Set<NodeId> lost = seen.lost();
     if (!lost.isEmpty()) {
- CatalogState state = term.state();
- LoadingCache<HeapShares, Boolean> sufficient = CacheBuilder.newBuilder().build(CacheLoader.from(shares -> shares.refusalInPlaceOf(heap, state).isEmpty()));
+      CatalogState state = term.state();
+      LoadingCache<HeapShares, Boolean> sufficient =
+          CacheBuilder.newBuilder()
+              .build(CacheLoader.from(shares -> shares.refusalInPlaceOf(heap, state).isEmpty()));
       layouts.update(
           layout ->
               Layouts.CLUSTERS.stream()
-                  .flatMap(kind -> heal(layout, kind, rooms, lost, sufficient::getUnchecked).stream())
+                  .flatMap(
+                      kind -> heal(layout, kind, rooms, lost, sufficient::getUnchecked).stream())
                   .toList(),
           draft ->
               draft.audit(Bystander.SYSTEM_USER, "config.rebuild", "cluster", "silent: " + lost));
@@ -121,7 +126,11 @@ public final class Healer {
   }
 
   static List<ShardLayout> heal(
-      ClusterLayout layout, NodeKind kind, Map<Machine, Room> answers, Set<NodeId> lost, Predicate<HeapShares> suffices) {
+      ClusterLayout layout,
+      NodeKind kind,
+      Map<Machine, Room> answers,
+      Set<NodeId> lost,
+      Predicate<HeapShares> suffices) {
     List<Machine> machines = layout.machinesOf(kind);
     List<ShardLayout> shards = layout.shardsOf(kind);
     Map<Machine, Room> rooms = Maps.filterKeys(answers, machine -> machine.kind() == kind);

@@ -1,17 +1,17 @@
 package io.anabranch.catalog.moves;
 
-import io.anabranch.net.Done;
-import io.anabranch.catalog.state.Bystander;
-import io.anabranch.net.Peer;
 import com.google.common.collect.ImmutableMap;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
+import io.anabranch.catalog.state.Bystander;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
+import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
+import io.anabranch.net.Peer;
 import io.anabranch.net.Request;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
@@ -20,6 +20,7 @@ import io.anabranch.net.layout.ForgottenMove;
 import io.anabranch.net.layout.KnownLayout;
 import io.anabranch.net.layout.Machine;
 import io.anabranch.net.layout.ShardLayout;
+import io.anabranch.net.tcp.AddressBook;
 import io.anabranch.protocol.control.LayoutRequests;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ import java.util.stream.Stream;
 public final class Layouts {
   static final List<NodeKind> CLUSTERS = List.of(NodeKind.PRODUCTION_SHARD, NodeKind.BRANCH_SHARD);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
- private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
   private final CatalogTerm term;
   private final KnownLayout known;
@@ -73,12 +74,21 @@ public final class Layouts {
         .toList();
   }
 
+  /** Returns the generation that has shut out a machine's own, if one has. */
+  public Optional<Integer> laterGeneration(Machine machine) {
+    return transport
+        .addressOf(machine.id())
+        .map(AddressBook.Entry::generation)
+        .filter(known -> known > machine.address().generation());
+  }
+
   /** Returns those of the machines that are new to the cluster and do not answer. */
   public List<NodeId> absentNewcomers(List<Machine> wanted) {
     Set<NodeId> present = ids(latest().machines());
     List<Machine> added =
         wanted.stream().filter(machine -> !present.contains(machine.id())).toList();
-    added.forEach(machine -> transport.admitAnew(new Peer(machine.id(), machine.kind()), machine.address()));
+    added.forEach(
+        machine -> transport.admitAnew(new Peer(machine.id(), machine.kind()), machine.address()));
     // One that was shut out until now needs a moment to get its layout and start.
     var absent = new ArrayList<>(added);
     for (long end = scheduler.nanos() + TIMEOUT.toNanos(); ; scheduler.sleep(RETRY_PAUSE)) {
@@ -130,7 +140,12 @@ public final class Layouts {
     if (!caller.equals(new Peer(offer.holder().id(), offer.holder().kind()))
         || asked.holders().size() != 1
         || !scheduler
-            .await(transport.call(asked.holders().getFirst(), Topology.NODE_GROUP, new LayoutRequests.IsPutBack(shard), TIMEOUT))
+            .await(
+                transport.call(
+                    asked.holders().getFirst(),
+                    Topology.NODE_GROUP,
+                    new LayoutRequests.IsPutBack(shard),
+                    TIMEOUT))
             .beforeTheMove()) {
       return Done.DONE;
     }
@@ -148,7 +163,8 @@ public final class Layouts {
             Bystander.SYSTEM_USER,
             "config.rebuild",
             "cluster",
-            "shard %d was put back to before its move, and is taken from %s".formatted(shard, caller.id()));
+            "shard %d was put back to before its move, and is taken from %s"
+                .formatted(shard, caller.id()));
       }
     });
     return Done.DONE;

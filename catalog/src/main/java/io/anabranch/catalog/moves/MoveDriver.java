@@ -1,6 +1,5 @@
 package io.anabranch.catalog.moves;
 
-import java.util.stream.Stream;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.anabranch.base.Failpoints;
@@ -26,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Moves replicas towards the plan, a few at a time. A move is logged and posted, so that the new
@@ -37,7 +37,7 @@ public final class MoveDriver {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration IDLE = Duration.ofSeconds(10);
   private static final Duration PATIENCE = Duration.ofSeconds(1);
- private static final Duration ROOMS_LIFE = Duration.ofSeconds(2);
+  private static final Duration ROOMS_LIFE = Duration.ofSeconds(2);
 
   private final Leader leader;
   private final Layouts layouts;
@@ -65,14 +65,14 @@ public final class MoveDriver {
       boolean busy = layout.shards().stream().anyMatch(ShardLayout::isMoving);
       if (busy) {
         Map<Integer, Membership> reached = askLeaders(layout);
- Map<Machine, Room> present = rooms(layout);
+        Map<Machine, Room> present = rooms(layout);
         layouts.update(
             latest ->
                 startMoves(
                     latest.next(latest.machines(), settle(latest.shards(), reached)),
                     healer.silent(),
                     healer.ailing(),
- new Vacancies(present, Vacancies.Margin.MOVE)),
+                    new Vacancies(present, Vacancies.Margin.MOVE)),
             _ -> {});
       }
       leader.term().awaitUntil(_ -> layouts.latest().epoch() > layout.epoch(), busy ? POLL : IDLE);
@@ -81,15 +81,22 @@ public final class MoveDriver {
 
   /** Asks the nodes of the moves that have yet to start. */
   private Map<Machine, Room> rooms(ClusterLayout layout) {
-    if (layout.epoch() != roomsEpoch || leader.scheduler().nanos() - roomsAtNanos > ROOMS_LIFE.toNanos()) {
-      boolean waiting = layout.shards().stream().anyMatch(shard -> shard.move() == null ? shard.isMoving() : shard.arriving().size() > 1);
+    if (layout.epoch() != roomsEpoch
+        || leader.scheduler().nanos() - roomsAtNanos > ROOMS_LIFE.toNanos()) {
+      boolean waiting =
+          layout.shards().stream()
+              .anyMatch(
+                  shard -> shard.move() == null ? shard.isMoving() : shard.arriving().size() > 1);
       Set<NodeId> asked =
           layout.shards().stream()
               .filter(shard -> waiting && shard.isMoving())
               .flatMap(shard -> Stream.concat(shard.holders().stream(), shard.arriving().stream()))
               .filter(node -> !healer.silent().contains(node))
               .collect(Collectors.toSet());
-      rooms = layouts.ask(layout.machines().stream().filter(machine -> asked.contains(machine.id())).toList(), new LayoutRequests.ReadRoom());
+      rooms =
+          layouts.ask(
+              layout.machines().stream().filter(machine -> asked.contains(machine.id())).toList(),
+              new LayoutRequests.ReadRoom());
       roomsEpoch = layout.epoch();
       roomsAtNanos = leader.scheduler().nanos();
     }
@@ -109,7 +116,8 @@ public final class MoveDriver {
             cluster
                 .withPatience(PATIENCE)
                 .call(
-                    layout.numberAt(place), new LayoutRequests.Reconfigure(move.order(), move.voters()))
+                    layout.numberAt(place),
+                    new LayoutRequests.Reconfigure(move.order(), move.voters()))
                 .thenApply(answer -> {
                   if (answer.settled() != null) {
                     reached.put(place, answer.settled());
@@ -140,7 +148,7 @@ public final class MoveDriver {
   /** Redirects the moves that the plan has left behind, and starts those whose turn has come. */
   static List<ShardLayout> startMoves(
       ClusterLayout layout, Set<NodeId> silent, Set<NodeId> ailing, Vacancies vacancies) {
- List<ShardLayout> shards = layout.shards();
+    List<ShardLayout> shards = layout.shards();
     Map<NodeId, String> zones =
         layout.machines().stream().collect(Collectors.toMap(Machine::id, Machine::zone));
     var next = new ArrayList<ShardLayout>();
@@ -164,8 +172,8 @@ public final class MoveDriver {
         next.add(shard.move().voters().equals(voters) ? shard : moving);
       } else if (!silent.containsAll(shard.arriving())
           && joining(moving).stream().noneMatch(node -> vacancies.lacksDisk(node, number))
- && moving.holders().stream().allMatch(node -> busy.count(node) < MOST_MOVES_OF_A_NODE)) {
- joining(moving).forEach(node -> vacancies.promise(node, number));
+          && moving.holders().stream().allMatch(node -> busy.count(node) < MOST_MOVES_OF_A_NODE)) {
+        joining(moving).forEach(node -> vacancies.promise(node, number));
         busy.addAll(moving.holders());
         next.add(moving);
       } else {
@@ -176,7 +184,9 @@ public final class MoveDriver {
   }
 
   private static List<NodeId> joining(ShardLayout shard) {
-    return shard.holders().stream().filter(node -> !shard.settled().voters().contains(node)).toList();
+    return shard.holders().stream()
+        .filter(node -> !shard.settled().voters().contains(node))
+        .toList();
   }
 
   /**

@@ -1,8 +1,8 @@
 package io.anabranch.catalog.moves;
 
-import io.anabranch.catalog.drive.HeapShares;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.anabranch.catalog.drive.HeapShares;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.layout.Machine;
 import io.anabranch.net.layout.ShardLayout;
@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -75,9 +74,13 @@ final class Planner {
                 plan,
                 lost,
                 node ->
-                    vacancies.hasAnswered(node) && !vacancies.lacksDisk(node, shard)
+                    vacancies.hasAnswered(node)
+                        && !vacancies.lacksDisk(node, shard)
                         && neighbours(plan, lost, node) <= neighbours(plan, lost, lost)
- && vacancies.heap(node, load.count(node) + 1).map(suffices::test).orElse(true))
+                        && vacancies
+                            .heap(node, load.count(node) + 1)
+                            .map(suffices::test)
+                            .orElse(true))
             .ifPresent(node -> {
               replace(plan, lost, node);
               vacancies.promise(node, shard);

@@ -1,16 +1,16 @@
 package io.anabranch.catalog.moves;
 
-import java.util.Optional;
-import java.util.Objects;
-import io.anabranch.net.NodeKind;
-import io.anabranch.catalog.drive.HeapShares;
-import java.util.Map;
-import io.anabranch.net.NodeId;
-import java.util.HashMap;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
+import io.anabranch.catalog.drive.HeapShares;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
 import io.anabranch.net.layout.Machine;
 import io.anabranch.protocol.control.LayoutRequests.Room;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 
 /** What the shard nodes that have answered can still take, as replicas are promised to them. */
 final class Vacancies {
@@ -42,7 +42,8 @@ final class Vacancies {
     answers.forEach((machine, room) -> {
       rooms.put(machine.id(), room);
       kinds.put(machine.id(), machine.kind());
-      room.replicaBytes().forEach((shard, bytes) -> sizes.row(machine.kind()).merge(shard, bytes, Math::max));
+      room.replicaBytes()
+          .forEach((shard, bytes) -> sizes.row(machine.kind()).merge(shard, bytes, Math::max));
     });
   }
 
@@ -54,7 +55,8 @@ final class Vacancies {
   boolean lacksDisk(NodeId node, int shard) {
     Room room = rooms.get(node);
     return room != null
-        && room.freeBytes() - promisedBytes.getOrDefault(node, 0L) - needs(node, shard) < margin.reserveBytes;
+        && room.freeBytes() - promisedBytes.getOrDefault(node, 0L) - needs(node, shard)
+            < margin.reserveBytes;
   }
 
   /** Returns the heap that each of so many replicas would have on a node, if it has said. */
@@ -72,7 +74,8 @@ final class Vacancies {
   void promiseRest(NodeId node, int shard) {
     Room room = rooms.get(node);
     promise(node, shard);
-    promisedBytes.merge(node, room == null ? 0 : -room.replicaBytes().getOrDefault(shard, 0L), Long::sum);
+    promisedBytes.merge(
+        node, room == null ? 0 : -room.replicaBytes().getOrDefault(shard, 0L), Long::sum);
   }
 
   private long needs(NodeId node, int shard) {

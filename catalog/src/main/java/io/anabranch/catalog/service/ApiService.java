@@ -299,7 +299,9 @@ public final class ApiService {
                 state.users().values().stream().filter(other -> !other.name().equals(admin.name())))
             .filter(candidate -> candidate.tokenHash().equals(hash))
             .findFirst()
- .or(() -> BackupCommands.follower(state, call).filter(former -> former.tokenHash().equals(hash)))
+            .or(() ->
+                BackupCommands.follower(state, call)
+                    .filter(former -> former.tokenHash().equals(hash)))
             .orElseThrow(
                 () -> new ApiException(Kind.UNAUTHENTICATED, "the token is missing or not valid"));
     Guards.requireName("request id", call.requestId());

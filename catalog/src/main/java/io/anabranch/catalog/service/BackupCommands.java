@@ -1,7 +1,5 @@
 package io.anabranch.catalog.service;
 
-import io.anabranch.catalog.state.User;
-import io.anabranch.base.version.VersionGate;
 import com.google.common.primitives.Longs;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Backups;
@@ -13,6 +11,7 @@ import io.anabranch.backup.archive.BackupId;
 import io.anabranch.backup.store.Location;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.backup.BackupDuty;
 import io.anabranch.catalog.backup.RestoreDriver;
 import io.anabranch.catalog.drive.Leader;
@@ -23,6 +22,7 @@ import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Restore;
+import io.anabranch.catalog.state.User;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.layout.ClusterLayout;
 import io.anabranch.net.layout.ShardLayout;
@@ -86,8 +86,9 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
                   id,
                   keep.or(() -> running.map(Backup::keep)).orElse(DEFAULT_KEEP),
                   BackupState.Stage.RUNNING,
- null, running.map(Backup::damage).orElse(null));
- draft.add(new Edit.PutBackups(draft.state().backups().with(backup)));
+                  null,
+                  running.map(Backup::damage).orElse(null));
+          draft.add(new Edit.PutBackups(draft.state().backups().with(backup)));
           audit(
               draft,
               caller,
@@ -187,7 +188,12 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
           requireNoMove(draft.state());
           var restore =
               new Restore(
-                  draft.nextNumber(), caller.name(), location, wanted, new Restore.Choosing(), VersionGate.allows(6) ? caller.user() : null);
+                  draft.nextNumber(),
+                  caller.name(),
+                  location,
+                  wanted,
+                  new Restore.Choosing(),
+                  VersionGate.allows(6) ? caller.user() : null);
           draft.add(new Edit.PutBackups(draft.state().backups().with(restore)));
           audit(draft, caller, "restore.start", location + (wanted == null ? "" : " at " + wanted));
           return restore.id();
@@ -215,7 +221,9 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
     }
   }
 
-  /** Returns who asked for the restore that a call follows. Their token stays good for just that. */
+  /**
+   * Returns who asked for the restore that a call follows. Their token stays good for just that.
+   */
   static Optional<User> follower(CatalogState state, ApiCall call) {
     return Optional.ofNullable(state.backups().restore())
         .filter(restore -> call.isTo(Endpoint.RESTORING, Long.toString(restore.id())))

@@ -58,6 +58,17 @@ final class ConfigCommands {
         });
     ClusterConfig config = read(request);
     List<Machine> wanted = shardNodes(config);
+    for (Machine machine : wanted) {
+      if (!layouts.latest().has(machine.id())) {
+        layouts
+            .laterGeneration(machine)
+            .ifPresent(generation -> {
+              throw Guards.refused(
+                  "an earlier %s was replaced, so its first certificates stay refused; give the new machine another id, or generation = %d in the file and new credentials"
+                      .formatted(machine.id(), generation));
+            });
+      }
+    }
     List<NodeId> absent = layouts.absentNewcomers(wanted);
     if (!absent.isEmpty()) {
       throw Guards.refused("start the added nodes first; these do not answer: " + absent);

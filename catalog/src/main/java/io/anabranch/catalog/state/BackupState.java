@@ -1,10 +1,10 @@
 package io.anabranch.catalog.state;
 
-import io.anabranch.net.NodeId;
-import java.util.Map;
 import io.anabranch.backup.archive.BackupId;
 import io.anabranch.base.WireTag;
+import io.anabranch.net.NodeId;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

@@ -146,6 +146,7 @@ final class Replay {
     merges = records.merges();
     windows = records.windows();
     audit = records.audit();
+    loss = records.loss() == null ? loss : records.loss();
     var all = new LinkedHashMap<>(users);
     all.putAll(records.users());
     users = Collections.unmodifiableSequencedMap(all);

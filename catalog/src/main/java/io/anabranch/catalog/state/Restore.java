@@ -19,7 +19,12 @@ import org.jspecify.annotations.Nullable;
  * @param requester as they were then, since the backup may give that name another token
  */
 public record Restore(
-    long id, String user, Location location, @Nullable Instant wanted, Stage stage, @Nullable User requester) {
+    long id,
+    String user,
+    Location location,
+    @Nullable Instant wanted,
+    Stage stage,
+    @Nullable User requester) {
   /** How far it has come. */
   public sealed interface Stage {}
 

@@ -10,17 +10,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * The catalog's part of a backup's moment. Branches, and work that is under way, are left out.
  *
- * @param ages null before version 6
+ * @param ages null before version 6, as are the next two
  */
 public record SavedRecords(
     SequencedMap<String, User> users,
     SequencedMap<Long, Merge> merges,
     SequencedMap<Long, RevertWindow> windows,
     SequencedMap<Long, AuditLog.Entry> audit,
-    ProductionHistory.@Nullable Ages ages) {
+    ProductionHistory.@Nullable Ages ages,
+    CatalogState.@Nullable Loss loss,
+    @Nullable Long schemaHeapBytes) {
   /** Leaves out what a cluster cannot hold before its upgrade is finished. */
   public SavedRecords inUsedVersion() {
-    return VersionGate.allows(6) ? this : new SavedRecords(users, merges, windows, audit, null);
+    return VersionGate.allows(6)
+        ? this
+        : new SavedRecords(users, merges, windows, audit, null, null, null);
   }
 
   /** Leaves out the merges that have not ended. */
@@ -30,6 +34,8 @@ public record SavedRecords(
         new LinkedHashMap<>(Maps.filterValues(merges, merge -> !merge.isOpen())),
         new LinkedHashMap<>(Maps.filterValues(windows, RevertWindow::isSwapped)),
         audit,
-        ages);
+        ages,
+        loss,
+        schemaHeapBytes);
   }
 }

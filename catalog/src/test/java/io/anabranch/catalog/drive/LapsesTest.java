@@ -1,14 +1,16 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.protocol.MomentRequests;
-import java.util.stream.Stream;
-import java.util.List;
-import io.anabranch.protocol.Moment;
-import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.protocol.Moment;
+import io.anabranch.protocol.MomentRequests;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 /** A moment at second 0 is followed by writes, and the time that is wanted is second 50. */
 class LapsesTest {
   private static final Moment FIRST = moment(0, 1);
@@ -33,11 +35,19 @@ class LapsesTest {
     var kept = new TreeMap<Instant, Moment>();
     Stream.concat(Stream.of(FIRST), Stream.of(later)).forEach(one -> kept.put(one.time(), one));
     return new Lapses(time -> kept.floorEntry(time).getValue(), second(100))
-        .missesWrites(FIRST, List.of(new MomentRequests.Traced(true, second(writtenAt))), second(50));
+        .missesWrites(
+            FIRST, List.of(new MomentRequests.Traced(true, second(writtenAt))), second(50));
   }
 
   private static Moment moment(long second, long position) {
-    return new Moment(position, second(second), 1, List.of(position), List.of(position), List.of(position), Map.of());
+    return new Moment(
+        position,
+        second(second),
+        1,
+        List.of(position),
+        List.of(position),
+        List.of(position),
+        Map.of());
   }
 
   private static Instant second(long second) {

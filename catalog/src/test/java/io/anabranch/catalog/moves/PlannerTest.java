@@ -1,6 +1,5 @@
 package io.anabranch.catalog.moves;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
@@ -18,12 +17,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PlannerTest {
- private static final long HEAP = 1L << 30;
+  private static final long HEAP = 1L << 30;
   private static final NodeKind KIND = NodeKind.PRODUCTION_SHARD;
   private static final long GIGABYTE = 1L << 30;
 
@@ -75,7 +75,8 @@ class PlannerTest {
     for (int ailing : List.of(1, 2)) {
       moving =
           moving.next(
-              moving.machines(), MoveDriver.startMoves(moving, Set.of(), Set.of(id(ailing)), unknown()));
+              moving.machines(),
+              MoveDriver.startMoves(moving, Set.of(), Set.of(id(ailing)), unknown()));
       assertThat(moving.shards().getFirst().move().voters()).doesNotContain(id(ailing));
       assertThat(MoveDriver.startMoves(moving, Set.of(), Set.of(), unknown()))
           .as("once it has recovered")
@@ -110,13 +111,20 @@ class PlannerTest {
     ClusterLayout planned =
         three.next(
             layout(2, 4).machines(),
-            three.shards().stream().limit(2).map(shard -> shard.withPlan(List.of(id(0), id(1), id(3)))).toList());
-    planned = planned.next(planned.machines(), Stream.concat(planned.shards().stream(), three.shards().stream().skip(2)).toList());
+            three.shards().stream()
+                .limit(2)
+                .map(shard -> shard.withPlan(List.of(id(0), id(1), id(3))))
+                .toList());
+    planned =
+        planned.next(
+            planned.machines(),
+            Stream.concat(planned.shards().stream(), three.shards().stream().skip(2)).toList());
     var holder = new Room(0, Map.of(0, GIGABYTE, 1, GIGABYTE), Duration.ZERO, null);
 
     for (int gigabytes = 1; gigabytes <= 3; gigabytes++) {
       var empty = new Room(gigabytes * GIGABYTE, Map.of(), Duration.ZERO, null);
-      var vacancies = new Vacancies(Map.of(machine(0), holder, machine(3), empty), Vacancies.Margin.MOVE);
+      var vacancies =
+          new Vacancies(Map.of(machine(0), holder, machine(3), empty), Vacancies.Margin.MOVE);
       assertThat(MoveDriver.startMoves(planned, Set.of(), Set.of(), vacancies))
           .filteredOn(shard -> shard.move() != null)
           .hasSize(gigabytes - 1);
@@ -128,22 +136,30 @@ class PlannerTest {
   }
 
   private static List<NodeId> arrivals(int nodes, long freeBytes, int... silent) {
-    return arrivals(nodes, freeBytes, 0, IntStream.of(silent).mapToObj(PlannerTest::id).collect(Collectors.toSet()));
+    return arrivals(
+        nodes,
+        freeBytes,
+        0,
+        IntStream.of(silent).mapToObj(PlannerTest::id).collect(Collectors.toSet()));
   }
 
-  private static List<NodeId> arrivals(int nodes, long freeBytes, long schemaBytes, Set<NodeId> lost) {
+  private static List<NodeId> arrivals(
+      int nodes, long freeBytes, long schemaBytes, Set<NodeId> lost) {
     ClusterLayout layout = layout(12, nodes);
-    
+
     var room =
         new Room(
             freeBytes,
             Maps.toMap(IntStream.range(0, 12).iterator(), _ -> GIGABYTE),
-            Duration.ofDays(1), HEAP);
+            Duration.ofDays(1),
+            HEAP);
     Map<Machine, Room> rooms =
         Maps.toMap(
             layout.machines().stream().filter(machine -> !lost.contains(machine.id())).iterator(),
             _ -> room);
-    return Healer.heal(layout, KIND, rooms, lost, shares -> shares.schemas().heapBytes() >= schemaBytes).stream()
+    return Healer.heal(
+            layout, KIND, rooms, lost, shares -> shares.schemas().heapBytes() >= schemaBytes)
+        .stream()
         .flatMap(shard -> shard.arriving().stream())
         .toList();
   }

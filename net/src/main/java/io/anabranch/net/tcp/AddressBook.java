@@ -87,7 +87,9 @@ public final class AddressBook {
     learn(id, address);
   }
 
-  /** Takes the address of a node that joins the cluster, whose id an earlier machine may have had. */
+  /**
+   * Takes the address of a node that joins the cluster, whose id an earlier machine may have had.
+   */
   synchronized void admitAnew(NodeId id, Entry address) {
     Entry known = entries.get(id);
     if (known != null && known.generation == address.generation && !known.equals(address)) {

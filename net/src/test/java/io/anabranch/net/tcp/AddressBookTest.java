@@ -1,9 +1,11 @@
 package io.anabranch.net.tcp;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.anabranch.net.NodeId;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class AddressBookTest {
   private static final NodeId NODE = new NodeId("production-2");
 

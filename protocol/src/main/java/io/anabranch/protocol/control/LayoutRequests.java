@@ -1,6 +1,5 @@
 package io.anabranch.protocol.control;
 
-import io.anabranch.net.layout.Machine;
 import io.anabranch.net.Done;
 import io.anabranch.net.Mark;
 import io.anabranch.net.Membership;
@@ -8,6 +7,7 @@ import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.net.layout.ClusterLayout;
 import io.anabranch.net.layout.ForgottenMove;
+import io.anabranch.net.layout.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -55,5 +55,6 @@ public final class LayoutRequests {
    *
    * @param heapBytes null before version 6
    */
-  public record Room(long freeBytes, Map<Integer, Long> replicaBytes, Duration uptime, @Nullable Long heapBytes) {}
+  public record Room(
+      long freeBytes, Map<Integer, Long> replicaBytes, Duration uptime, @Nullable Long heapBytes) {}
 }

@@ -1,8 +1,8 @@
 package io.anabranch.raft.log;
 
-import java.util.List;
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,7 @@ public record Ballot(
     @Nullable GroupId groupId,
     @Nullable Landmarks landmarks,
     @Nullable Membership membership,
- @Nullable List<NodeId> notaries) {
+    @Nullable List<NodeId> notaries) {
   static final Ballot BLANK = new Ballot(0, null, null, false, null, null, null, null, null, null);
 
   public Landmarks savedLandmarks() {
@@ -61,22 +61,51 @@ public record Ballot(
         value ? null : snapshot,
         stoppedAt,
         groupId,
-        value ? null : landmarks, membership, notaries);
+        value ? null : landmarks,
+        membership,
+        notaries);
   }
 
   public Ballot withSnapshot(Position position) {
     return new Ballot(
-        term, votedFor, stopToken, diverged, position, stoppedAt, groupId, landmarks, membership, notaries);
+        term,
+        votedFor,
+        stopToken,
+        diverged,
+        position,
+        stoppedAt,
+        groupId,
+        landmarks,
+        membership,
+        notaries);
   }
 
   public Ballot withGroupId(GroupId id) {
     return new Ballot(
-        term, votedFor, stopToken, diverged, snapshot, stoppedAt, id, landmarks, membership, notaries);
+        term,
+        votedFor,
+        stopToken,
+        diverged,
+        snapshot,
+        stoppedAt,
+        id,
+        landmarks,
+        membership,
+        notaries);
   }
 
   public Ballot withLandmarks(Landmarks known) {
     return new Ballot(
-        term, votedFor, stopToken, diverged, snapshot, stoppedAt, groupId, known, membership, notaries);
+        term,
+        votedFor,
+        stopToken,
+        diverged,
+        snapshot,
+        stoppedAt,
+        groupId,
+        known,
+        membership,
+        notaries);
   }
 
   public Ballot withoutStopToken() {
@@ -85,7 +114,8 @@ public record Ballot(
 
   public Ballot withMembership(Membership next) {
     return new Ballot(
-        term, votedFor, stopToken, diverged, snapshot, stoppedAt, groupId, landmarks, next, notaries);
+        term, votedFor, stopToken, diverged, snapshot, stoppedAt, groupId, landmarks, next,
+        notaries);
   }
 
   /** Returns the saved membership, unless the given one is later. */

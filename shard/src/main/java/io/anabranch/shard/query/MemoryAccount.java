@@ -77,6 +77,11 @@ public final class MemoryAccount implements AutoCloseable {
     }
   }
 
+  /** Returns what large work could still take. Any thread. */
+  public static long spareBytes() {
+    return LARGE_BUDGET_BYTES - RESERVED.get();
+  }
+
   public long used() {
     return used;
   }

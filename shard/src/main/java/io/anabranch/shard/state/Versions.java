@@ -59,13 +59,13 @@ public final class Versions {
   private final Map<TransactionId, Awaited> awaited = new HashMap<>();
   private final RecentWrites writes = new RecentWrites();
   private final Arrival arrival = new Arrival();
- private long newestTakenAtIndex = -1;
+  private long newestTakenAtIndex = -1;
 
   public Arrival arrival() {
- return arrival;
-}
+    return arrival;
+  }
 
- public RecentWrites writes() {
+  public RecentWrites writes() {
     return writes;
   }
 
@@ -104,7 +104,7 @@ public final class Versions {
 
   /** Notes that a gateway still reads at a stamp. */
   public void keep(long stamp) {
- arrival.stillRead(stamp);
+    arrival.stillRead(stamp);
     Kept kept = showing(stamp);
     if (kept != null) {
       kept.idleTicks = 0;

@@ -1,5 +1,7 @@
 package io.anabranch.shard.switching;
 
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchRequests.Outcome;
@@ -118,13 +120,39 @@ public final class Gates implements CommitGate {
   public CompletableFuture<Void> swapOnProof(DatabaseId database) {
     Attempt attempt = attempts.get(database);
     if (attempt == null) {
-      throw Carryover.overtaken(
-          "Shard "
-              + term.shard().shard()
-              + " does not know the schema that the statement was planned on.");
+      if (!isWithoutSchema(database)) {
+        throw unknownSchema();
+      }
+      return term.confirm()
+          .handleAsync(
+              (_, deposed) -> {
+                throw deposed == null && isWithoutSchema(database) ? emptied() : unknownSchema();
+              },
+              term.shard().loop());
     }
     attempt.sawNewerSchema();
     return attempt.over();
+  }
+
+  private boolean isWithoutSchema(DatabaseId database) {
+    return database.equals(DatabaseId.PRODUCTION)
+        && !attempts.containsKey(database)
+        && term.database(database).schema().version() == 0;
+  }
+
+  private SqlException unknownSchema() {
+    return Carryover.overtaken(
+        "Shard "
+            + term.shard().shard()
+            + " does not know the schema that the statement was planned on.");
+  }
+
+  private SqlException emptied() {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "shard " + term.shard().shard() + " has lost its tables",
+        null,
+        "Give it its latest folders back, or restore a backup into a new cluster.");
   }
 
   /** Hears from another shard that a switch has committed. */

@@ -1,7 +1,9 @@
 package io.anabranch.shard.state;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
 class ArrivalTest {
   private final Versions versions = new Versions();
   private final Arrival arrival = versions.arrival();

@@ -129,7 +129,7 @@ public final class Machine {
             config.membership(),
             config.preference(),
             config.founded(),
- config.notaries(),
+            config.notaries(),
             SMALL_LOG);
     try {
       var group =

@@ -1,10 +1,8 @@
 package io.anabranch.simulation.raft;
 
-import org.junit.jupiter.api.Test;
-import java.util.Set;
-import java.util.HashSet;
 import java.time.Duration;
-import io.anabranch.net.NodeId;
+import org.junit.jupiter.api.Test;
+
 /** A peer is lost while a replica is stopped. */
 class CleanRestartSimulationTest {
   private static final Duration CUT = Duration.ofSeconds(8);
@@ -50,8 +48,9 @@ class CleanRestartSimulationTest {
           cutOff(group, first);
           group.director.sleep(CUT.minusMillis(1));
 
-          group.world.check(!stopped.leads() && !second.leads(), "those that lack commits elect nobody");
-          
+          group.world.check(
+              !stopped.leads() && !second.leads(), "those that lack commits elect nobody");
+
           group.takesWrites();
         });
   }

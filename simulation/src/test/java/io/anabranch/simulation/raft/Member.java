@@ -62,7 +62,7 @@ final class Member {
   boolean awaitsFirstCopy;
   boolean writing = true;
   boolean needsInstall;
- List<NodeId> notaries = List.of();
+  List<NodeId> notaries = List.of();
   boolean stoppedCleanly;
   Consumer<String> atFailpoint = _ -> {};
 
@@ -116,7 +116,7 @@ final class Member {
                     Membership.founding(ids.subList(0, size)),
                     () -> Optional.ofNullable(preferred),
                     () -> false,
- List::of,
+                    List::of,
                     tuning)))
         .toList();
   }
@@ -153,7 +153,7 @@ final class Member {
               told,
               config.preference(),
               config.founded(),
- () -> notaries,
+              () -> notaries,
               tuning),
           transport,
           disk.mount(process));

@@ -1,17 +1,18 @@
 package io.anabranch.simulation.raft;
 
-import io.anabranch.simulation.SimulatedProcess;
-import io.anabranch.raft.Notary;
-import java.util.Objects;
-import java.util.Set;
-import io.anabranch.net.NodeKind;
-import java.time.Duration;
-import io.anabranch.simulation.SimulatedNetwork;
-import io.anabranch.simulation.World;
-import java.util.Map;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.raft.Notary;
+import io.anabranch.simulation.SimulatedNetwork;
+import io.anabranch.simulation.SimulatedProcess;
+import io.anabranch.simulation.World;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
 /** Three nodes outside a group that hold its stop tokens, and restart when they crash. */
 final class Notaries {
   final List<NodeId> ids = List.of(new NodeId("w0"), new NodeId("w1"), new NodeId("w2"));

@@ -88,8 +88,9 @@ class RaftSimulationTest {
     private final List<Member> members;
     private final int size;
     private final Mover mover;
-    private final List<Consumer<Member>> certainFaults = new ArrayList<>(List.of(member -> member.process.crash()));
- private boolean healing;
+    private final List<Consumer<Member>> certainFaults =
+        new ArrayList<>(List.of(member -> member.process.crash()));
+    private boolean healing;
 
     Scenario(World world, int spares) {
       this.world = world;

@@ -1,13 +1,13 @@
 package io.anabranch.system.backup;
 
-import io.anabranch.backup.archive.Archive;
-import io.anabranch.base.DurableFiles;
-import io.anabranch.backup.store.Location;
-import io.anabranch.base.Bytes;
-import io.anabranch.backup.archive.Timeline;
 import static io.anabranch.testkit.cluster.TestCluster.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.anabranch.backup.archive.Archive;
+import io.anabranch.backup.archive.Timeline;
+import io.anabranch.backup.store.Location;
+import io.anabranch.base.Bytes;
+import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Folders;
 import io.anabranch.testkit.cluster.Outcome;
 import io.anabranch.testkit.cluster.TestCluster;
@@ -37,7 +37,7 @@ class BackupLifeTest {
   void stopSavesAllThatWasAcknowledged() throws Exception {
     startKeeping("1h");
     CLUSTER.execute(PRODUCTION, "CREATE TABLE a (id int PRIMARY KEY)", "INSERT INTO a VALUES (1)");
- addAdministrator(CLUSTER);
+    addAdministrator(CLUSTER);
 
     Instant latest = Waits.time(CLUSTER.ok("backup", "stop"), "latest");
 
@@ -47,9 +47,17 @@ class BackupLifeTest {
       restored.ok("branch", "drop", "smoke");
       Path token = restored.folder().resolve("token");
       DurableFiles.write(token, Bytes.utf8(addAdministrator(restored)).array());
-      restored.ok("restore", "--from", location, "--at", latest.toString(), "--token-file", token.toString());
+      restored.ok(
+          "restore",
+          "--from",
+          location,
+          "--at",
+          latest.toString(),
+          "--token-file",
+          token.toString());
       assertThat(restored.query(PRODUCTION, "SELECT id FROM a")).containsExactly("1");
-      assertThat(restored.run("user", "list", "--token-file", token.toString()).exitCode()).isEqualTo(1);
+      assertThat(restored.run("user", "list", "--token-file", token.toString()).exitCode())
+          .isEqualTo(1);
     }
   }
 
@@ -60,7 +68,10 @@ class BackupLifeTest {
   @Test
   void aCopyWritesNothingUntilItIsToldToAndRemembersDamage() throws Exception {
     startKeeping("1h");
-    Path index = Path.of(location, Timeline.read(Archive.at(Location.parse(location))).files().getFirst().name());
+    Path index =
+        Path.of(
+            location,
+            Timeline.read(Archive.at(Location.parse(location))).files().getFirst().name());
     Waits.saved(CLUSTER);
     Files.writeString(index, "damage");
     assertThat(CLUSTER.run("backup", "verify").exitCode()).isEqualTo(4);

@@ -126,7 +126,7 @@ class PastBranchTest {
         PRODUCTION, "UPDATE items SET cents = cents + 1", "DELETE FROM items WHERE code IS NULL");
     migrate(
         "ALTER TABLE items ALTER code SET NOT NULL, ADD extra int DEFAULT 4, ALTER cents TYPE numeric",
- "ALTER TABLE items ADD share int GENERATED ALWAYS AS (100 / coalesce(code, 0)) STORED");
+        "ALTER TABLE items ADD share int GENERATED ALWAYS AS (100 / coalesce(code, 0)) STORED");
     CLUSTER.execute(PRODUCTION, "UPDATE items SET cents = 1.5, note = 'note 3' WHERE id < 100");
     migrate(
         "ALTER TYPE mood ADD VALUE 'wild'",

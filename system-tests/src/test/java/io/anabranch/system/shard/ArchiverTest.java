@@ -1,15 +1,13 @@
 package io.anabranch.system.shard;
 
-import io.anabranch.backup.BackupRequests;
-import io.anabranch.backup.archive.Blob;
-import java.util.ArrayList;
-import io.anabranch.backup.archive.Generation;
-import io.anabranch.net.NodeId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BackupId;
+import io.anabranch.backup.archive.Blob;
+import io.anabranch.backup.archive.Generation;
 import io.anabranch.backup.archive.IndexFile;
 import io.anabranch.backup.archive.ReadBack;
 import io.anabranch.backup.archive.Timeline;
@@ -18,12 +16,14 @@ import io.anabranch.backup.drive.BackupHost;
 import io.anabranch.backup.drive.Replicas;
 import io.anabranch.backup.store.Location;
 import io.anabranch.base.Bytes;
+import io.anabranch.net.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -155,7 +155,10 @@ class ArchiverTest extends ShardsFixture {
     for (long generation = 1; generation <= 2; generation++) {
       var order = new BackupRequests.SendBase(backup, generation, 0, null);
       shards.until(() -> replicas.ask(sender, 0, order) instanceof BackupRequests.BaseSent);
-      pieces.add(archive.files(0, ((BackupRequests.BaseSent) replicas.ask(sender, 0, order)).base()).pieces());
+      pieces.add(
+          archive
+              .files(0, ((BackupRequests.BaseSent) replicas.ask(sender, 0, order)).base())
+              .pieces());
     }
 
     assertThat(pieces.getLast()).containsAnyElementsOf(pieces.getFirst());
