@@ -10,4 +10,8 @@
 
 **Test.** `GatewayLimitsTest.aCostlyWriteHeedsItsTimeoutOrGivesItsResult`.
 
-**Not done.** `RETURNING`, `ON CONFLICT`, checks, generated columns and index entries are still computed on the loop.
+**Later.** `RETURNING`, `ON CONFLICT`, checks, generated columns and the trial of a row's index entries leave the loop in the same way, also for a row that a foreign key's action changes. `RETURNING` is now computed before the write, and its error raised after it. `GatewayLimitsTest.costlyRulesAndResultsOfAWriteHeedItsTimeout` and `aRowWhoseEveryPartIsCostlyGetsItsResult` test it.
+
+**What failed.** The first version kept one result for a table's rules. An upsert completes two rows, so each try pushed out the other's result, and it never ended.
+
+**Not cured.** A commit's index entries are computed on every replica's loop, and a unique index's several times on the leader's. So a new value may take a slow index only 100 million steps, about 2 s (`TableRulesTest`). A row that is older than its index can still take ten times that.

@@ -5,7 +5,7 @@ Trigger: deleting one account cascades to its 120,000 small invoices, which twel
 has a second, unused key to the accounts.
 Right: the delete succeeds. The control has no second key.
 
-Status: open, unchecked
+Status: fixed
 """
 
 import psycopg2

@@ -120,3 +120,16 @@ SELECT price FROM epriced LEFT JOIN eclaims USING (id)
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM r) SELECT count(*) FROM (SELECT r.n, id FROM r LEFT JOIN eclaims ON id = r.n LIMIT 3) x
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM r) SELECT count(*) FROM r LEFT JOIN eclaims ON id = r.n
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM r) SELECT n, sum(n) OVER (ROWS UNBOUNDED PRECEDING), row_number() OVER (), lead(n) OVER () FROM r LIMIT 3
+
+-- A second key of the table that a wide cascade deletes from is checked when that has ended
+CREATE TABLE epayers (shop int, id int, PRIMARY KEY (shop, id))
+CREATE TABLE edues (shop int, id int, owner int, payer int, PRIMARY KEY (shop, id), FOREIGN KEY (shop, owner) REFERENCES epayers ON DELETE CASCADE, FOREIGN KEY (shop, payer) REFERENCES epayers)
+CREATE TABLE eitems (shop int, a int, b int, c int, d int, PRIMARY KEY (shop, a), FOREIGN KEY (shop, a) REFERENCES edues ON DELETE CASCADE, FOREIGN KEY (shop, b) REFERENCES edues ON DELETE CASCADE, FOREIGN KEY (shop, c) REFERENCES edues ON DELETE CASCADE, FOREIGN KEY (shop, d) REFERENCES edues ON DELETE CASCADE)
+INSERT INTO epayers VALUES (1, 1), (1, 2)
+INSERT INTO edues SELECT 1, g, 1, 1 FROM generate_series(1, 17000) g
+INSERT INTO edues VALUES (1, 0, 2, 1)
+INSERT INTO eitems VALUES (1, 0, 0, 0, 0), (1, 17000, 0, 0, 0)
+DELETE FROM epayers WHERE id = 1
+UPDATE edues SET payer = 2 WHERE id = 0
+DELETE FROM epayers WHERE id = 1
+SELECT (SELECT count(*) FROM edues), (SELECT count(*) FROM eitems)

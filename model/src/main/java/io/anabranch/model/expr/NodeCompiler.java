@@ -1,5 +1,6 @@
 package io.anabranch.model.expr;
 
+import io.anabranch.model.type.ArrayValue;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
@@ -118,12 +119,12 @@ final class NodeCompiler {
     }
     boolean zoned = Casts.dependsOnSession(from, to);
     Zone fixed = Revisions.zoneOfCast(from, to, cast.revision());
+boolean ofArrays = from.isArray() && to.isArray();
     return frame -> {
       Object value = frame.counted(operand.value(frame));
-      return value == null
-          ? null
-          : frame.counted(
-              Casts.convert(from, to, value, cast.explicit(), zoned ? frame.zone() : fixed));
+      if (value == null) { return null; }
+Zone zone = zoned ? frame.zone() : fixed;
+return frame.counted(ofArrays ? Casts.convertArray(from, to, (ArrayValue) value, cast.explicit(), zone, frame::passElement) : Casts.convert(from, to, value, cast.explicit(), zone));
     };
   }
 

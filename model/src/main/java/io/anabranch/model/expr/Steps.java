@@ -33,7 +33,8 @@ public final class Steps {
   private final Runnable check;
   private final LongConsumer room;
   private long taken;
-  private long ofEarlierRows;
+  private long unbounded;
+private long ofEarlierRows;
   private boolean refused;
   private long checkAt = BETWEEN_CHECKS;
   private long held;
@@ -73,7 +74,10 @@ public final class Steps {
     return refused ? MOST_FOR_A_ROW : taken;
   }
 
-  public boolean metBound() {
+  /** Returns the steps of the present row, with those that no limit counts. */
+public long effort() { return taken + unbounded; }
+
+public boolean metBound() {
     return refused;
   }
 
@@ -84,12 +88,12 @@ public final class Steps {
 
   /** Returns whether the present row has taken a millisecond or more, as a rule. */
   boolean areMany() {
-    return taken > BETWEEN_CHECKS;
+    return effort() > BETWEEN_CHECKS;
   }
 
   void beginRow() {
     ofEarlierRows += taken;
-    taken = 0;
+    taken = 0; unbounded = 0;
     refused = false;
     checkAt = BETWEEN_CHECKS;
   }
@@ -103,11 +107,12 @@ public final class Steps {
     if (taken > most) {
       throw tooMany();
     }
-    if (taken > checkAt) {
-      checkAt = taken + BETWEEN_CHECKS;
-      check.run();
-    }
-  }
+    checkIfDue(); }
+
+/** Counts work that no limit may count, since the limits of stored expressions must stay. */
+void takeUnbounded(long steps) { unbounded += steps; checkIfDue(); }
+
+private void checkIfDue() { if (effort() > checkAt) { checkAt = effort() + BETWEEN_CHECKS; check.run(); } }
 
   long held() {
     return held;

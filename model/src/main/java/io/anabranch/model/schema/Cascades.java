@@ -59,15 +59,15 @@ public final class Cascades {
 
   /**
    * Returns whether a delete ends alike in any order of its actions. It does if each table is
-   * reached by one key, or only by keys that delete, and no action changes a value that is
-   * referenced.
-   */
-  public boolean ignoresOrder() {
+   * reached by one key, or only by keys that delete, and no action changes a value that is referenced.
+   *
+   * @param kept a table whose own actions and checks keep their order
+   */ public boolean ignoresOrderBeside(TableId kept) {
     return references.stream()
             .flatMap(each -> each.key().referenced().stream())
             .noneMatch(this::maySet)
         && references.stream()
-            .filter(each -> mayVacate(each.key()))
+            .filter(each -> mayVacate(each.key()) && !each.child().id().equals(kept))
             .collect(Collectors.groupingBy(each -> each.child().id()))
             .values()
             .stream()

@@ -1,5 +1,6 @@
 package io.anabranch.model.type;
 
+import java.util.function.Consumer;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSetMultimap;
 import io.anabranch.base.SqlException;
@@ -144,10 +145,7 @@ public final class Casts {
       return to.asEnum().adopt((EnumType.Label) value);
     }
     if (from.isArray() && to.isArray()) {
-      ArrayValue array =
-          ((ArrayValue) value)
-              .map(element -> convert(from.scalar(), to.scalar(), element, explicit, zone));
-      return to.equals(Type.OIDVECTOR) ? new ArrayValue(array.elements(), 0) : array;
+      return convertArray(from, to, (ArrayValue) value, explicit, zone, _ -> {});
     }
     Object changed =
         from.kind() == to.kind() ? value : changeKind(from, to.unlimited(), value, zone);
@@ -155,7 +153,18 @@ public final class Casts {
         to, from.alias() == to.alias() ? changed : changeAlias(from, to, changed), explicit);
   }
 
-  /** An oid has 32 bits and no sign, so it wraps around on its way to and from an integer. */
+  /** Converts an array, and shows each element before and after to an observer, which may throw. */
+public static ArrayValue convertArray(Type from, Type to, ArrayValue value, boolean explicit, Zone zone, Consumer<Object> observer) {
+  ArrayValue array = value.map(element -> {
+    observer.accept(element);
+    Object converted = convert(from.scalar(), to.scalar(), element, explicit, zone);
+    observer.accept(converted);
+    return converted;
+  });
+  return to.equals(Type.OIDVECTOR) ? new ArrayValue(array.elements(), 0) : array;
+}
+
+/** An oid has 32 bits and no sign, so it wraps around on its way to and from an integer. */
   private static Object changeAlias(Type from, Type to, Object value) {
     if (to.equals(Type.NAME)) {
       return Identifiers.clip((String) value, Identifiers.MAX_BYTES);
@@ -223,7 +232,7 @@ public final class Casts {
       return TextFormat.parse(to, value.toPlainString(), zone);
     }
     try {
-      return value.setScale(0, RoundingMode.HALF_UP).longValueExact();
+      return Numerics.roundHalfUp(value, 0).longValueExact();
     } catch (ArithmeticException e) {
       throw Values.outOfRange(to);
     }

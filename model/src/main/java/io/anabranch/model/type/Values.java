@@ -202,7 +202,7 @@ public final class Values {
   }
 
   private static BigDecimal fitNumeric(Type type, BigDecimal value) {
-    BigDecimal rounded = value.setScale(type.scale(), RoundingMode.HALF_UP);
+    BigDecimal rounded = Numerics.roundHalfUp(value, type.scale());
     if (rounded.precision() > type.length()) {
       int digits = type.length() - type.scale();
       throw new SqlException(

@@ -1,5 +1,8 @@
 package io.anabranch.shard.exec;
 
+import java.util.function.Supplier;
+import java.util.ArrayList;
+import java.util.List;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -13,7 +16,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes a statement's condition and new values for a row: on the loop if that is quick, and
+ * Computes a statement's expressions, and its table's, for a row: on the loop if that is quick, and
  * otherwise beside it, where a cancel reaches it. The row is then started afresh, and finds the
  * result.
  */
@@ -36,77 +39,103 @@ final class CostlyRows {
     }
   }
 
-  private record Computed<T>(Bytes row, T value) {}
+private record Computed<K, T>(K input, T value) {}
 
-  /** One of the statement's expressions, with its last result from off the loop. */
-  final class Part<T> {
-    private final BiFunction<Frame, Bytes, T> expression;
-    private volatile @Nullable Computed<T> computed;
+/** One thing that the statement computes, once for each row. */
+final class Part<K, T> {
+  private final Function<K, T> onLoop;
+  private final BiFunction<Steps, K, T> offLoop;
 
-    private Part(BiFunction<Frame, Bytes, T> expression) {
-      this.expression = expression;
-    }
+  /** Its last result for a row that left the loop. */
+  private volatile @Nullable Computed<K, T> kept;
 
-    /** Returns the value for a row, or throws {@link TooCostly}. */
-    T of(Bytes row) {
-      Computed<T> known = computed;
-      if (known != null && known.row().equals(row)) {
-        return known.value();
-      }
-      elsewhere = () -> compute(row);
-      try {
-        return expression.apply(frame, row);
-      } finally {
-        elsewhere = null;
-      }
-    }
+  /** Its result for the row at hand. */
+  private @Nullable Computed<K, T> latest;
 
-    /** Returns the row of that result. */
-    Optional<Bytes> lastRow() {
-      return Optional.ofNullable(computed).map(Computed::row);
-    }
+  private Part(Function<K, T> onLoop, BiFunction<Steps, K, T> offLoop) {
+    this.onLoop = onLoop;
+    this.offLoop = offLoop;
+    parts.add(this);
+  }
 
-    private void compute(Bytes row) {
-      requireWanted();
-      try (var memory = new MemoryAccount()) {
-        Frame own =
-            frames.apply(Steps.boundedForEachRow(CostlyRows.this::requireWanted, memory::add));
-        computed = new Computed<>(row, expression.apply(own, row));
-      }
+  /** Returns the value for an input, or throws {@link TooCostly}. */
+  T of(K input) {
+    Computed<K, T> known = kept;
+    if (known != null && known.input().equals(input)) { latest = known; return known.value(); }
+    elsewhere = () -> compute(input);
+    try {
+      T value = onLoop.apply(input);
+      latest = new Computed<>(input, value);
+      return value;
+    } finally {
+      elsewhere = null;
     }
   }
 
-  private final Function<Steps, Frame> frames;
+  /** Returns the input of the result that it keeps. */
+  Optional<K> lastInput() {
+    return Optional.ofNullable(kept).map(Computed::input);
+  }
+
+  private void keepLatest() {
+    if (latest != null) { kept = latest; }
+  }
+
+  private void compute(K input) {
+    requireWanted();
+    try (var memory = new MemoryAccount()) {
+      kept = new Computed<>(input, offLoop.apply(Steps.boundedForEachRow(CostlyRows.this::requireWanted, memory::add), input));
+    }
+  }
+}
+
+private final List<Part<?, ?>> parts = new ArrayList<>();
+  
   private final Steps steps;
-  private final Frame frame;
+  
   private @Nullable Runnable elsewhere;
   private volatile boolean cancelled;
 
-  CostlyRows(Function<Steps, Frame> frames, MemoryAccount memory) {
-    this.frames = frames;
+  CostlyRows(MemoryAccount memory) {
+    
     this.steps = Steps.boundedForEachRow(this::leaveLoopIfDue, memory::add);
-    this.frame = frames.apply(steps);
+    
   }
 
-  <T> Part<T> part(BiFunction<Frame, Bytes, T> expression) {
-    return new Part<>(expression);
-  }
+/** Makes a part that, on the loop, counts by {@link #steps} or reports to {@link #noteSteps}. */
+<K, T> Part<K, T> part(Function<K, T> onLoop, BiFunction<Steps, K, T> offLoop) {
+  return new Part<>(onLoop, offLoop);
+}
 
-  /** Returns the loop's count, for what cannot be started afresh. */
+/**
+ * Works on one row. If a part leaves the loop, the others keep their results: one that draws would otherwise give it a new input at each try.
+ */
+boolean onRow(Supplier<Boolean> work) {
+  try {
+    return MemoryAccount.LARGE_ROWS.run(work);
+  } catch (TooCostly costly) {
+    parts.forEach(Part::keepLatest);
+    throw costly;
+  } finally {
+    parts.forEach(part -> part.latest = null);
+  }
+}
+
+  /** Returns the loop's count. */
   Steps steps() {
     return steps;
   }
 
-  Frame frame() {
-    return frame;
-  }
+  
 
   void cancel() {
     cancelled = true;
   }
 
-  private void leaveLoopIfDue() {
-    if (elsewhere != null && steps.taken() > MOST_STEPS_ON_LOOP) {
+  private void leaveLoopIfDue() { noteSteps(steps.effort()); }
+
+/** Takes how many steps the part at hand has had so far. */
+void noteSteps(long taken) { if (elsewhere != null && taken > MOST_STEPS_ON_LOOP) {
       throw new TooCostly(elsewhere);
     }
   }

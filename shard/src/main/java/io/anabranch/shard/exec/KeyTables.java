@@ -1,5 +1,6 @@
 package io.anabranch.shard.exec;
 
+import java.util.function.LongConsumer;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -36,7 +37,12 @@ final class KeyTables {
   private final Map<Long, Optional<Link>> links = new HashMap<>();
   private final Set<TableId> written = new LinkedHashSet<>();
 
-  KeyTables(RunningStep step) {
+  private final CostlyRows.Part<Child, Bytes> changedChild;
+
+private record Child(TableRules rules, ForeignKey key, Duty.Vacated duty, Bytes row) {}
+
+KeyTables(RunningStep step, CostlyRows costly) {
+this.changedChild = costly.part(child -> changed(child.rules(), child, costly::noteSteps), (steps, child) -> changed(child.rules().countingBy(steps), child, _ -> {}));
     this.step = step;
     this.transaction = step.transaction;
   }
@@ -103,7 +109,7 @@ final class KeyTables {
     }
     children.lockRow(key, LockMode.NO_KEY_UPDATE);
     TableRules rules = children.rules();
-    Bytes after = rules.complete(assign(rules, link.key(), duty, row), row);
+    Bytes after = changedChild.of(new Child(rules, link.key(), duty, row));
     LocalShard shard = step.term.shard();
     if (rules.shardOf(after, shard.router().shardCount()) != shard.shard()) {
       throw new SqlException(
@@ -120,7 +126,11 @@ final class KeyTables {
     children.update(key, row, after);
   }
 
-  private Bytes assign(TableRules rules, ForeignKey key, Duty.Vacated duty, Bytes row) {
+  private Bytes changed(TableRules rules, Child child, LongConsumer watcher) {
+ return rules.complete(assign(rules, child.key(), child.duty(), child.row()), child.row(), watcher);
+}
+
+private Bytes assign(TableRules rules, ForeignKey key, Duty.Vacated duty, Bytes row) {
     List<@Nullable Object> values = rules.codec().decode(row);
     for (ColumnId id :
         duty.isDelete() && !key.setOnDelete().isEmpty() ? key.setOnDelete() : key.columns()) {

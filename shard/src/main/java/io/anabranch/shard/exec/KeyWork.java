@@ -60,7 +60,8 @@ final class KeyWork implements AutoCloseable {
   private final ShardTransaction transaction;
   private final Duties duties;
   private final Deferral deferral;
-  private final KeyTables tables;
+  private final CostlyRows costly;
+private final KeyTables tables;
   private final Map<Long, UncommittedChildren> uncommitted = new HashMap<>();
 
   /**
@@ -68,8 +69,7 @@ final class KeyWork implements AutoCloseable {
    */
   private final Set<Long> cleared = new HashSet<>();
 
-  /** By table, what its deletes come to, if the order of that does not matter. */
-  private final Map<TableId, Optional<Cascades>> inAnyOrder = new HashMap<>();
+  /** By the key of a cascade, what its parent's deletes come to, if the order of that does not matter. */ private final Map<Long, Optional<Cascades>> inAnyOrder = new HashMap<>();
 
   private Phase phase = Phase.EARLY;
   private Runnable then = () -> {};
@@ -89,7 +89,8 @@ final class KeyWork implements AutoCloseable {
     this.transaction = step.transaction;
     this.duties = transaction.duties();
     this.deferral = deferral;
-    this.tables = new KeyTables(step);
+    this.costly = new CostlyRows(transaction.memory());
+this.tables = new KeyTables(step, costly);
   }
 
   void run(boolean ends, Runnable next) {
@@ -106,7 +107,7 @@ final class KeyWork implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() { costly.cancel();
     endSearch();
     setAside.forEach(ChildSearch::close);
     setAside.clear();
@@ -135,7 +136,8 @@ final class KeyWork implements AutoCloseable {
         if (!advance()) {
           break;
         }
-      } catch (LockTable.Busy busy) {
+      } catch (CostlyRows.TooCostly row) { pause = step.term.onLoop(step.reads.compute(transaction.database(), row)).thenAccept(_ -> {});
+} catch (LockTable.Busy busy) {
         if (busy.key().kind() == LockKey.Kind.ROW_KEYS) {
           // Those who share the keys must be able to update the row while this waits for them.
           step.transactions.locks().releaseLatest(transaction, locks);
@@ -178,7 +180,8 @@ final class KeyWork implements AutoCloseable {
       visitNext(search);
     } else if (!setAside.isEmpty() && !mayWaitFor(setAside.getFirst(), duty)) {
       search = setAside.pop();
-    } else if (writtenRows != null && (duty == null || workingOut)) {
+    } else if (duty != null && concernsHalfDeleted(duty)) { duties.keepBehindCascade();
+} else if (writtenRows != null && (duty == null || workingOut)) {
       writtenRows = writtenRows.queueSome() ? writtenRows : null;
       workingOut = duties.queued() < MOST_WORKED_OUT;
     } else if (duty != null) {
@@ -190,8 +193,7 @@ final class KeyWork implements AutoCloseable {
   }
 
   /**
-   * Returns whether a duty can go first. It must come of the same deletes, whose order must not
-   * matter, and concern no table that is half deleted.
+   * Returns whether a cascade can be set aside for a duty. That must come of the same deletes, whose order must not matter.
    */
   private boolean mayWaitFor(ChildSearch cascade, @Nullable Duty next) {
     return next instanceof Duty.Vacated vacated
@@ -199,16 +201,14 @@ final class KeyWork implements AutoCloseable {
         && cascade.deletes()
         && inAnyOrder
             .computeIfAbsent(
-                cascade.link().parent(),
-                parent ->
-                    Optional.of(Cascades.ofDelete(tables.database().schema(), parent))
-                        .filter(Cascades::ignoresOrder))
+                cascade.link().key().id(), _ -> Optional.of(Cascades.ofDelete(tables.database().schema(), cascade.link().parent())).filter(all -> all.ignoresOrderBeside(cascade.link().child())))
             .filter(all -> all.mayDeleteFrom(next.key().parent()))
             .isPresent()
-        && !tables.access(cascade.link().child()).rules().links().actsOnItself()
-        && Stream.concat(Stream.of(cascade), setAside.stream())
-            .noneMatch(each -> each.link().child().equals(next.reference().child().id()));
-  }
+        && !tables.access(cascade.link().child()).rules().links().actsOnItself(); }
+
+private boolean concernsHalfDeleted(Duty duty) {
+  return setAside.stream().anyMatch(each -> each.link().child().equals(duty.reference().child().id()));
+}
 
   private boolean nextPhase() {
     if (phase == Phase.ENDING) {
@@ -290,14 +290,12 @@ final class KeyWork implements AutoCloseable {
   private void visitNext(ChildSearch children) {
     Bytes key = children.peek();
     if (key != null) {
-      MemoryAccount.LARGE_ROWS.run(() -> visit(children, key));
+      costly.onRow(() -> visit(children, key));
       children.pop();
       return;
     }
     pause = children.more(step.term);
-    if (pause == null) {
-      endSearch();
-    }
+    if (pause == null) { duties.cascadeEnded(children.link().child()); endSearch(); }
   }
 
   /** Returns whether the row is still one of the children. */

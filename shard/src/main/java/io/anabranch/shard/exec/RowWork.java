@@ -1,5 +1,10 @@
 package io.anabranch.shard.exec;
 
+import java.util.function.BiFunction;
+import io.anabranch.model.expr.Steps;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import java.util.Optional;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Heap;
 import io.anabranch.base.SqlException;
@@ -40,15 +45,23 @@ final class RowWork {
   /** A statement that commits by itself logs its result, which the next leader may have to give. */
   private static final int MAX_LOGGED_RESULT_BYTES = 1 << 20;
 
-  private final ShardTransaction transaction;
+  /** A new row, and the one whose place it wants, if any. */
+private record Replacement(Bytes row, @Nullable Bytes existing) {}
+
+private final ShardTransaction transaction;
   private final CompiledPlan plan;
   private final Arguments arguments;
   private final TableAccess table;
   private final TableRules rules;
   private final LocalShard shard;
   private final CostlyRows expressions;
-  private final CostlyRows.Part<Boolean> condition;
-  private final CostlyRows.Part<Bytes> assignments;
+private final Frame onLoop;
+  private final CostlyRows.Part<Bytes, Boolean> condition;
+  private final CostlyRows.Part<Bytes, Bytes> assignments;
+private final CostlyRows.Part<Replacement, Optional<Bytes>> resolution;
+private final CostlyRows.Part<Replacement, Bytes> newRow;
+private final CostlyRows.Part<Replacement, Bytes> changedRow;
+private final CostlyRows.Part<Bytes, Supplier<Tuple>> output;
   private final boolean returns;
   private final LockMode mode;
   private final boolean mayGoAhead;
@@ -70,10 +83,15 @@ final class RowWork {
     this.table = table;
     this.rules = table.rules();
     this.shard = shard;
-    this.expressions = new CostlyRows(steps -> plan.frame(arguments, steps), transaction.memory());
-    this.condition = expressions.part((frame, row) -> plan.matches(frame.row(row)));
-    this.assignments = expressions.part(plan::assign);
-    this.returns = plan.returnsRows();
+    this.expressions = new CostlyRows(transaction.memory());
+this.onLoop = plan.frame(arguments, expressions.steps());
+    this.condition = part((frame, row) -> plan.matches(frame.row(row)));
+    this.assignments = part(plan::assign);
+    this.resolution = expressions.part(rows -> resolve(expressions.steps(), rows), this::resolve);
+this.newRow = completion();
+this.changedRow = completion();
+this.output = part(this::outputOrFailure);
+this.returns = plan.returnsRows();
     this.mode =
         plan.operation() instanceof Operation.Select select
             ? select.mode()
@@ -93,11 +111,20 @@ final class RowWork {
    * Inserts a row. Returns false if it did nothing, and so needs none of the locks that it took.
    */
   boolean insert(Bytes given) {
-    return MemoryAccount.LARGE_ROWS.run(() -> insertNew(given));
+    return expressions.onRow(() -> insertNew(given));
   }
 
-  private boolean insertNew(Bytes given) {
-    Bytes row = rules.complete(given);
+  private <T> CostlyRows.Part<Bytes, T> part(BiFunction<Frame, Bytes, T> expression) {
+ return expressions.part(row -> expression.apply(onLoop, row), (steps, row) -> expression.apply(plan.frame(arguments, steps), row));
+}
+
+private CostlyRows.Part<Replacement, Bytes> completion() {
+return expressions.part(rows -> rules.complete(rows.row(), rows.existing(), expressions::noteSteps),
+   (steps, rows) -> rules.countingBy(steps).complete(rows.row(), rows.existing()));
+}
+
+private boolean insertNew(Bytes given) {
+    Bytes row = newRow.of(new Replacement(given, null));
     OnConflict onConflict = ((Operation.Insert) plan.operation()).onConflict();
     if (insert(row, onConflict)) {
       count++;
@@ -113,7 +140,7 @@ final class RowWork {
 
   /** Works on a candidate, which has this key now. Returns false if it left the row alone. */
   boolean take(Candidate candidate, Bytes key) {
-    boolean affected = MemoryAccount.LARGE_ROWS.run(() -> change(candidate, key));
+    boolean affected = expressions.onRow(() -> change(candidate, key));
     if (affected) {
       count++;
     }
@@ -142,7 +169,7 @@ final class RowWork {
   }
 
   boolean matches(Bytes row) {
-    return plan.matches(expressions.frame().row(row));
+    return plan.matches(onLoop.row(row));
   }
 
   void refresh() {
@@ -195,18 +222,14 @@ final class RowWork {
     table.lockRow(key, mode);
     if (plan.operation() instanceof Operation.Update) {
       replace(key, row, assignments.of(row));
-    } else {
-      if (plan.operation() instanceof Operation.Delete) {
-        table.delete(key, row);
-      }
-      output(row);
+    } else { Runnable answering = answering(row); if (plan.operation() instanceof Operation.Delete) { table.delete(key, row); } answering.run();
     }
     return true;
   }
 
   private boolean changedWhileTested(Bytes key, Bytes row) {
     return condition
-        .lastRow()
+        .lastInput()
         .filter(last -> !last.equals(row) && rules.key(last).equals(key))
         .isPresent();
   }
@@ -217,7 +240,7 @@ final class RowWork {
       if (!condition.of(row) || !inIndexRanges(key, row)) {
         return null;
       }
-      Bytes after = rules.complete(assignments.of(row), row);
+      Bytes after = changedRow.of(new Replacement(assignments.of(row), row));
       return rules.key(after).equals(key)
               && rules.uniqueValues(after).equals(rules.uniqueValues(row))
               && rules.links().keepsParents(new RowChange(rules.table().id(), key, row, after))
@@ -240,7 +263,8 @@ final class RowWork {
   }
 
   private void replace(Bytes key, Bytes before, Bytes assigned) {
-    Bytes after = rules.complete(assigned, before);
+    Bytes after = changedRow.of(new Replacement(assigned, before));
+Runnable answering = answering(after);
     int home =
         plan.assignsShardKey() ? rules.shardOf(after, shard.router().shardCount()) : shard.shard();
     if (home == shard.shard()) {
@@ -252,15 +276,14 @@ final class RowWork {
       weigh(after.length());
       moved.add(after);
     }
-    output(after);
+    answering.run();
   }
 
   private boolean insert(Bytes row, @Nullable OnConflict onConflict) {
     Bytes key = rules.key(row);
     Bytes inTheWay = onConflict == null ? null : conflict(key, row, onConflict.arbiters());
     if (onConflict == null || inTheWay == null) {
-      table.insert(key, row);
-      output(row);
+      Runnable answering = answering(row); table.insert(key, row); answering.run();
       return true;
     }
     table.requireAsInSnapshot(inTheWay);
@@ -275,13 +298,16 @@ final class RowWork {
           "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
     }
     Bytes existing = Objects.requireNonNull(table.current(inTheWay));
-    Frame both = plan.frame(arguments, row, expressions.steps()).row(existing);
-    if (!plan.matches(both)) {
-      return false;
-    }
-    replace(inTheWay, existing, plan.assign(both, existing));
-    return true;
-  }
+    Optional<Bytes> updated = resolution.of(new Replacement(row, existing));
+updated.ifPresent(assigned -> replace(inTheWay, existing, assigned));
+return updated.isPresent(); }
+
+/** Returns what DO UPDATE makes of the row that is in the way, unless its condition passes that by. */
+private Optional<Bytes> resolve(Steps steps, Replacement rows) {
+  Bytes existing = Objects.requireNonNull(rows.existing());
+  Frame both = plan.frame(arguments, rows.row(), steps).row(existing);
+  return plan.matches(both) ? Optional.of(plan.assign(both, existing)) : Optional.empty();
+}
 
   /** Returns the key of a row that is in the way, locked, or null once none can get there. */
   private @Nullable Bytes conflict(Bytes key, Bytes row, List<IndexId> arbiters) {
@@ -305,11 +331,22 @@ final class RowWork {
     return null;
   }
 
-  private void output(Bytes row) {
-    if (returns) {
-      answer(plan.output(expressions.frame().row(row)));
-    }
+  /**
+ * Computes a row's result before its write, while it can still be started afresh. Returns what gives that, or its error, after the write, whose own errors come first.
+ */
+private Runnable answering(Bytes row) {
+  if (!returns) { return () -> {}; }
+  Supplier<Tuple> result = output.of(row);
+  return () -> answer(result.get());
+}
+
+private Supplier<Tuple> outputOrFailure(Frame frame, Bytes row) {
+  try {
+    return Suppliers.ofInstance(plan.output(frame.row(row)));
+  } catch (SqlException e) {
+    return () -> { throw e; };
   }
+}
 
   private void answer(Tuple tuple) {
     weigh(tuple.weight());

@@ -1,5 +1,7 @@
 package io.anabranch.shard.keys;
 
+import io.anabranch.model.schema.TableId;
+import java.util.HashMap;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.ForeignKey;
@@ -51,7 +53,10 @@ public final class Duties {
   private final LongConsumer memory;
   private final Deque<Duty> queue = new ArrayDeque<>(0);
 
-  /** The actions that wait for the end of their statement. */
+  /** By table, the duties that have left the head of the queue until a cascade into it ends. */
+private final Map<TableId, List<Duty>> behindCascades = new HashMap<>(0);
+
+/** The actions that wait for the end of their statement. */
   private final List<Duty> held = new ArrayList<>(0);
 
   /** Those of earlier steps that the present one has taken up, which may yet be undone alone. */
@@ -70,7 +75,7 @@ public final class Duties {
   }
 
   public boolean isEmpty() {
-    return queue.isEmpty() && held.isEmpty() && waiting.isEmpty();
+    return queue.isEmpty() && behindCascades.isEmpty() && held.isEmpty() && waiting.isEmpty();
   }
 
   /** Returns whether the end of a statement has anything to do. */
@@ -150,7 +155,19 @@ public final class Duties {
     uncount(queue.remove());
   }
 
-  /** Takes out of the queue, in its order, the duties that a test accepts. */
+  /** Lets the next duty wait for the end of a cascade into its child. */
+public void keepBehindCascade() {
+  Duty duty = queue.remove();
+  behindCascades.computeIfAbsent(duty.reference().child().id(), _ -> new ArrayList<>()).add(duty);
+}
+
+/** Puts the duties that waited for it back at the head of the queue. */
+public void cascadeEnded(TableId child) {
+  List<Duty> kept = behindCascades.remove(child);
+  if (kept != null) { kept.reversed().forEach(queue::addFirst); }
+}
+
+/** Takes out of the queue, in its order, the duties that a test accepts. */
   public void take(Predicate<Duty> taker) {
     remove(queue, taker);
   }
@@ -249,7 +266,8 @@ public final class Duties {
     if (isEmpty() && takenUp.isEmpty()) {
       return;
     }
-    remove(queue, _ -> true);
+    List.copyOf(behindCascades.keySet()).forEach(this::cascadeEnded);
+remove(queue, _ -> true);
     remove(held, duty -> duty.step() > step);
     for (TakenUp undone : List.copyOf(takenUp.values())) {
       if (undone.step() > step) {

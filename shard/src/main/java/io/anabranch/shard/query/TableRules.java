@@ -1,5 +1,9 @@
 package io.anabranch.shard.query;
 
+import io.anabranch.model.expr.Exprs;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.time.Duration;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -49,19 +53,26 @@ public final class TableRules {
   /** No value's form in a key is more than so many times as long as its stored form. */
   private static final int KEY_BYTES_PER_BYTE = 16;
 
-  private record Condition(Check rule, Evaluator holds) {}
+  /**
+ * Every replica computes a row's entries while it applies the commit, which nothing can interrupt. This is by the count of steps.
+ */
+private static final long MOST_NANOS_FOR_AN_ENTRY = Duration.ofSeconds(2).toNanos();
+
+private static final Runnable UNWATCHED = () -> {};
+
+private record Condition(Check rule, Evaluator holds) {}
 
   /**
    * An index's encoders. They differ for one from before 0.3.0, which has no bound on its work and
    * must give stored rows their entries for ever. New rows are tried with the bound.
    */
-  private record Encoder(Index index, EntryEncoder entries, EntryEncoder bounded) {}
+  private record Encoder(Index index, EntryEncoder entries, EntryEncoder bounded, long mostSteps) {}
 
   private final Table table;
   private final Links links;
   private final Layout layout;
   private final RowCodec codec;
-  private final Steps steps = Steps.boundedForEachRow();
+  private final Steps steps;
   private final int nanosPerStep;
   private final List<Encoder> slow;
   private final Frame frame;
@@ -76,12 +87,18 @@ public final class TableRules {
   private final List<Encoder> uniques;
   private final List<Encoder> fallible;
 
+/** Looks at the work so far on the row that is being completed, and may throw. */
+private Runnable watch = UNWATCHED;
+
   /** Makes rules that know nothing of foreign keys, for rows that no statement is writing. */
   public TableRules(Table table) {
     this(table, Links.NONE);
   }
 
-  TableRules(Table table, Links links) {
+  TableRules(Table table, Links links) { this(table, links, null); }
+
+private TableRules(Table table, Links links, @Nullable Steps counter) {
+this.steps = counter != null ? counter : Steps.boundedForEachRow(() -> watch.run(), _ -> {});
     this.table = table;
     this.links = links;
     this.layout = table.layout();
@@ -124,9 +141,10 @@ public final class TableRules {
 
   private Encoder compile(Index index) {
     var bounded = new EntryEncoder(layout, index.parts(), index.predicate()).counting(steps);
-    return EntryEncoder.isBounded(index.parts()) || !hasExpressions(index)
-        ? new Encoder(index, bounded, bounded)
-        : new Encoder(index, new EntryEncoder(layout, index.parts(), index.predicate()), bounded);
+    long mostSteps = MOST_NANOS_FOR_AN_ENTRY / CostlyExpressions.nanosPerStep(expressionsOf(index).toList());
+return EntryEncoder.isBounded(index.parts()) || !hasExpressions(index)
+        ? new Encoder(index, bounded, bounded, mostSteps)
+        : new Encoder(index, new EntryEncoder(layout, index.parts(), index.predicate()), bounded, mostSteps);
   }
 
   private static Stream<Expr> expressionsOf(Index index) {
@@ -134,7 +152,10 @@ public final class TableRules {
         index.parts().stream().map(Index.Part::value), Stream.ofNullable(index.predicate()));
   }
 
-  /** Returns about how long all its expressions have taken so far, by their count of steps. */
+  /** Returns a copy for another thread. */
+public TableRules countingBy(Steps counter) { return new TableRules(table, links, counter); }
+
+/** Returns about how long all its expressions have taken so far, by their count of steps. */
   public long countedNanos() {
     return steps.total() * nanosPerStep;
   }
@@ -181,7 +202,7 @@ public final class TableRules {
       Bytes row = hidden == null ? given : hidden.addTo(given);
       Bytes completed = generated == null ? row : generated.applyTo(frame.row(row));
       requireSize(completed, replaced);
-      check(completed, true);
+      check(completed, true, replaced);
       requireSizeOfKeys(completed, replaced);
       return completed;
     } finally {
@@ -189,7 +210,14 @@ public final class TableRules {
     }
   }
 
-  private void requireSize(Bytes row, @Nullable Bytes replaced) {
+  /** Does the same, and now and then reports the steps so far to a watcher, which may throw. */
+public Bytes complete(Bytes given, @Nullable Bytes replaced, LongConsumer watcher) {
+  long earlier = steps.total();
+  watch = () -> watcher.accept(Math.max(steps.total() - earlier, steps.effort()));
+  try { return complete(given, replaced); } finally { watch = UNWATCHED; }
+}
+
+private void requireSize(Bytes row, @Nullable Bytes replaced) {
     if (row.length() > RowLimits.STORED_BYTES) {
       int bytes = view.wrap(row).lengthOfFirst(visibleFields);
       if (replaced == null || bytes > view.wrap(replaced).lengthOfFirst(visibleFields)) {
@@ -248,13 +276,13 @@ public final class TableRules {
    */
   public void validate(Bytes row) {
     try {
-      check(row, false);
+      check(row, false, null);
     } finally {
       letGo();
     }
   }
 
-  private void check(Bytes row, boolean isNew) {
+  private void check(Bytes row, boolean isNew, @Nullable Bytes replaced) {
     List<Column> columns = table.columns();
     view.wrap(row);
     for (int field = 0; field < columns.size(); field++) {
@@ -265,15 +293,24 @@ public final class TableRules {
     for (Condition check : checks) {
       if ((isNew || check.rule().isValid())
           && Boolean.FALSE.equals(check.holds().evaluate(frame.row(row)))) {
-        throw Violations.check(this, check.rule(), row);
-      }
+        throw Violations.check(this, check.rule(), row); }
+watch.run();
     }
     List<Encoder> tried = hasShortKeys(row) ? fallible : encoders;
     Bytes key = tried.isEmpty() ? Bytes.EMPTY : key(row);
     for (Encoder encoder : tried) {
       encoder.bounded().encode(key, row);
-    }
-  }
+ if (isNew && steps.taken() > encoder.mostSteps() && !keepsInputs(encoder.index(), row, replaced)) {
+   throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the expressions of index \"%s\" take too many steps on this row".formatted(encoder.index().name()),
+      null, "Compute the value in a generated column, and index that.");
+ }
+ watch.run();
+ } }
+
+private boolean keepsInputs(Index index, Bytes row, @Nullable Bytes replaced) {
+  return replaced != null && expressionsOf(index).flatMap(expr -> Exprs.columns(expr).stream()).map(this::field)
+     .allMatch(field -> Objects.equals(codec.get(row, field), codec.get(replaced, field)));
+}
 
   /** Returns the row's values in the unique indexes. A value with a NULL is like no other. */
   public List<UniqueValue> uniqueValues(@Nullable Bytes row) {
