@@ -172,32 +172,51 @@ class GatewayLimitsTest {
   }
 
   @Test
-void costlyRulesAndResultsOfAWriteHeedItsTimeout() throws SQLException {
-  String cut = "length(regexp_replace(repeat('a', %s), '(a*b|a)', 'xy', 'g'))";
-  outcome("CREATE TABLE ruled (id int PRIMARY KEY, a int CHECK (%s >= 0), b int, c int, d int, g int GENERATED ALWAYS AS (%s) STORED)".formatted(cut.formatted("a"), cut.formatted("b")),
-    "CREATE INDEX ON ruled ((%s))".formatted(cut.formatted("c")), "CREATE TABLE ruling (id int PRIMARY KEY, n int, UNIQUE (id, n))",
-"INSERT INTO ruling VALUES (1, 0)", "ALTER TABLE ruled ADD FOREIGN KEY (id, a) REFERENCES ruling (id, n) ON UPDATE CASCADE",
-"INSERT INTO ruled VALUES (1, 0, 0, 0, 200000)");
-  for (String write : List.of("UPDATE ruled SET a = d", "UPDATE ruled SET b = d", "UPDATE ruling SET n = 200000", "INSERT INTO ruled (id, c) VALUES (2, 200000)",
-      "DELETE FROM ruled RETURNING " + cut.formatted("d"), "INSERT INTO ruled VALUES (1) ON CONFLICT (id) DO UPDATE SET d = " + cut.formatted("ruled.d"))) {
-    assertThat(outcome("SET statement_timeout = '300ms'", write)).as(write).containsExactly("57014");
+  void costlyRulesAndResultsOfAWriteHeedItsTimeout() throws SQLException {
+    String cut = "length(regexp_replace(repeat('a', %s), '(a*b|a)', 'xy', 'g'))";
+    outcome(
+        "CREATE TABLE ruled (id int PRIMARY KEY, a int CHECK (%s >= 0), b int, c int, d int, g int GENERATED ALWAYS AS (%s) STORED)"
+            .formatted(cut.formatted("a"), cut.formatted("b")),
+        "CREATE INDEX ON ruled ((%s))".formatted(cut.formatted("c")),
+        "CREATE TABLE ruling (id int PRIMARY KEY, n int, UNIQUE (id, n))",
+        "INSERT INTO ruling VALUES (1, 0)",
+        "ALTER TABLE ruled ADD FOREIGN KEY (id, a) REFERENCES ruling (id, n) ON UPDATE CASCADE",
+        "INSERT INTO ruled VALUES (1, 0, 0, 0, 200000)");
+    for (String write :
+        List.of(
+            "UPDATE ruled SET a = d",
+            "UPDATE ruled SET b = d",
+            "UPDATE ruling SET n = 200000",
+            "INSERT INTO ruled (id, c) VALUES (2, 200000)",
+            "DELETE FROM ruled RETURNING " + cut.formatted("d"),
+            "INSERT INTO ruled VALUES (1) ON CONFLICT (id) DO UPDATE SET d = "
+                + cut.formatted("ruled.d"))) {
+      assertThat(outcome("SET statement_timeout = '300ms'", write))
+          .as(write)
+          .containsExactly("57014");
+    }
   }
-}
 
-@Test
-void aRowWhoseEveryPartIsCostlyGetsItsResult() throws SQLException {
-  String costly = "length(repeat('a', %s))";
-  outcome("CREATE TABLE dear (id int PRIMARY KEY, n int CHECK (%1$s < 7000000), r float8, g int GENERATED ALWAYS AS (%1$s) STORED)".formatted(costly.formatted("n")),
-     "CREATE UNIQUE INDEX ON dear ((%s))".formatted(costly.formatted("n")));
-  String patient = "SET statement_timeout = '60s'";
-String upsert = "INSERT INTO dear VALUES (1, 6000000) ON CONFLICT (id) DO UPDATE SET r = random(), n = dear.n + 600000 RETURNING " + costly.formatted("g");
-  assertThat(outcome(patient, upsert)).containsExactly("6000000");
-  assertThat(outcome(patient, upsert)).containsExactly("6600000");
-  assertThat(outcome(patient, upsert)).containsExactly("23514");
-  assertThat(outcome("INSERT INTO dear VALUES (1, 1) RETURNING 1 / (n - 1)")).containsExactly("23505");
-}
+  @Test
+  void aRowWhoseEveryPartIsCostlyGetsItsResult() throws SQLException {
+    String costly = "length(repeat('a', %s))";
+    outcome(
+        "CREATE TABLE dear (id int PRIMARY KEY, n int CHECK (%1$s < 7000000), r float8, g int GENERATED ALWAYS AS (%1$s) STORED)"
+            .formatted(costly.formatted("n")),
+        "CREATE UNIQUE INDEX ON dear ((%s))".formatted(costly.formatted("n")));
+    String patient = "SET statement_timeout = '60s'";
+    String upsert =
+        "INSERT INTO dear VALUES (1, 6000000) ON CONFLICT (id) DO UPDATE SET r = random(), n = dear.n + 600000 RETURNING "
+            + costly.formatted("g");
+    assertThat(outcome(patient, upsert)).containsExactly("6000000");
+    assertThat(outcome(patient, upsert)).containsExactly("6600000");
+    assertThat(outcome(patient, upsert)).containsExactly("23514");
+    assertThat(outcome("INSERT INTO dear VALUES (1, 1) RETURNING 1 / (n - 1)"))
+        .containsExactly("23505");
+  }
 
-@Test void slowExpressionsEnd() throws SQLException {
+  @Test
+  void slowExpressionsEnd() throws SQLException {
     String slow = "0 IN (" + list(100, n -> "length(repeat('a', 16000000 - " + n + "))") + ")";
     String endless = "0 IN (" + list(20_000, _ -> "length(upper(repeat('a', 8000000)))") + ")";
     assertThat(outcome("SET statement_timeout = '200ms'", "SELECT " + endless))

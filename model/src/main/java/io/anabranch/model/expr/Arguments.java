@@ -115,9 +115,11 @@ final class Arguments {
     frame.take(steps);
   }
 
-  void passElement(@Nullable Object element) { frame.passElement(element); }
+  void passElement(@Nullable Object element) {
+    frame.passElement(element);
+  }
 
-/** Makes room for a result that may be far longer than the arguments, or throws. */
+  /** Makes room for a result that may be far longer than the arguments, or throws. */
   void willMake(long characters) {
     TextFunctions.checkLength(characters);
     frame.hold(Math.max(characters, 0));

@@ -203,7 +203,12 @@ final class ArrayFunctions {
   /** Counts the elements of one argument that another holds. NULL is never found. */
   private static int countFound(Arguments a, int holder, int sought) {
     Type type = a.type(holder).scalar();
-    Set<Object> held = new TreeSet<>((left, right) -> Values.compare(type, left, right));
+    Set<Object> held =
+        new TreeSet<>((left, right) -> {
+          a.passElement(left);
+          a.passElement(right);
+          return Values.compare(type, left, right);
+        });
     for (Object element : a.array(holder).elements()) {
       if (element != null) {
         held.add(element);
@@ -217,6 +222,7 @@ final class ArrayFunctions {
   }
 
   private static boolean isSought(Arguments a, @Nullable Object element) {
+    a.passElement(a.nullable(1));
     return Values.compareElements(a.type(0).scalar(), element, a.nullable(1)) == 0;
   }
 

@@ -95,12 +95,17 @@ public final class Frame {
     return value;
   }
 
-  /** Lets the checks keep pace with the work on an array's element, which its array's count may not show. */
-void passElement(@Nullable Object element) {
-  if (steps != null) { steps.takeUnbounded(Steps.of(element)); }
-}
+  /**
+   * Lets the checks keep pace with the work on an array's element, which its array's count may not
+   * show.
+   */
+  void passElement(@Nullable Object element) {
+    if (steps != null) {
+      steps.takeUnbounded(Steps.of(element));
+    }
+  }
 
-/** Counts it too, and its room until {@link #releaseTo}. */
+  /** Counts it too, and its room until {@link #releaseTo}. */
   @Nullable Object held(@Nullable Object value) {
     if (steps != null) {
       long count = Steps.of(value);

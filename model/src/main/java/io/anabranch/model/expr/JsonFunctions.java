@@ -314,8 +314,10 @@ final class JsonFunctions {
     if (value == null) {
       return new Json.Null();
     }
-    if (value instanceof BigDecimal) { a.passElement(value); }
-Supplier<String> printed = () -> TextFormat.format(type, value, a.zone());
+    if (value instanceof BigDecimal) {
+      a.passElement(value);
+    }
+    Supplier<String> printed = () -> TextFormat.format(type, value, a.zone());
     return switch (value) {
       case Json json -> json;
       case String written when type.isJson() -> Json.parse(written);

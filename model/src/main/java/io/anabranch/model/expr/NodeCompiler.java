@@ -1,6 +1,5 @@
 package io.anabranch.model.expr;
 
-import io.anabranch.model.type.ArrayValue;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
@@ -27,6 +26,7 @@ import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.RowCodec;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Layout;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.Numerics;
 import io.anabranch.model.type.Type;
@@ -119,12 +119,18 @@ final class NodeCompiler {
     }
     boolean zoned = Casts.dependsOnSession(from, to);
     Zone fixed = Revisions.zoneOfCast(from, to, cast.revision());
-boolean ofArrays = from.isArray() && to.isArray();
+    boolean ofArrays = from.isArray() && to.isArray();
     return frame -> {
       Object value = frame.counted(operand.value(frame));
-      if (value == null) { return null; }
-Zone zone = zoned ? frame.zone() : fixed;
-return frame.counted(ofArrays ? Casts.convertArray(from, to, (ArrayValue) value, cast.explicit(), zone, frame::passElement) : Casts.convert(from, to, value, cast.explicit(), zone));
+      if (value == null) {
+        return null;
+      }
+      Zone zone = zoned ? frame.zone() : fixed;
+      return frame.counted(
+          ofArrays
+              ? Casts.convertArray(
+                  from, to, (ArrayValue) value, cast.explicit(), zone, frame::passElement)
+              : Casts.convert(from, to, value, cast.explicit(), zone));
     };
   }
 

@@ -34,7 +34,7 @@ public final class Steps {
   private final LongConsumer room;
   private long taken;
   private long unbounded;
-private long ofEarlierRows;
+  private long ofEarlierRows;
   private boolean refused;
   private long checkAt = BETWEEN_CHECKS;
   private long held;
@@ -75,9 +75,11 @@ private long ofEarlierRows;
   }
 
   /** Returns the steps of the present row, with those that no limit counts. */
-public long effort() { return taken + unbounded; }
+  public long effort() {
+    return taken + unbounded;
+  }
 
-public boolean metBound() {
+  public boolean metBound() {
     return refused;
   }
 
@@ -93,7 +95,8 @@ public boolean metBound() {
 
   void beginRow() {
     ofEarlierRows += taken;
-    taken = 0; unbounded = 0;
+    taken = 0;
+    unbounded = 0;
     refused = false;
     checkAt = BETWEEN_CHECKS;
   }
@@ -107,12 +110,21 @@ public boolean metBound() {
     if (taken > most) {
       throw tooMany();
     }
-    checkIfDue(); }
+    checkIfDue();
+  }
 
-/** Counts work that no limit may count, since the limits of stored expressions must stay. */
-void takeUnbounded(long steps) { unbounded += steps; checkIfDue(); }
+  /** Counts work that no limit may count, since the limits of stored expressions must stay. */
+  void takeUnbounded(long steps) {
+    unbounded += steps;
+    checkIfDue();
+  }
 
-private void checkIfDue() { if (effort() > checkAt) { checkAt = effort() + BETWEEN_CHECKS; check.run(); } }
+  private void checkIfDue() {
+    if (effort() > checkAt) {
+      checkAt = effort() + BETWEEN_CHECKS;
+      check.run();
+    }
+  }
 
   long held() {
     return held;

@@ -59,10 +59,12 @@ public final class Cascades {
 
   /**
    * Returns whether a delete ends alike in any order of its actions. It does if each table is
-   * reached by one key, or only by keys that delete, and no action changes a value that is referenced.
+   * reached by one key, or only by keys that delete, and no action changes a value that is
+   * referenced.
    *
    * @param kept a table whose own actions and checks keep their order
-   */ public boolean ignoresOrderBeside(TableId kept) {
+   */
+  public boolean ignoresOrderBeside(TableId kept) {
     return references.stream()
             .flatMap(each -> each.key().referenced().stream())
             .noneMatch(this::maySet)

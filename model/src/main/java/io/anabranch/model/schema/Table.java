@@ -7,7 +7,9 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -148,14 +150,21 @@ public record Table(
 
   /** Returns the columns that {@code *} and the catalogs list. */
   public List<Column> visibleColumns() {
-    return hasPrimaryKey()
-        ? columns
-        : columns.stream().filter(column -> !isRowId(column.id())).toList();
+    return rowId()
+        .map(hidden -> columns.stream().filter(column -> !column.id().equals(hidden.id())).toList())
+        .orElse(columns);
   }
 
   /** Returns a column's place among the visible ones, from 1, or 0 for the row id. */
   public int number(ColumnId columnId) {
     return visibleColumns().indexOf(column(columnId)) + 1;
+  }
+
+  /** Returns those of all visible columns. */
+  public Map<ColumnId, Integer> numbers() {
+    Map<ColumnId, Integer> numbers = new HashMap<>();
+    visibleColumns().forEach(column -> numbers.put(column.id(), numbers.size() + 1));
+    return numbers;
   }
 
   /** Returns the names that it and its indexes take. */

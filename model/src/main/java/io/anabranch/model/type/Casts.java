@@ -1,6 +1,5 @@
 package io.anabranch.model.type;
 
-import java.util.function.Consumer;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSetMultimap;
 import io.anabranch.base.SqlException;
@@ -11,6 +10,7 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.EnumSet;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /** Which conversions between types exist, when they apply unasked, and what they give. */
 public final class Casts {
@@ -154,17 +154,24 @@ public final class Casts {
   }
 
   /** Converts an array, and shows each element before and after to an observer, which may throw. */
-public static ArrayValue convertArray(Type from, Type to, ArrayValue value, boolean explicit, Zone zone, Consumer<Object> observer) {
-  ArrayValue array = value.map(element -> {
-    observer.accept(element);
-    Object converted = convert(from.scalar(), to.scalar(), element, explicit, zone);
-    observer.accept(converted);
-    return converted;
-  });
-  return to.equals(Type.OIDVECTOR) ? new ArrayValue(array.elements(), 0) : array;
-}
+  public static ArrayValue convertArray(
+      Type from,
+      Type to,
+      ArrayValue value,
+      boolean explicit,
+      Zone zone,
+      Consumer<Object> observer) {
+    ArrayValue array =
+        value.map(element -> {
+          observer.accept(element);
+          Object converted = convert(from.scalar(), to.scalar(), element, explicit, zone);
+          observer.accept(converted);
+          return converted;
+        });
+    return to.equals(Type.OIDVECTOR) ? new ArrayValue(array.elements(), 0) : array;
+  }
 
-/** An oid has 32 bits and no sign, so it wraps around on its way to and from an integer. */
+  /** An oid has 32 bits and no sign, so it wraps around on its way to and from an integer. */
   private static Object changeAlias(Type from, Type to, Object value) {
     if (to.equals(Type.NAME)) {
       return Identifiers.clip((String) value, Identifiers.MAX_BYTES);

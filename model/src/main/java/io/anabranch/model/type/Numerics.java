@@ -58,11 +58,13 @@ public final class Numerics {
   }
 
   /** Rounds half away from zero. A tiny number is spared the division by a long power of ten. */
-static BigDecimal roundHalfUp(BigDecimal number, int scale) {
-  return (long) number.precision() - number.scale() + scale < 0 ? BigDecimal.valueOf(0, scale) : number.setScale(scale, RoundingMode.HALF_UP);
-}
+  static BigDecimal roundHalfUp(BigDecimal number, int scale) {
+    return (long) number.precision() - number.scale() + scale < 0
+        ? BigDecimal.valueOf(0, scale)
+        : number.setScale(scale, RoundingMode.HALF_UP);
+  }
 
-public static BigDecimal multiply(BigDecimal left, BigDecimal right) {
+  public static BigDecimal multiply(BigDecimal left, BigDecimal right) {
     return round(left.multiply(right), left.scale() + right.scale(), RoundingMode.HALF_UP);
   }
 

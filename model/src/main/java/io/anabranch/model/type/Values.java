@@ -10,7 +10,6 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.UUID;

@@ -1,5 +1,7 @@
 package io.anabranch.protocol.sql;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -162,6 +164,15 @@ public final class StatementRequests {
       Arguments arguments,
       @Nullable Duration lockTimeout,
       List<TransactionId> siblings) {
+    private static final int LARGE_PLAN_BYTES = 64 << 10;
+
+    /** A statement may come to dozens of a node's shards at once, and wait at each. */
+    private static final Interner<Bytes> LARGE_PLANS = Interners.newWeakInterner();
+
+    public Statement {
+      plan = plan.length() < LARGE_PLAN_BYTES ? plan : LARGE_PLANS.intern(plan);
+    }
+
     public Statement withPageBytes(int bytes) {
       return new Statement(
           database, schemaVersion, plan, arguments.withPageBytes(bytes), lockTimeout, siblings);

@@ -8,6 +8,8 @@ import io.anabranch.query.run.Probe;
 import io.anabranch.query.run.Relation;
 import io.anabranch.query.run.RowLists;
 import io.anabranch.sql.syntax.Query;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -167,7 +169,20 @@ public sealed interface Node {
   record Join(JoinKind kind, Node left, Node right, List<Expr> conditions) implements Node {
     @Override
     public List<Expr.Parameter> columns() {
-      return kind.showsRight() ? concat(left.columns(), right.columns()) : left.columns();
+      List<Expr.Parameter> all = new ArrayList<>();
+      gather(this, all);
+      return Collections.unmodifiableList(all);
+    }
+
+    private static void gather(Node node, List<Expr.Parameter> all) {
+      if (node instanceof Join join) {
+        gather(join.left(), all);
+        if (join.kind().showsRight()) {
+          gather(join.right(), all);
+        }
+      } else {
+        all.addAll(node.columns());
+      }
     }
   }
 

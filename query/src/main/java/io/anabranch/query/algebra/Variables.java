@@ -3,6 +3,7 @@ package io.anabranch.query.algebra;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.run.ParameterSlots;
+import io.anabranch.sql.bind.Binder;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.IdentityHashMap;
@@ -21,6 +22,7 @@ public final class Variables {
   private final IdentityHashMap<Node, Set<Expr.Parameter>> free = new IdentityHashMap<>();
   private final IdentityHashMap<Node, Boolean> volatility = new IdentityHashMap<>();
   private final IdentityHashMap<Node, Boolean> effects = new IdentityHashMap<>();
+  private final IdentityHashMap<Node, Set<Expr.Parameter>> columns = new IdentityHashMap<>();
   private final IdentityHashMap<Node, Boolean> drawing = new IdentityHashMap<>();
 
   public Variables(ParameterSlots slots) {
@@ -65,7 +67,7 @@ public final class Variables {
     }
     Set<Expr.Parameter> read = slots.reads(node.expressions());
     node.inputs().forEach(input -> read.addAll(free(input)));
-    node.inputs().forEach(input -> input.columns().forEach(read::remove));
+    read.removeIf(variable -> node.inputs().stream().anyMatch(input -> gives(input, variable)));
     switch (node) {
       case Node.Scan scan -> scan.row().variables().forEach(read::remove);
       case Node.Mention mention -> read.addAll(free(mention.common().query()));
@@ -78,11 +80,20 @@ public final class Variables {
 
   /** Returns whether a tree reads the columns of another. */
   public boolean dependsOn(Node node, Node other) {
-    return !free(node).isEmpty() && !Collections.disjoint(free(node), other.columns());
+    return free(node).stream().anyMatch(variable -> gives(other, variable));
   }
 
   public boolean reads(Expr expr, Node node) {
-    return !Collections.disjoint(slots.reads(List.of(expr)), node.columns());
+    Binder.checkCancelled();
+    return slots.reads(List.of(expr)).stream().anyMatch(variable -> gives(node, variable));
+  }
+
+  /** A join's columns are not listed, since a hundred wide tables have very many at each level. */
+  private boolean gives(Node node, Expr.Parameter variable) {
+    return node instanceof Node.Join join
+        ? (join.kind().showsRight() && gives(join.right(), variable))
+            || gives(join.left(), variable)
+        : columns.computeIfAbsent(node, _ -> Set.copyOf(node.columns())).contains(variable);
   }
 
   /** Returns whether it matters how often, and how far, a tree is run. */

@@ -7,6 +7,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.algebra.Node;
@@ -15,6 +16,7 @@ import io.anabranch.query.algebra.Variables;
 import io.anabranch.query.run.JoinKind;
 import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.RowSource;
+import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
@@ -193,7 +195,9 @@ public final class FromClause {
   }
 
   private static Names.Range range(StoredRow row, String alias, int item) {
+    Binder.checkCancelled();
     Table table = row.table();
+    Map<ColumnId, Integer> numbers = table.numbers();
     return new Names.Range(
         alias,
         Streams.zip(
@@ -205,10 +209,10 @@ public final class FromClause {
                             column.name(),
                             column.type(),
                             new ResultColumn.Origin(
-                                table.id(), column.id(), table.number(column.id())),
+                                table.id(), column.id(), numbers.getOrDefault(column.id(), 0)),
                             new ResultColumn.Place(List.of(item), column.id())),
                         variable,
-                        table.isRowId(column.id())))
+                        !numbers.containsKey(column.id())))
             .toList(),
         row.key());
   }
@@ -343,6 +347,7 @@ public final class FromClause {
     List<Names.Attribute> visible = new ArrayList<>(Node.concat(left.visible(), right.visible()));
     List<Expr> on = new ArrayList<>();
     for (String name : sharedNames(join, left, right)) {
+      Binder.checkCancelled();
       Names.Attribute first = usingColumn(left, name, "left");
       Names.Attribute second = usingColumn(right, name, "right");
       if (!visible.remove(second)) {

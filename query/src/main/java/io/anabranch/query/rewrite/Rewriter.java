@@ -11,6 +11,7 @@ import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.Variables;
 import io.anabranch.query.run.JoinKind;
 import io.anabranch.query.run.ParameterSlots;
+import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Query;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,6 +53,7 @@ public final class Rewriter {
 
   /** Returns the rows of a node that meet conditions, of which none is volatile. */
   private Node push(Node node, List<Expr> conditions) {
+    Binder.checkCancelled();
     return switch (node) {
       case Node.Scan scan -> scan(scan, conditions);
       case Node.Filter filter -> filter(filter, conditions);

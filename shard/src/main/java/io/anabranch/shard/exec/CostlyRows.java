@@ -1,18 +1,16 @@
 package io.anabranch.shard.exec;
 
-import java.util.function.Supplier;
-import java.util.ArrayList;
-import java.util.List;
-import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.model.expr.Frame;
 import io.anabranch.model.expr.Steps;
 import io.anabranch.net.Done;
 import io.anabranch.shard.query.MemoryAccount;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,103 +37,113 @@ final class CostlyRows {
     }
   }
 
-private record Computed<K, T>(K input, T value) {}
+  private record Computed<K, T>(K input, T value) {}
 
-/** One thing that the statement computes, once for each row. */
-final class Part<K, T> {
-  private final Function<K, T> onLoop;
-  private final BiFunction<Steps, K, T> offLoop;
+  /** One thing that the statement computes, once for each row. */
+  final class Part<K, T> {
+    private final Function<K, T> onLoop;
+    private final BiFunction<Steps, K, T> offLoop;
 
-  /** Its last result for a row that left the loop. */
-  private volatile @Nullable Computed<K, T> kept;
+    /** Its last result for a row that left the loop. */
+    private volatile @Nullable Computed<K, T> kept;
 
-  /** Its result for the row at hand. */
-  private @Nullable Computed<K, T> latest;
+    /** Its result for the row at hand. */
+    private @Nullable Computed<K, T> latest;
 
-  private Part(Function<K, T> onLoop, BiFunction<Steps, K, T> offLoop) {
-    this.onLoop = onLoop;
-    this.offLoop = offLoop;
-    parts.add(this);
-  }
+    private Part(Function<K, T> onLoop, BiFunction<Steps, K, T> offLoop) {
+      this.onLoop = onLoop;
+      this.offLoop = offLoop;
+      parts.add(this);
+    }
 
-  /** Returns the value for an input, or throws {@link TooCostly}. */
-  T of(K input) {
-    Computed<K, T> known = kept;
-    if (known != null && known.input().equals(input)) { latest = known; return known.value(); }
-    elsewhere = () -> compute(input);
-    try {
-      T value = onLoop.apply(input);
-      latest = new Computed<>(input, value);
-      return value;
-    } finally {
-      elsewhere = null;
+    /** Returns the value for an input, or throws {@link TooCostly}. */
+    T of(K input) {
+      Computed<K, T> known = kept;
+      if (known != null && known.input().equals(input)) {
+        latest = known;
+        return known.value();
+      }
+      elsewhere = () -> compute(input);
+      try {
+        T value = onLoop.apply(input);
+        latest = new Computed<>(input, value);
+        return value;
+      } finally {
+        elsewhere = null;
+      }
+    }
+
+    /** Returns the input of the result that it keeps. */
+    Optional<K> lastInput() {
+      return Optional.ofNullable(kept).map(Computed::input);
+    }
+
+    private void keepLatest() {
+      if (latest != null) {
+        kept = latest;
+      }
+    }
+
+    private void compute(K input) {
+      requireWanted();
+      try (var memory = new MemoryAccount()) {
+        kept =
+            new Computed<>(
+                input,
+                offLoop.apply(
+                    Steps.boundedForEachRow(CostlyRows.this::requireWanted, memory::add), input));
+      }
     }
   }
 
-  /** Returns the input of the result that it keeps. */
-  Optional<K> lastInput() {
-    return Optional.ofNullable(kept).map(Computed::input);
-  }
+  private final List<Part<?, ?>> parts = new ArrayList<>();
 
-  private void keepLatest() {
-    if (latest != null) { kept = latest; }
-  }
-
-  private void compute(K input) {
-    requireWanted();
-    try (var memory = new MemoryAccount()) {
-      kept = new Computed<>(input, offLoop.apply(Steps.boundedForEachRow(CostlyRows.this::requireWanted, memory::add), input));
-    }
-  }
-}
-
-private final List<Part<?, ?>> parts = new ArrayList<>();
-  
   private final Steps steps;
-  
+
   private @Nullable Runnable elsewhere;
   private volatile boolean cancelled;
 
   CostlyRows(MemoryAccount memory) {
-    
+
     this.steps = Steps.boundedForEachRow(this::leaveLoopIfDue, memory::add);
-    
   }
 
-/** Makes a part that, on the loop, counts by {@link #steps} or reports to {@link #noteSteps}. */
-<K, T> Part<K, T> part(Function<K, T> onLoop, BiFunction<Steps, K, T> offLoop) {
-  return new Part<>(onLoop, offLoop);
-}
-
-/**
- * Works on one row. If a part leaves the loop, the others keep their results: one that draws would otherwise give it a new input at each try.
- */
-boolean onRow(Supplier<Boolean> work) {
-  try {
-    return MemoryAccount.LARGE_ROWS.run(work);
-  } catch (TooCostly costly) {
-    parts.forEach(Part::keepLatest);
-    throw costly;
-  } finally {
-    parts.forEach(part -> part.latest = null);
+  /** Makes a part that, on the loop, counts by {@link #steps} or reports to {@link #noteSteps}. */
+  <K, T> Part<K, T> part(Function<K, T> onLoop, BiFunction<Steps, K, T> offLoop) {
+    return new Part<>(onLoop, offLoop);
   }
-}
+
+  /**
+   * Works on one row. If a part leaves the loop, the others keep their results: one that draws
+   * would otherwise give it a new input at each try.
+   */
+  boolean onRow(Supplier<Boolean> work) {
+    try {
+      return MemoryAccount.LARGE_ROWS.run(work);
+    } catch (TooCostly costly) {
+      parts.forEach(Part::keepLatest);
+      throw costly;
+    } finally {
+      parts.forEach(part -> part.latest = null);
+    }
+  }
 
   /** Returns the loop's count. */
   Steps steps() {
     return steps;
   }
 
-  
-
   void cancel() {
     cancelled = true;
   }
 
-  private void leaveLoopIfDue() { noteSteps(steps.effort()); }
+  private void leaveLoopIfDue() {
+    noteSteps(steps.effort());
+  }
 
-/** Takes how many steps the part at hand has had so far. */
-void noteSteps(long taken) { if (elsewhere != null && taken > MOST_STEPS_ON_LOOP) {
+  /** Takes how many steps the part at hand has had so far. */
+  void noteSteps(long taken) {
+    if (elsewhere != null && taken > MOST_STEPS_ON_LOOP) {
       throw new TooCostly(elsewhere);
     }
   }

@@ -1,6 +1,5 @@
 package io.anabranch.shard.exec;
 
-import java.util.function.LongConsumer;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The tables that a step's foreign keys read and write, always in the newest schema. */
@@ -39,10 +39,13 @@ final class KeyTables {
 
   private final CostlyRows.Part<Child, Bytes> changedChild;
 
-private record Child(TableRules rules, ForeignKey key, Duty.Vacated duty, Bytes row) {}
+  private record Child(TableRules rules, ForeignKey key, Duty.Vacated duty, Bytes row) {}
 
-KeyTables(RunningStep step, CostlyRows costly) {
-this.changedChild = costly.part(child -> changed(child.rules(), child, costly::noteSteps), (steps, child) -> changed(child.rules().countingBy(steps), child, _ -> {}));
+  KeyTables(RunningStep step, CostlyRows costly) {
+    this.changedChild =
+        costly.part(
+            child -> changed(child.rules(), child, costly::noteSteps),
+            (steps, child) -> changed(child.rules().countingBy(steps), child, _ -> {}));
     this.step = step;
     this.transaction = step.transaction;
   }
@@ -127,10 +130,11 @@ this.changedChild = costly.part(child -> changed(child.rules(), child, costly::n
   }
 
   private Bytes changed(TableRules rules, Child child, LongConsumer watcher) {
- return rules.complete(assign(rules, child.key(), child.duty(), child.row()), child.row(), watcher);
-}
+    return rules.complete(
+        assign(rules, child.key(), child.duty(), child.row()), child.row(), watcher);
+  }
 
-private Bytes assign(TableRules rules, ForeignKey key, Duty.Vacated duty, Bytes row) {
+  private Bytes assign(TableRules rules, ForeignKey key, Duty.Vacated duty, Bytes row) {
     List<@Nullable Object> values = rules.codec().decode(row);
     for (ColumnId id :
         duty.isDelete() && !key.setOnDelete().isEmpty() ? key.setOnDelete() : key.columns()) {

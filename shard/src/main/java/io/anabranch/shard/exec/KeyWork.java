@@ -12,7 +12,6 @@ import io.anabranch.protocol.sql.Deferral;
 import io.anabranch.shard.keys.Duties;
 import io.anabranch.shard.keys.Duty;
 import io.anabranch.shard.keys.Link;
-import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.txn.LockTable;
 import io.anabranch.shard.txn.ShardTransaction;
@@ -29,7 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +59,7 @@ final class KeyWork implements AutoCloseable {
   private final Duties duties;
   private final Deferral deferral;
   private final CostlyRows costly;
-private final KeyTables tables;
+  private final KeyTables tables;
   private final Map<Long, UncommittedChildren> uncommitted = new HashMap<>();
 
   /**
@@ -69,7 +67,11 @@ private final KeyTables tables;
    */
   private final Set<Long> cleared = new HashSet<>();
 
-  /** By the key of a cascade, what its parent's deletes come to, if the order of that does not matter. */ private final Map<Long, Optional<Cascades>> inAnyOrder = new HashMap<>();
+  /**
+   * By the key of a cascade, what its parent's deletes come to, if the order of that does not
+   * matter.
+   */
+  private final Map<Long, Optional<Cascades>> inAnyOrder = new HashMap<>();
 
   private Phase phase = Phase.EARLY;
   private Runnable then = () -> {};
@@ -90,7 +92,7 @@ private final KeyTables tables;
     this.duties = transaction.duties();
     this.deferral = deferral;
     this.costly = new CostlyRows(transaction.memory());
-this.tables = new KeyTables(step, costly);
+    this.tables = new KeyTables(step, costly);
   }
 
   void run(boolean ends, Runnable next) {
@@ -107,7 +109,8 @@ this.tables = new KeyTables(step, costly);
   }
 
   @Override
-  public void close() { costly.cancel();
+  public void close() {
+    costly.cancel();
     endSearch();
     setAside.forEach(ChildSearch::close);
     setAside.clear();
@@ -136,8 +139,10 @@ this.tables = new KeyTables(step, costly);
         if (!advance()) {
           break;
         }
-      } catch (CostlyRows.TooCostly row) { pause = step.term.onLoop(step.reads.compute(transaction.database(), row)).thenAccept(_ -> {});
-} catch (LockTable.Busy busy) {
+      } catch (CostlyRows.TooCostly row) {
+        pause =
+            step.term.onLoop(step.reads.compute(transaction.database(), row)).thenAccept(_ -> {});
+      } catch (LockTable.Busy busy) {
         if (busy.key().kind() == LockKey.Kind.ROW_KEYS) {
           // Those who share the keys must be able to update the row while this waits for them.
           step.transactions.locks().releaseLatest(transaction, locks);
@@ -180,8 +185,9 @@ this.tables = new KeyTables(step, costly);
       visitNext(search);
     } else if (!setAside.isEmpty() && !mayWaitFor(setAside.getFirst(), duty)) {
       search = setAside.pop();
-    } else if (duty != null && concernsHalfDeleted(duty)) { duties.keepBehindCascade();
-} else if (writtenRows != null && (duty == null || workingOut)) {
+    } else if (duty != null && concernsHalfDeleted(duty)) {
+      duties.keepBehindCascade();
+    } else if (writtenRows != null && (duty == null || workingOut)) {
       writtenRows = writtenRows.queueSome() ? writtenRows : null;
       workingOut = duties.queued() < MOST_WORKED_OUT;
     } else if (duty != null) {
@@ -193,7 +199,8 @@ this.tables = new KeyTables(step, costly);
   }
 
   /**
-   * Returns whether a cascade can be set aside for a duty. That must come of the same deletes, whose order must not matter.
+   * Returns whether a cascade can be set aside for a duty. That must come of the same deletes,
+   * whose order must not matter.
    */
   private boolean mayWaitFor(ChildSearch cascade, @Nullable Duty next) {
     return next instanceof Duty.Vacated vacated
@@ -201,14 +208,20 @@ this.tables = new KeyTables(step, costly);
         && cascade.deletes()
         && inAnyOrder
             .computeIfAbsent(
-                cascade.link().key().id(), _ -> Optional.of(Cascades.ofDelete(tables.database().schema(), cascade.link().parent())).filter(all -> all.ignoresOrderBeside(cascade.link().child())))
+                cascade.link().key().id(),
+                _ ->
+                    Optional.of(
+                            Cascades.ofDelete(tables.database().schema(), cascade.link().parent()))
+                        .filter(all -> all.ignoresOrderBeside(cascade.link().child())))
             .filter(all -> all.mayDeleteFrom(next.key().parent()))
             .isPresent()
-        && !tables.access(cascade.link().child()).rules().links().actsOnItself(); }
+        && !tables.access(cascade.link().child()).rules().links().actsOnItself();
+  }
 
-private boolean concernsHalfDeleted(Duty duty) {
-  return setAside.stream().anyMatch(each -> each.link().child().equals(duty.reference().child().id()));
-}
+  private boolean concernsHalfDeleted(Duty duty) {
+    return setAside.stream()
+        .anyMatch(each -> each.link().child().equals(duty.reference().child().id()));
+  }
 
   private boolean nextPhase() {
     if (phase == Phase.ENDING) {
@@ -295,7 +308,10 @@ private boolean concernsHalfDeleted(Duty duty) {
       return;
     }
     pause = children.more(step.term);
-    if (pause == null) { duties.cascadeEnded(children.link().child()); endSearch(); }
+    if (pause == null) {
+      duties.cascadeEnded(children.link().child());
+      endSearch();
+    }
   }
 
   /** Returns whether the row is still one of the children. */

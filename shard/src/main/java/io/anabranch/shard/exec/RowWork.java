@@ -1,15 +1,12 @@
 package io.anabranch.shard.exec;
 
-import java.util.function.BiFunction;
-import io.anabranch.model.expr.Steps;
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import java.util.Optional;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Heap;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Frame;
+import io.anabranch.model.expr.Steps;
 import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.row.LockMode;
 import io.anabranch.model.row.RowChange;
@@ -23,7 +20,6 @@ import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.Tuple;
 import io.anabranch.shard.query.Candidate;
 import io.anabranch.shard.query.CompiledPlan;
-import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.query.TableRules.UniqueValue;
 import io.anabranch.shard.term.LocalShard;
@@ -33,6 +29,9 @@ import io.anabranch.shard.txn.TableAccess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,22 +45,22 @@ final class RowWork {
   private static final int MAX_LOGGED_RESULT_BYTES = 1 << 20;
 
   /** A new row, and the one whose place it wants, if any. */
-private record Replacement(Bytes row, @Nullable Bytes existing) {}
+  private record Replacement(Bytes row, @Nullable Bytes existing) {}
 
-private final ShardTransaction transaction;
+  private final ShardTransaction transaction;
   private final CompiledPlan plan;
   private final Arguments arguments;
   private final TableAccess table;
   private final TableRules rules;
   private final LocalShard shard;
   private final CostlyRows expressions;
-private final Frame onLoop;
+  private final Frame onLoop;
   private final CostlyRows.Part<Bytes, Boolean> condition;
   private final CostlyRows.Part<Bytes, Bytes> assignments;
-private final CostlyRows.Part<Replacement, Optional<Bytes>> resolution;
-private final CostlyRows.Part<Replacement, Bytes> newRow;
-private final CostlyRows.Part<Replacement, Bytes> changedRow;
-private final CostlyRows.Part<Bytes, Supplier<Tuple>> output;
+  private final CostlyRows.Part<Replacement, Optional<Bytes>> resolution;
+  private final CostlyRows.Part<Replacement, Bytes> newRow;
+  private final CostlyRows.Part<Replacement, Bytes> changedRow;
+  private final CostlyRows.Part<Bytes, Supplier<Tuple>> output;
   private final boolean returns;
   private final LockMode mode;
   private final boolean mayGoAhead;
@@ -84,14 +83,14 @@ private final CostlyRows.Part<Bytes, Supplier<Tuple>> output;
     this.rules = table.rules();
     this.shard = shard;
     this.expressions = new CostlyRows(transaction.memory());
-this.onLoop = plan.frame(arguments, expressions.steps());
+    this.onLoop = plan.frame(arguments, expressions.steps());
     this.condition = part((frame, row) -> plan.matches(frame.row(row)));
     this.assignments = part(plan::assign);
     this.resolution = expressions.part(rows -> resolve(expressions.steps(), rows), this::resolve);
-this.newRow = completion();
-this.changedRow = completion();
-this.output = part(this::outputOrFailure);
-this.returns = plan.returnsRows();
+    this.newRow = completion();
+    this.changedRow = completion();
+    this.output = part(this::outputOrFailure);
+    this.returns = plan.returnsRows();
     this.mode =
         plan.operation() instanceof Operation.Select select
             ? select.mode()
@@ -115,15 +114,18 @@ this.returns = plan.returnsRows();
   }
 
   private <T> CostlyRows.Part<Bytes, T> part(BiFunction<Frame, Bytes, T> expression) {
- return expressions.part(row -> expression.apply(onLoop, row), (steps, row) -> expression.apply(plan.frame(arguments, steps), row));
-}
+    return expressions.part(
+        row -> expression.apply(onLoop, row),
+        (steps, row) -> expression.apply(plan.frame(arguments, steps), row));
+  }
 
-private CostlyRows.Part<Replacement, Bytes> completion() {
-return expressions.part(rows -> rules.complete(rows.row(), rows.existing(), expressions::noteSteps),
-   (steps, rows) -> rules.countingBy(steps).complete(rows.row(), rows.existing()));
-}
+  private CostlyRows.Part<Replacement, Bytes> completion() {
+    return expressions.part(
+        rows -> rules.complete(rows.row(), rows.existing(), expressions::noteSteps),
+        (steps, rows) -> rules.countingBy(steps).complete(rows.row(), rows.existing()));
+  }
 
-private boolean insertNew(Bytes given) {
+  private boolean insertNew(Bytes given) {
     Bytes row = newRow.of(new Replacement(given, null));
     OnConflict onConflict = ((Operation.Insert) plan.operation()).onConflict();
     if (insert(row, onConflict)) {
@@ -222,7 +224,12 @@ private boolean insertNew(Bytes given) {
     table.lockRow(key, mode);
     if (plan.operation() instanceof Operation.Update) {
       replace(key, row, assignments.of(row));
-    } else { Runnable answering = answering(row); if (plan.operation() instanceof Operation.Delete) { table.delete(key, row); } answering.run();
+    } else {
+      Runnable answering = answering(row);
+      if (plan.operation() instanceof Operation.Delete) {
+        table.delete(key, row);
+      }
+      answering.run();
     }
     return true;
   }
@@ -264,7 +271,7 @@ private boolean insertNew(Bytes given) {
 
   private void replace(Bytes key, Bytes before, Bytes assigned) {
     Bytes after = changedRow.of(new Replacement(assigned, before));
-Runnable answering = answering(after);
+    Runnable answering = answering(after);
     int home =
         plan.assignsShardKey() ? rules.shardOf(after, shard.router().shardCount()) : shard.shard();
     if (home == shard.shard()) {
@@ -283,7 +290,9 @@ Runnable answering = answering(after);
     Bytes key = rules.key(row);
     Bytes inTheWay = onConflict == null ? null : conflict(key, row, onConflict.arbiters());
     if (onConflict == null || inTheWay == null) {
-      Runnable answering = answering(row); table.insert(key, row); answering.run();
+      Runnable answering = answering(row);
+      table.insert(key, row);
+      answering.run();
       return true;
     }
     table.requireAsInSnapshot(inTheWay);
@@ -299,15 +308,19 @@ Runnable answering = answering(after);
     }
     Bytes existing = Objects.requireNonNull(table.current(inTheWay));
     Optional<Bytes> updated = resolution.of(new Replacement(row, existing));
-updated.ifPresent(assigned -> replace(inTheWay, existing, assigned));
-return updated.isPresent(); }
+    updated.ifPresent(assigned -> replace(inTheWay, existing, assigned));
+    return updated.isPresent();
+  }
 
-/** Returns what DO UPDATE makes of the row that is in the way, unless its condition passes that by. */
-private Optional<Bytes> resolve(Steps steps, Replacement rows) {
-  Bytes existing = Objects.requireNonNull(rows.existing());
-  Frame both = plan.frame(arguments, rows.row(), steps).row(existing);
-  return plan.matches(both) ? Optional.of(plan.assign(both, existing)) : Optional.empty();
-}
+  /**
+   * Returns what DO UPDATE makes of the row that is in the way, unless its condition passes that
+   * by.
+   */
+  private Optional<Bytes> resolve(Steps steps, Replacement rows) {
+    Bytes existing = Objects.requireNonNull(rows.existing());
+    Frame both = plan.frame(arguments, rows.row(), steps).row(existing);
+    return plan.matches(both) ? Optional.of(plan.assign(both, existing)) : Optional.empty();
+  }
 
   /** Returns the key of a row that is in the way, locked, or null once none can get there. */
   private @Nullable Bytes conflict(Bytes key, Bytes row, List<IndexId> arbiters) {
@@ -332,21 +345,26 @@ private Optional<Bytes> resolve(Steps steps, Replacement rows) {
   }
 
   /**
- * Computes a row's result before its write, while it can still be started afresh. Returns what gives that, or its error, after the write, whose own errors come first.
- */
-private Runnable answering(Bytes row) {
-  if (!returns) { return () -> {}; }
-  Supplier<Tuple> result = output.of(row);
-  return () -> answer(result.get());
-}
-
-private Supplier<Tuple> outputOrFailure(Frame frame, Bytes row) {
-  try {
-    return Suppliers.ofInstance(plan.output(frame.row(row)));
-  } catch (SqlException e) {
-    return () -> { throw e; };
+   * Computes a row's result before its write, while it can still be started afresh. Returns what
+   * gives that, or its error, after the write, whose own errors come first.
+   */
+  private Runnable answering(Bytes row) {
+    if (!returns) {
+      return () -> {};
+    }
+    Supplier<Tuple> result = output.of(row);
+    return () -> answer(result.get());
   }
-}
+
+  private Supplier<Tuple> outputOrFailure(Frame frame, Bytes row) {
+    try {
+      return Suppliers.ofInstance(plan.output(frame.row(row)));
+    } catch (SqlException e) {
+      return () -> {
+        throw e;
+      };
+    }
+  }
 
   private void answer(Tuple tuple) {
     weigh(tuple.weight());

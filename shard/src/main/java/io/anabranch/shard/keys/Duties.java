@@ -1,7 +1,5 @@
 package io.anabranch.shard.keys;
 
-import io.anabranch.model.schema.TableId;
-import java.util.HashMap;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.ForeignKey;
@@ -13,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,9 +53,9 @@ public final class Duties {
   private final Deque<Duty> queue = new ArrayDeque<>(0);
 
   /** By table, the duties that have left the head of the queue until a cascade into it ends. */
-private final Map<TableId, List<Duty>> behindCascades = new HashMap<>(0);
+  private final Map<TableId, List<Duty>> behindCascades = new HashMap<>(0);
 
-/** The actions that wait for the end of their statement. */
+  /** The actions that wait for the end of their statement. */
   private final List<Duty> held = new ArrayList<>(0);
 
   /** Those of earlier steps that the present one has taken up, which may yet be undone alone. */
@@ -156,18 +155,20 @@ private final Map<TableId, List<Duty>> behindCascades = new HashMap<>(0);
   }
 
   /** Lets the next duty wait for the end of a cascade into its child. */
-public void keepBehindCascade() {
-  Duty duty = queue.remove();
-  behindCascades.computeIfAbsent(duty.reference().child().id(), _ -> new ArrayList<>()).add(duty);
-}
+  public void keepBehindCascade() {
+    Duty duty = queue.remove();
+    behindCascades.computeIfAbsent(duty.reference().child().id(), _ -> new ArrayList<>()).add(duty);
+  }
 
-/** Puts the duties that waited for it back at the head of the queue. */
-public void cascadeEnded(TableId child) {
-  List<Duty> kept = behindCascades.remove(child);
-  if (kept != null) { kept.reversed().forEach(queue::addFirst); }
-}
+  /** Puts the duties that waited for it back at the head of the queue. */
+  public void cascadeEnded(TableId child) {
+    List<Duty> kept = behindCascades.remove(child);
+    if (kept != null) {
+      kept.reversed().forEach(queue::addFirst);
+    }
+  }
 
-/** Takes out of the queue, in its order, the duties that a test accepts. */
+  /** Takes out of the queue, in its order, the duties that a test accepts. */
   public void take(Predicate<Duty> taker) {
     remove(queue, taker);
   }
@@ -267,7 +268,7 @@ public void cascadeEnded(TableId child) {
       return;
     }
     List.copyOf(behindCascades.keySet()).forEach(this::cascadeEnded);
-remove(queue, _ -> true);
+    remove(queue, _ -> true);
     remove(held, duty -> duty.step() > step);
     for (TakenUp undone : List.copyOf(takenUp.values())) {
       if (undone.step() > step) {

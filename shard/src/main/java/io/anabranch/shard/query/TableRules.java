@@ -1,9 +1,5 @@
 package io.anabranch.shard.query;
 
-import io.anabranch.model.expr.Exprs;
-import java.util.Objects;
-import java.util.function.LongConsumer;
-import java.time.Duration;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -13,6 +9,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.CostlyExpressions;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.expr.Steps;
 import io.anabranch.model.row.EntryEncoder;
@@ -31,12 +28,15 @@ import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Table;
 import io.anabranch.shard.keys.Links;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,13 +54,14 @@ public final class TableRules {
   private static final int KEY_BYTES_PER_BYTE = 16;
 
   /**
- * Every replica computes a row's entries while it applies the commit, which nothing can interrupt. This is by the count of steps.
- */
-private static final long MOST_NANOS_FOR_AN_ENTRY = Duration.ofSeconds(2).toNanos();
+   * Every replica computes a row's entries while it applies the commit, which nothing can
+   * interrupt. This is by the count of steps.
+   */
+  private static final long MOST_NANOS_FOR_AN_ENTRY = Duration.ofSeconds(2).toNanos();
 
-private static final Runnable UNWATCHED = () -> {};
+  private static final Runnable UNWATCHED = () -> {};
 
-private record Condition(Check rule, Evaluator holds) {}
+  private record Condition(Check rule, Evaluator holds) {}
 
   /**
    * An index's encoders. They differ for one from before 0.3.0, which has no bound on its work and
@@ -87,18 +88,20 @@ private record Condition(Check rule, Evaluator holds) {}
   private final List<Encoder> uniques;
   private final List<Encoder> fallible;
 
-/** Looks at the work so far on the row that is being completed, and may throw. */
-private Runnable watch = UNWATCHED;
+  /** Looks at the work so far on the row that is being completed, and may throw. */
+  private Runnable watch = UNWATCHED;
 
   /** Makes rules that know nothing of foreign keys, for rows that no statement is writing. */
   public TableRules(Table table) {
     this(table, Links.NONE);
   }
 
-  TableRules(Table table, Links links) { this(table, links, null); }
+  TableRules(Table table, Links links) {
+    this(table, links, null);
+  }
 
-private TableRules(Table table, Links links, @Nullable Steps counter) {
-this.steps = counter != null ? counter : Steps.boundedForEachRow(() -> watch.run(), _ -> {});
+  private TableRules(Table table, Links links, @Nullable Steps counter) {
+    this.steps = counter != null ? counter : Steps.boundedForEachRow(() -> watch.run(), _ -> {});
     this.table = table;
     this.links = links;
     this.layout = table.layout();
@@ -141,10 +144,12 @@ this.steps = counter != null ? counter : Steps.boundedForEachRow(() -> watch.run
 
   private Encoder compile(Index index) {
     var bounded = new EntryEncoder(layout, index.parts(), index.predicate()).counting(steps);
-    long mostSteps = MOST_NANOS_FOR_AN_ENTRY / CostlyExpressions.nanosPerStep(expressionsOf(index).toList());
-return EntryEncoder.isBounded(index.parts()) || !hasExpressions(index)
+    long mostSteps =
+        MOST_NANOS_FOR_AN_ENTRY / CostlyExpressions.nanosPerStep(expressionsOf(index).toList());
+    return EntryEncoder.isBounded(index.parts()) || !hasExpressions(index)
         ? new Encoder(index, bounded, bounded, mostSteps)
-        : new Encoder(index, new EntryEncoder(layout, index.parts(), index.predicate()), bounded, mostSteps);
+        : new Encoder(
+            index, new EntryEncoder(layout, index.parts(), index.predicate()), bounded, mostSteps);
   }
 
   private static Stream<Expr> expressionsOf(Index index) {
@@ -153,9 +158,11 @@ return EntryEncoder.isBounded(index.parts()) || !hasExpressions(index)
   }
 
   /** Returns a copy for another thread. */
-public TableRules countingBy(Steps counter) { return new TableRules(table, links, counter); }
+  public TableRules countingBy(Steps counter) {
+    return new TableRules(table, links, counter);
+  }
 
-/** Returns about how long all its expressions have taken so far, by their count of steps. */
+  /** Returns about how long all its expressions have taken so far, by their count of steps. */
   public long countedNanos() {
     return steps.total() * nanosPerStep;
   }
@@ -211,13 +218,17 @@ public TableRules countingBy(Steps counter) { return new TableRules(table, links
   }
 
   /** Does the same, and now and then reports the steps so far to a watcher, which may throw. */
-public Bytes complete(Bytes given, @Nullable Bytes replaced, LongConsumer watcher) {
-  long earlier = steps.total();
-  watch = () -> watcher.accept(Math.max(steps.total() - earlier, steps.effort()));
-  try { return complete(given, replaced); } finally { watch = UNWATCHED; }
-}
+  public Bytes complete(Bytes given, @Nullable Bytes replaced, LongConsumer watcher) {
+    long earlier = steps.total();
+    watch = () -> watcher.accept(Math.max(steps.total() - earlier, steps.effort()));
+    try {
+      return complete(given, replaced);
+    } finally {
+      watch = UNWATCHED;
+    }
+  }
 
-private void requireSize(Bytes row, @Nullable Bytes replaced) {
+  private void requireSize(Bytes row, @Nullable Bytes replaced) {
     if (row.length() > RowLimits.STORED_BYTES) {
       int bytes = view.wrap(row).lengthOfFirst(visibleFields);
       if (replaced == null || bytes > view.wrap(replaced).lengthOfFirst(visibleFields)) {
@@ -293,24 +304,35 @@ private void requireSize(Bytes row, @Nullable Bytes replaced) {
     for (Condition check : checks) {
       if ((isNew || check.rule().isValid())
           && Boolean.FALSE.equals(check.holds().evaluate(frame.row(row)))) {
-        throw Violations.check(this, check.rule(), row); }
-watch.run();
+        throw Violations.check(this, check.rule(), row);
+      }
+      watch.run();
     }
     List<Encoder> tried = hasShortKeys(row) ? fallible : encoders;
     Bytes key = tried.isEmpty() ? Bytes.EMPTY : key(row);
     for (Encoder encoder : tried) {
       encoder.bounded().encode(key, row);
- if (isNew && steps.taken() > encoder.mostSteps() && !keepsInputs(encoder.index(), row, replaced)) {
-   throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the expressions of index \"%s\" take too many steps on this row".formatted(encoder.index().name()),
-      null, "Compute the value in a generated column, and index that.");
- }
- watch.run();
- } }
+      if (isNew
+          && steps.taken() > encoder.mostSteps()
+          && !keepsInputs(encoder.index(), row, replaced)) {
+        throw new SqlException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the expressions of index \"%s\" take too many steps on this row"
+                .formatted(encoder.index().name()),
+            null,
+            "Compute the value in a generated column, and index that.");
+      }
+      watch.run();
+    }
+  }
 
-private boolean keepsInputs(Index index, Bytes row, @Nullable Bytes replaced) {
-  return replaced != null && expressionsOf(index).flatMap(expr -> Exprs.columns(expr).stream()).map(this::field)
-     .allMatch(field -> Objects.equals(codec.get(row, field), codec.get(replaced, field)));
-}
+  private boolean keepsInputs(Index index, Bytes row, @Nullable Bytes replaced) {
+    return replaced != null
+        && expressionsOf(index)
+            .flatMap(expr -> Exprs.columns(expr).stream())
+            .map(this::field)
+            .allMatch(field -> Objects.equals(codec.get(row, field), codec.get(replaced, field)));
+  }
 
   /** Returns the row's values in the unique indexes. A value with a NULL is like no other. */
   public List<UniqueValue> uniqueValues(@Nullable Bytes row) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
@@ -135,7 +136,7 @@ class CommitPathTest {
       }
       var cuts = new Cuts(term);
       var statements = new Statements(term, transactions, null, null, cuts, null);
-      var statement = new Statement(DatabaseId.PRODUCTION, 0, null, null, null, List.of());
+      var statement = new Statement(DatabaseId.PRODUCTION, 0, Bytes.EMPTY, null, null, List.of());
       assertThatThrownBy(() ->
               statements.autocommit(
                   new Autocommit(id(99_999), statement, cuts.seen(), false, Stake.NONE)))

@@ -1,13 +1,13 @@
 package io.anabranch.shard.query;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.anabranch.model.expr.Typing;
-import io.anabranch.model.expr.Exprs;
-import io.anabranch.model.expr.Expr;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.CompiledPool;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.expr.Typing;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
@@ -78,14 +78,44 @@ class TableRulesTest {
     return new WeakReference<>(row.array());
   }
 
-@Test
-void aNewValueMayNotMakeAnIndexTooCostlyForACommit() {
-  Expr cut = Typing.function("md5", List.of(Typing.function("regexp_replace", List.of(COLUMN.reference(), Exprs.literal("(a*b|a)"), Exprs.literal("x"), Exprs.literal("g")))));
-  var index = new Index(INDEX.id(), "t_cut", List.of(new Index.Part(cut, false, false)), null, false, false, null);
-  var rules = new TableRules(new Table(table.id(), "t", table.columns(), table.primaryKey(), KEY, List.of(index), List.of(), null, null));
-  Bytes row = rules.codec().encode(List.of("a".repeat(16_000)));
+  @Test
+  void aNewValueMayNotMakeAnIndexTooCostlyForACommit() {
+    Expr cut =
+        Typing.function(
+            "md5",
+            List.of(
+                Typing.function(
+                    "regexp_replace",
+                    List.of(
+                        COLUMN.reference(),
+                        Exprs.literal("(a*b|a)"),
+                        Exprs.literal("x"),
+                        Exprs.literal("g")))));
+    var index =
+        new Index(
+            INDEX.id(),
+            "t_cut",
+            List.of(new Index.Part(cut, false, false)),
+            null,
+            false,
+            false,
+            null);
+    var rules =
+        new TableRules(
+            new Table(
+                table.id(),
+                "t",
+                table.columns(),
+                table.primaryKey(),
+                KEY,
+                List.of(index),
+                List.of(),
+                null,
+                null));
+    Bytes row = rules.codec().encode(List.of("a".repeat(16_000)));
 
-  assertThatThrownBy(() -> rules.complete(row)).hasMessageContaining("too many steps on this row");
-  assertThat(rules.complete(row, row)).isEqualTo(row);
-}
+    assertThatThrownBy(() -> rules.complete(row))
+        .hasMessageContaining("too many steps on this row");
+    assertThat(rules.complete(row, row)).isEqualTo(row);
+  }
 }
