@@ -7,32 +7,12 @@ With `control` nothing is merged.
 Status: open
 """
 
-import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from lib import Bug, CONTROL, Cluster, rows, run
-
-
-def time_writes_beside(cluster, work, limit_ms=300):
-    """Updates a row of its own for as long as `work` runs, and raises Bug if that once takes too long."""
-    connection = cluster.connect()
-    rows(connection, "CREATE TABLE probe (id int PRIMARY KEY, n int)", "INSERT INTO probe VALUES (1, 0)")
-    update = "UPDATE probe SET n = n + 1 WHERE id = 1"
-    rows(connection, *[update] * 500)
-    slowest = 0
-    with ThreadPoolExecutor(1) as pool:
-        working = pool.submit(work)
-        while not working.done():
-            start = time.monotonic()
-            rows(connection, update)
-            slowest = max(slowest, 1000 * (time.monotonic() - start))
-            time.sleep(0.005)
-    working.result()
-    print(f"the slowest write took {slowest:.0f} ms")
-    if slowest > limit_ms:
-        raise Bug(f"a write took over {limit_ms} ms")
+from lib import CONTROL, Cluster, rows, run
+from timing import Probes, pin
 
 
 def update_for_ever(cluster, stop):
@@ -42,7 +22,7 @@ def update_for_ever(cluster, stop):
 
 
 def main():
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:])
+    pin(2)
     cluster = Cluster(shards=2)
     cluster.sql(
         "production",
@@ -62,10 +42,12 @@ def main():
     with ThreadPoolExecutor(1) as pool:
         bulk = pool.submit(update_for_ever, cluster, stop)
         try:
-            time_writes_beside(cluster, (lambda: time.sleep(10)) if CONTROL else merge_and_revert)
+            with Probes(cluster) as probes:
+                slowest = probes.slowest_beside("the merge", (lambda: time.sleep(10)) if CONTROL else merge_and_revert)
         finally:
             stop.set()
     bulk.result()
+    probes.require(300, slowest)
 
 
 run(main)

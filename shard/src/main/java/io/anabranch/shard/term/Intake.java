@@ -1,5 +1,6 @@
 package io.anabranch.shard.term;
 
+import java.util.function.Supplier;
 import io.anabranch.protocol.sql.Sheddable.Stake;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
@@ -109,7 +110,8 @@ public final class Intake {
       done.set(0);
       begun.set(0);
       limit = term.shard().leadersLimit().at(term.nanos());
-      lookSoon(limit == Saturation.NO_LIMIT ? new Saturation() : Saturation.inherited());
+      Supplier<Saturation> start = limit == Saturation.NO_LIMIT ? Saturation::new : Saturation::inherited;
+      lookSoon(new Watch(start.get(), start.get()));
     }
   }
 
@@ -118,13 +120,19 @@ public final class Intake {
     done.incrementAndGet();
   }
 
+  /**
+   * The followers hear of the saturation that no excuse hides. A backlog that stood before an
+   * election is not caused by it, and elections that kept coming would otherwise excuse it for good.
+   */
+  private record Watch(Saturation own, Saturation unexcused) {}
+
   /** A timer of the loop would wait behind the backlog. */
-  private void lookSoon(Saturation saturation) {
+  private void lookSoon(Watch watch) {
     long start = term.nanos();
-    term.shard().scheduler().after(ShardTerm.TICK).thenRun(() -> look(saturation, start));
+    term.shard().scheduler().after(ShardTerm.TICK).thenRun(() -> look(watch, start));
   }
 
-  private void look(Saturation saturation, long lastNanos) {
+  private void look(Watch watch, long lastNanos) {
     if (term.hasEnded()) {
       return;
     }
@@ -138,25 +146,28 @@ public final class Intake {
             refused.getAndSet(false),
             shard.raft().delay(),
             now - excusedUntil < 0);
-    saturation.began(begun.getAndSet(0));
+    int newWork = begun.getAndSet(0);
+    watch.own().began(newWork);
+    watch.unexcused().began(newWork);
     int before = limit;
-    limit = saturation.limitAfter(look);
+    limit = watch.own().limitAfter(look);
+    int successorsLimit = watch.unexcused().limitAfter(look.unexcused());
     if (before == Saturation.NO_LIMIT && limit != before) {
       LOG.warn("Shard {} refuses new work: {} requests wait", shard.shard(), look.backlog());
     } else if (limit == Saturation.NO_LIMIT && limit != before) {
       LOG.info("Shard {} takes all work again", shard.shard());
     }
-    if (saturation.isNear() || limit != before) {
+    if (watch.unexcused().isNear() || limit != before) {
       shard.scheduler().budget().giveWay();
       shard
           .peers()
           .forEach(peer ->
-              shard.transport().send(peer, shard.shard(), new PeerRequests.NearSaturation(limit)));
+              shard.transport().send(peer, shard.shard(), new PeerRequests.NearSaturation(successorsLimit)));
     }
-    if (saturation.isCalm()) {
+    if (watch.own().isCalm()) {
       watched.set(false);
     } else {
-      lookSoon(saturation);
+      lookSoon(watch);
     }
   }
 }

@@ -39,7 +39,11 @@ final class Saturation {
    * @param excused whether an election or a swap may be the cause of a backlog
    */
   record Look(
-      Duration since, int backlog, int done, boolean refused, Duration delay, boolean excused) {}
+      Duration since, int backlog, int done, boolean refused, Duration delay, boolean excused) {
+    Look unexcused() {
+      return new Look(since, backlog, done, refused, delay, false);
+    }
+  }
 
   private double recentlyBegun;
   private double recentlyDone;

@@ -39,6 +39,18 @@ class OverloadSimulationTest {
     Seeds.runInForks(1, Successor.class);
   }
 
+  @Test
+  void failoversThatKeepComingExcuseNoOverload() {
+    Seeds.runInForks(1, Failovers.class);
+  }
+
+  private static final class Failovers implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      play(world, Play::failovers);
+    }
+  }
+
   private static final class Successor implements Consumer<World> {
     @Override
     public void accept(World world) {
@@ -121,8 +133,8 @@ class OverloadSimulationTest {
       world.check(!refused.isEmpty(), "overload is refused");
     }
 
-    /** All read one row of the first shard. */
-    void successor() {
+    /** Makes the shards slow, and returns a read of one row of the first. */
+    private Consumer<SqlConnection> costlyRead() {
       prepare();
       String id =
           client
@@ -138,7 +150,23 @@ class OverloadSimulationTest {
       launch(20, Duration.ZERO, read);
       awaitWriters();
       production.forEach(machine -> machine.process().costShardTasks(Duration.ofMillis(3)));
-      launch(CROWD, Duration.ofSeconds(12), read);
+      return read;
+    }
+
+    /** No machine runs for 10 s on end, so no leader outlives its excuse. */
+    void failovers() {
+      Consumer<SqlConnection> read = costlyRead();
+      production.getFirst().process().pause(Duration.ofSeconds(1));
+      launch(CROWD, Duration.ofSeconds(18), read);
+      for (int turn = 1; writers > 0; turn++) {
+        director.sleep(Duration.ofMillis(2500));
+        production.get(turn % production.size()).process().pause(Duration.ofSeconds(1));
+      }
+      world.check(!refused.isEmpty(), "overload is refused");
+    }
+
+    void successor() {
+      launch(CROWD, Duration.ofSeconds(12), costlyRead());
       director.sleep(Duration.ofSeconds(6));
       production.getFirst().process().pause(Duration.ofSeconds(7));
       director.sleep(Duration.ofSeconds(3));
