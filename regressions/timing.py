@@ -17,14 +17,14 @@ def pin(cores):
 class Probes:
     """While it is open, each client updates a row of its own, with a pause after each write. An error ends the script."""
 
-    def __init__(self, cluster, clients=1, pause=0.005):
+    def __init__(self, cluster, clients=1, pause=0.005, database="production"):
         self.cluster, self.pause, self.writes = cluster, pause, []
         cluster.sql(
-            "production",
+            database,
             "CREATE TABLE probe (id int PRIMARY KEY, n int)",
             f"INSERT INTO probe SELECT generate_series(1, {clients}), 0",
         )
-        self.connections = [cluster.connect() for _ in range(clients)]
+        self.connections = [cluster.connect(database) for _ in range(clients)]
         self.stop, self.pool = threading.Event(), ThreadPoolExecutor(clients)
 
     def __enter__(self):
@@ -58,7 +58,7 @@ class Probes:
 
     def require(self, limit, *slowest):
         if max(slowest) > limit:
-            for log in sorted(glob.glob(f"{self.cluster.dir}/logs/production-*.log")):
+            for log in sorted(glob.glob(f"{self.cluster.dir}/logs/*.log")):
                 with open(log) as lines:
                     print(*[line for line in lines if "A write on shard" in line][-3:], sep="", end="")
             raise Bug(f"a write took {max(slowest)} ms, and {limit} are promised")

@@ -1,6 +1,5 @@
 package io.anabranch.shard.term;
 
-import java.util.function.Supplier;
 import io.anabranch.protocol.sql.Sheddable.Stake;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
@@ -10,6 +9,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,7 +110,8 @@ public final class Intake {
       done.set(0);
       begun.set(0);
       limit = term.shard().leadersLimit().at(term.nanos());
-      Supplier<Saturation> start = limit == Saturation.NO_LIMIT ? Saturation::new : Saturation::inherited;
+      Supplier<Saturation> start =
+          limit == Saturation.NO_LIMIT ? Saturation::new : Saturation::inherited;
       lookSoon(new Watch(start.get(), start.get()));
     }
   }
@@ -122,7 +123,8 @@ public final class Intake {
 
   /**
    * The followers hear of the saturation that no excuse hides. A backlog that stood before an
-   * election is not caused by it, and elections that kept coming would otherwise excuse it for good.
+   * election is not caused by it, and elections that kept coming would otherwise excuse it for
+   * good.
    */
   private record Watch(Saturation own, Saturation unexcused) {}
 
@@ -162,7 +164,9 @@ public final class Intake {
       shard
           .peers()
           .forEach(peer ->
-              shard.transport().send(peer, shard.shard(), new PeerRequests.NearSaturation(successorsLimit)));
+              shard
+                  .transport()
+                  .send(peer, shard.shard(), new PeerRequests.NearSaturation(successorsLimit)));
     }
     if (watch.own().isCalm()) {
       watched.set(false);

@@ -34,9 +34,9 @@ public final class Drains {
   /**
    * Drains a committed transaction, and then runs what frees its locks.
    *
-   * @param computing what a row costs besides its writes
+   * @param computing what its rows cost besides their writes
    */
-  void start(TransactionId id, int computing, Runnable drained) {
+  void start(TransactionId id, RowCosts computing, Runnable drained) {
     if (draining.isEmpty()) {
       firstOfSpell = id;
     }
@@ -73,7 +73,7 @@ public final class Drains {
     return pause;
   }
 
-  private void drain(TransactionId id, int computing, Runnable drained) {
+  private void drain(TransactionId id, RowCosts computing, Runnable drained) {
     StagedWrites staged = term.state().staged().get(id);
     if (staged == null) {
       drained.run();
@@ -85,14 +85,14 @@ public final class Drains {
         .thenRun(() -> term.later(() -> drain(id, computing, drained)));
   }
 
-  private ShardCommand slice(TransactionId id, StagedWrites staged, int computing) {
+  private ShardCommand slice(TransactionId id, StagedWrites staged, RowCosts computing) {
     Database database = term.shard().role().database(staged.database());
     int trees =
         database == null ? 1 : staged.tables().stream().mapToInt(database::rowCost).max().orElse(1);
     int cost = lane.sliceCost();
     return new ShardCommand.Drain(
         id,
-        Math.max(1, cost / (trees + computing)),
+        computing.rowsInSlice(cost, trees),
         (long) cost * StagingLimits.BYTES_PER_UNIT,
         term.epochMillis());
   }

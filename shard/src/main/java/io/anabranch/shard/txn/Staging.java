@@ -10,7 +10,6 @@ import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.store.StoreReader;
 import java.util.ArrayList;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a transaction that has left the leader's memory. Only {@link Stager} changes it. */
 public final class Staging {
-  private final IntSummaryStatistics computing = new IntSummaryStatistics();
+  private final RowCosts computing = new RowCosts();
   private @Nullable StagedWrites writes;
   private @Nullable CompletableFuture<Void> moving;
 
@@ -162,7 +161,7 @@ public final class Staging {
   }
 
   /** Returns what the rows' index expressions cost, as far as this leader has seen them written. */
-  IntSummaryStatistics computing() {
+  RowCosts computing() {
     return computing;
   }
 }

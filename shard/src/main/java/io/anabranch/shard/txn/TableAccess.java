@@ -339,7 +339,7 @@ public final class TableAccess {
             ? 0
             : rules.nanosOfEntries(key, before) + rules.nanosOfEntries(key, after);
     int computing = (int) Math.min(nanos / StagingLimits.NANOS_PER_UNIT, Short.MAX_VALUE);
-    transaction.staging().computing().accept(computing);
+    transaction.staging().computing().add(computing);
     transaction
         .writes()
         .put(step, new RowChange(table, key, before, after, known), trees + computing);

@@ -335,7 +335,7 @@ public final class Transactions {
         .drains()
         .start(
             transaction.id(),
-            (int) transaction.staging().computing().getAverage(),
+            transaction.staging().computing(),
             () -> {
               stagedLocks.update(transaction, null);
               free(transaction);
