@@ -11,6 +11,12 @@
 The first version gave a shard that might not be needed 1 s for its fence, on every try. A steadily slow one would have failed the statement, so the next try now waits for it.
 It also [failed joins during a short pause](query-begun-in-a-short-pause-ends-as-too-old.md).
 
-Two commits through different gateways can still both fall between the arrival of one shard's fence and another's. Closing that would need writes to wait for reads, or for shards that they do not touch.
+**Between two fences.** Two commits through different gateways could still both fall between the arrival of one shard's fence and another's. From version 6, a gateway whose stamp has risen tells the other gateways before it acknowledges a commit. A commit that begins later then carries that stamp to its shard.
 
-**Test.** `ReadPointTest.aShardThatIsReadLateShowsNoCommitWithoutAnotherGatewaysEarlierOne`.
+A second round by the reader was reasoned through, and not built. It can only learn that both shards committed meanwhile, which under load is always so, and the next instant has the same gap.
+
+**Cost.** The first commits after a read has raised the stamp wait for one round trip between gateways. With three gateways, and two clients reading across shards without a pause, one writer made 20 and 30% fewer commits in two runs of 30 s. Both builds ran side by side on an overloaded machine.
+
+**What is left.** A commit waits at most 50 ms for another gateway, and not again until that one has answered. So the gap remains for a gateway that is slow, cut off from the first, or just started. Waiting longer would let one gateway's fault stop the others' writes.
+
+**Test.** `ReadPointTest.aShardThatIsReadLateShowsNoCommitWithoutAnotherGatewaysEarlierOne` and `twoGatewaysCommitsBetweenTwoShardsFencesKeepTheirOrder`.

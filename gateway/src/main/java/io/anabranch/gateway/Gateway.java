@@ -21,6 +21,7 @@ import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.client.ClusterClient;
+import io.anabranch.protocol.client.Gateways;
 import io.anabranch.protocol.control.HealthRequests;
 import io.anabranch.query.run.MemoryBudget;
 import java.io.IOException;
@@ -94,7 +95,8 @@ public final class Gateway implements AutoCloseable {
               new ClusterClient(
                   Router.witnessing(transport, scheduler, shards),
                   scheduler,
-                  () -> messages.isShort() || memory.isShort());
+                  () -> messages.isShort() || memory.isShort(),
+                  new Gateways(sessions::gateways));
           return new Services(
               scheduler,
               cluster,

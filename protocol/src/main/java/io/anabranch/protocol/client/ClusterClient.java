@@ -48,6 +48,7 @@ public final class ClusterClient {
   private final TransactionSlots slots;
   private final List<Throttle> throttles;
   private final KeepAlives keepAlives;
+  private final StampNews stampNews;
   private final CompletableFuture<String> historyLost;
   private final ResultRoom resultRoom = new ResultRoom(Runtime.getRuntime().maxMemory() / 4);
   private final AtomicLong cutId = new AtomicLong();
@@ -61,11 +62,12 @@ public final class ClusterClient {
           .asMap();
 
   public ClusterClient(Router router, Scheduler scheduler) {
-    this(router, scheduler, () -> false);
+    this(router, scheduler, () -> false, new Gateways(List::of));
   }
 
   /** While memory is short, large statements wait less long for a silent shard. */
-  public ClusterClient(Router router, Scheduler scheduler, BooleanSupplier shortOfMemory) {
+  public ClusterClient(
+      Router router, Scheduler scheduler, BooleanSupplier shortOfMemory, Gateways gateways) {
     this.router = router;
     this.scheduler = scheduler;
     this.slots =
@@ -82,7 +84,15 @@ public final class ClusterClient {
     Arrays.fill(now, scheduler.nanos());
     this.staleAtNanos = new AtomicLongArray(now);
     Transport.Registration answers = keepAlives.answerShards();
-    historyLost = router.historyLost().whenComplete((_, _) -> answers.close());
+    this.stampNews = new StampNews(router.transport(), scheduler, gateways);
+    Transport.Registration news = stampNews.hear(this::sawStamp);
+    historyLost =
+        router
+            .historyLost()
+            .whenComplete((_, _) -> {
+              answers.close();
+              news.close();
+            });
   }
 
   /**
@@ -201,6 +211,11 @@ public final class ClusterClient {
     if (seen > stamp.get()) {
       stamp.accumulateAndGet(seen, Math::max);
     }
+  }
+
+  /** Makes the other gateways' later commits come after all that this one has made. */
+  void spreadStamp() {
+    stampNews.tellAll(stamp.get());
   }
 
   /** Waits until the calls have ended, in whatever way, or the time is up. */

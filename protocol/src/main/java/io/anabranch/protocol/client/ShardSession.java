@@ -446,6 +446,7 @@ public final class ShardSession {
 
   void committedAt(Supplier<SortedMap<Integer, Long>> positions) {
     lastCommit = positions;
+    cluster.spreadStamp();
   }
 
   /**

@@ -86,6 +86,9 @@ public final class StampRequests {
    */
   public record Fenced(@Nullable Schema otherSchema, long pausedAt) {}
 
+  /** Makes another gateway's later commits get at least this stamp. */
+  public record StampRose(long stamp) implements Request<Done> {}
+
   /** Vouches for stamps that are still being read at, to each replica of a shard. */
   public record KeepStamps(List<Long> stamps) implements Request<Done> {
     @Override

@@ -6,10 +6,12 @@ import io.anabranch.base.SqlState;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.protocol.Router;
+import io.anabranch.protocol.client.Gateways;
 import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.protocol.sql.Arguments;
+import io.anabranch.protocol.sql.StampRequests.Fence;
 import io.anabranch.protocol.sql.StampRequests.ReadAt;
 import io.anabranch.protocol.sql.StampRequests.ReadStamp;
 import io.anabranch.protocol.sql.StatementRequests.Fetch;
@@ -28,12 +30,17 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads as of one instant while leaders change, schemas swap and replicas restart. */
 class ReadPointTest extends ShardsFixture {
   private static final List<String> AT_FIRST = List.of("1|10", "2|20");
+  private static final NodeId FIRST = new NodeId("first");
+  private static final NodeId SECOND = new NodeId("second");
+
+  @RegisterExtension static final NewestVersion VERSION = new NewestVersion();
 
   @Test
   void aShardThatWasTooLateForAnInstantIsAwaitedForTheNext() {
@@ -65,6 +72,49 @@ class ReadPointTest extends ShardsFixture {
 
       assertThat(scan(session, 1, point)).isEqualTo(AT_FIRST);
     }
+  }
+
+  @Test
+  void twoGatewaysCommitsBetweenTwoShardsFencesKeepTheirOrder() {
+    var patient = new Gateways(() -> List.of(FIRST, SECOND), Duration.ofMinutes(1));
+    ShardSession first = shards.gateway(FIRST, patient).database(Shards.DATABASE).session();
+    ShardSession second = shards.gateway(SECOND, patient).database(Shards.DATABASE).session();
+    t.set(1, 2, "v", "20").count(second);
+    Router fencer = shards.router(new NodeId("fencer"), NodeKind.PRODUCTION_GATEWAY);
+    var between = new AtomicBoolean(true);
+    var fences = new AtomicInteger();
+    ShardSession reader =
+        shards
+            .watchedGateway(
+                new NodeId("reader"),
+                request -> {
+                  if (request instanceof Fence fence
+                      && fences.incrementAndGet() > 1
+                      && between.getAndSet(false)) {
+                    fencer.ask(0, fence);
+                    t.set(0, 1, "v", "11").count(first);
+                    t.set(1, 1, "v", "11").count(second);
+                  }
+                })
+            .database(Shards.DATABASE)
+            .session();
+
+    try (ReadPoint point = reader.readPoint(shards.schema().version(), Set.of(0, 1), false)) {
+      assertThat(between).isFalse();
+      assertThat(scan(reader, 0, point)).isEqualTo(AT_FIRST);
+      assertThat(scan(reader, 1, point)).isEqualTo(AT_FIRST);
+    }
+  }
+
+  @Test
+  void aCommitGoesOnWithoutAGatewayThatIsCutOff() {
+    var both = new Gateways(() -> List.of(FIRST, SECOND));
+    ShardSession first = shards.gateway(FIRST, both).database(Shards.DATABASE).session();
+    var _ = shards.gateway(SECOND, both);
+    shards.isolate(SECOND);
+    first.snapshot().point().close();
+
+    assertThat(t.set(0, 1, "v", "11").count(first)).isOne();
   }
 
   @Test
