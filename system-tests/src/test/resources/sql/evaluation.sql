@@ -133,3 +133,7 @@ DELETE FROM epayers WHERE id = 1
 UPDATE edues SET payer = 2 WHERE id = 0
 DELETE FROM epayers WHERE id = 1
 SELECT (SELECT count(*) FROM edues), (SELECT count(*) FROM eitems)
+
+-- SET has its effects in the order of the columns, and RETURNING sees those of its own row
+UPDATE eclaims SET n = nextval('eonce') WHERE id < 9 RETURNING n = currval('eonce'), currval('eonce') - n
+UPDATE elines SET quantity = currval('eonce'), cents = nextval('eonce') RETURNING cents = quantity

@@ -1,5 +1,7 @@
 package io.anabranch.gateway.plan;
 
+import io.anabranch.query.algebra.Definition;
+import java.util.Comparator;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -75,9 +77,11 @@ final class JoinedWrite implements Planned.Command {
       Planning planning,
       FromClause from,
       StoredRow row,
-      List<Operation.Assignment> assignments,
-      List<Expr> returned) {
-    ParameterSlots slots = planning.slots();
+      List<Operation.Assignment> written, List<Expr> wanted) { ParameterSlots slots = planning.slots();
+// As in PostgreSQL, the effects of SET come in the order of the columns.
+List<Operation.Assignment> assignments = written.stream().sorted(Comparator.comparing(set -> row.table().position(set.column()))).toList();
+var effects = EarlyEffects.of(wanted, assignments, row, slots);
+List<Expr> returned = effects.returned();
     Set<Expr.Parameter> read = slots.reads(returned);
     this.verb = assignments.isEmpty() ? "DELETE" : "UPDATE";
     this.table = row.table();
@@ -94,7 +98,7 @@ final class JoinedWrite implements Planned.Command {
     List<Expr> sent =
         Node.concat(row.key(), assignments.stream().map(Operation.Assignment::value).toList());
     LockMode mode = assignments.isEmpty() ? LockMode.UPDATE : LockMode.NO_KEY_UPDATE;
-    Node rows = lockedOnce(from, row, mode).projected(Node.concat(sent, carried), slots);
+    Node rows = lockedOnce(from, row, mode).projected(Node.concat(sent, carried.stream().map(Definition.inlining(effects.early())).toList()), slots);
     this.query = planning.placer().plan(rows);
     this.changes = new Input(query, rows.columns());
     // The shard's answers are matched with the query's rows by their keys, unless those may change.
