@@ -1,7 +1,5 @@
 package io.anabranch.gateway.plan;
 
-import io.anabranch.query.algebra.Definition;
-import java.util.Comparator;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -16,6 +14,7 @@ import io.anabranch.protocol.KeylessUpdate;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Operation;
+import io.anabranch.query.algebra.Definition;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.StoredRow;
 import io.anabranch.query.bind.FromClause;
@@ -34,6 +33,7 @@ import io.anabranch.query.run.Sorter;
 import io.anabranch.sql.syntax.Query;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,11 +77,16 @@ final class JoinedWrite implements Planned.Command {
       Planning planning,
       FromClause from,
       StoredRow row,
-      List<Operation.Assignment> written, List<Expr> wanted) { ParameterSlots slots = planning.slots();
-// As in PostgreSQL, the effects of SET come in the order of the columns.
-List<Operation.Assignment> assignments = written.stream().sorted(Comparator.comparing(set -> row.table().position(set.column()))).toList();
-var effects = EarlyEffects.of(wanted, assignments, row, slots);
-List<Expr> returned = effects.returned();
+      List<Operation.Assignment> written,
+      List<Expr> wanted) {
+    ParameterSlots slots = planning.slots();
+    // As in PostgreSQL, the effects of SET come in the order of the columns.
+    List<Operation.Assignment> assignments =
+        written.stream()
+            .sorted(Comparator.comparing(set -> row.table().position(set.column())))
+            .toList();
+    var effects = EarlyEffects.of(wanted, assignments, row, slots);
+    List<Expr> returned = effects.returned();
     Set<Expr.Parameter> read = slots.reads(returned);
     this.verb = assignments.isEmpty() ? "DELETE" : "UPDATE";
     this.table = row.table();
@@ -98,7 +103,12 @@ List<Expr> returned = effects.returned();
     List<Expr> sent =
         Node.concat(row.key(), assignments.stream().map(Operation.Assignment::value).toList());
     LockMode mode = assignments.isEmpty() ? LockMode.UPDATE : LockMode.NO_KEY_UPDATE;
-    Node rows = lockedOnce(from, row, mode).projected(Node.concat(sent, carried.stream().map(Definition.inlining(effects.early())).toList()), slots);
+    Node rows =
+        lockedOnce(from, row, mode)
+            .projected(
+                Node.concat(
+                    sent, carried.stream().map(Definition.inlining(effects.early())).toList()),
+                slots);
     this.query = planning.placer().plan(rows);
     this.changes = new Input(query, rows.columns());
     // The shard's answers are matched with the query's rows by their keys, unless those may change.

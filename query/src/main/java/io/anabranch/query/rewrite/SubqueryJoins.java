@@ -67,8 +67,10 @@ final class SubqueryJoins {
     }
     joined.add(condition);
     // The join may yet be put where it runs again and again, but the subquery must draw only once.
-// One that only locks is left open to the outer conditions, so that it locks no more than they ask for.
-Node once = variables.isVolatile(query) && !onlyLocks(query)
+    // One that only locks is left open to the outer conditions, so that it locks no more than they
+    // ask for.
+    Node once =
+        variables.isVolatile(query) && !onlyLocks(query)
             ? new CommonQuery("of IN", query, true).mention(variables.slots())
             : query;
     Node rows = new Node.Distinct(once.projected(once.columns(), variables.slots()));
@@ -115,12 +117,13 @@ Node once = variables.isVolatile(query) && !onlyLocks(query)
   }
 
   /** Returns whether a second run would find the rows of the first, and do nothing more. */
-private boolean onlyLocks(Node node) {
-  return !(node instanceof Node.Limit || node instanceof Node.Mention)
-    && node.expressions().stream().noneMatch(variables.slots()::isVolatile) && node.inputs().stream().allMatch(this::onlyLocks);
-}
+  private boolean onlyLocks(Node node) {
+    return !(node instanceof Node.Limit || node instanceof Node.Mention)
+        && node.expressions().stream().noneMatch(variables.slots()::isVolatile)
+        && node.inputs().stream().allMatch(this::onlyLocks);
+  }
 
-private static boolean hasScan(Node node) {
+  private static boolean hasScan(Node node) {
     return node instanceof Node.Scan || node.inputs().stream().anyMatch(SubqueryJoins::hasScan);
   }
 }

@@ -3,6 +3,7 @@ package io.anabranch.shard.query;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
+import com.google.common.util.concurrent.Runnables;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -59,8 +60,6 @@ public final class TableRules {
    */
   private static final long MOST_NANOS_FOR_AN_ENTRY = Duration.ofSeconds(2).toNanos();
 
-  private static final Runnable UNWATCHED = () -> {};
-
   private record Condition(Check rule, Evaluator holds) {}
 
   /**
@@ -89,7 +88,7 @@ public final class TableRules {
   private final List<Encoder> fallible;
 
   /** Looks at the work so far on the row that is being completed, and may throw. */
-  private Runnable watch = UNWATCHED;
+  private Runnable watch = Runnables.doNothing();
 
   /** Makes rules that know nothing of foreign keys, for rows that no statement is writing. */
   public TableRules(Table table) {
@@ -224,7 +223,7 @@ public final class TableRules {
     try {
       return complete(given, replaced);
     } finally {
-      watch = UNWATCHED;
+      watch = Runnables.doNothing();
     }
   }
 

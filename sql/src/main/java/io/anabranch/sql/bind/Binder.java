@@ -20,7 +20,6 @@ import io.anabranch.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,6 +29,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns terms into typed expressions, by PostgreSQL's rules. */
 public final class Binder {
@@ -62,7 +62,7 @@ public final class Binder {
   private final AtomicInteger termsBound;
 
   /** By identity, the terms that the form at hand mentions several times. */
-  private final Map<Term, Repeated> repeated;
+  private final @Nullable IdentityHashMap<Term, Repeated> repeated;
 
   private record Repeated(Expr value, int terms) {}
 
@@ -80,7 +80,7 @@ public final class Binder {
   }
 
   public Binder(Scope scope, Parameters parameters, Enums enums) {
-    this(scope, parameters, enums, new AtomicInteger(), Map.of());
+    this(scope, parameters, enums, new AtomicInteger(), null);
   }
 
   private Binder(
@@ -88,7 +88,7 @@ public final class Binder {
       Parameters parameters,
       Enums enums,
       AtomicInteger termsBound,
-      Map<Term, Repeated> repeated) {
+      @Nullable IdentityHashMap<Term, Repeated> repeated) {
     this.repeated = repeated;
     this.enums = enums;
     this.scope = scope;
@@ -110,7 +110,7 @@ public final class Binder {
 
   /** Returns a binder for another scope of the same statement. */
   public Binder in(Scope other) {
-    return new Binder(other, parameters, enums, termsBound, Map.of());
+    return new Binder(other, parameters, enums, termsBound, null);
   }
 
   /** Binds a term whose place gives it no type. A bare string or parameter becomes text. */
@@ -216,7 +216,7 @@ public final class Binder {
 
   /** Binds a term, and leaves a bare string, NULL or parameter of the UNKNOWN type. */
   public Expr bindOpen(Term term) {
-    Repeated known = repeated.isEmpty() ? null : repeated.get(term);
+    Repeated known = repeated == null ? null : repeated.get(term);
     if (known != null) {
       count(known.terms());
       return known.value();
@@ -433,7 +433,7 @@ public final class Binder {
    */
   private Expr repeating(
       List<Term> terms, Predicate<Expr> mustBeHeld, Function<Binder, Expr> form) {
-    Map<Term, Repeated> bound = new IdentityHashMap<>();
+    var bound = new IdentityHashMap<Term, Repeated>();
     List<Term> held = new ArrayList<>();
     List<Expr> values = new ArrayList<>();
     for (Term term : terms) {
@@ -450,7 +450,9 @@ public final class Binder {
     if (bound.isEmpty()) {
       return form.apply(this);
     }
-    bound.putAll(repeated);
+    if (repeated != null) {
+      bound.putAll(repeated);
+    }
     var binder = new Binder(scope, parameters, enums, termsBound, bound);
     return held.isEmpty()
         ? form.apply(binder)

@@ -356,12 +356,17 @@ class RowLocksTest {
 
   /** The writers commit on two shards, so that they pass their hot rows on early. */
   @Test
-void aLockingSubqueryTakesOnlyTheRowThatItsQueryNames() throws SQLException {
-  run(first, "BEGIN", "UPDATE @ SET v = 1 WHERE id = 2 AND id IN (SELECT id FROM @ WHERE v = 0 FOR UPDATE SKIP LOCKED)");
-  assertThat(Sql.query(prober, "SELECT id FROM " + table + " FOR UPDATE SKIP LOCKED")).hasSize(11);
-}
+  void aLockingSubqueryTakesOnlyTheRowThatItsQueryNames() throws SQLException {
+    run(
+        first,
+        "BEGIN",
+        "UPDATE @ SET v = 1 WHERE id = 2 AND id IN (SELECT id FROM @ WHERE v = 0 FOR UPDATE SKIP LOCKED)");
+    assertThat(Sql.query(prober, "SELECT id FROM " + table + " FOR UPDATE SKIP LOCKED"))
+        .hasSize(11);
+  }
 
-@Test void whatIsSharedDoesNotChangeAmongHotWriters() throws Exception {
+  @Test
+  void whatIsSharedDoesNotChangeAmongHotWriters() throws Exception {
     int hot = idOn(0);
     int far = idOn(1);
     var tasks = new ArrayList<Callable<Void>>();
