@@ -3,7 +3,7 @@
 Both followers finish their builds, but the lead stays with the replica that cannot build, since it is the quickest.
 The control has the same slow followers, and a leader that can build. Needs gcc.
 
-Status: open, unchecked
+Status: fixed
 """
 import contextlib
 import threading

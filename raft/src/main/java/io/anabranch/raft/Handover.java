@@ -144,13 +144,19 @@ final class Handover {
       suspectsLoad = policy.suspectsLoad(reason);
       replica.applier.leaving(true);
       invited = false;
-      ticksLeft = Ticks.HANDOVER;
+      ticksLeft = Ticks.HANDOVER + (reason == Reason.REQUEST ? ticksForItsDisk(successor) : 0);
       backlogTicksLeft = reason == Reason.SLOWNESS ? Ticks.BACKLOG_OF_A_SLOW_LEADER : 0;
       // Brings its commit index up to date, so that it has little to apply once elected.
       leadership.ship();
       successor.heartbeat();
       advance();
     }
+  }
+
+  /** A slow successor must still sync the last entries and its vote, as every write now waits. */
+  private static int ticksForItsDisk(Pipeline peer) {
+    long delayNanos = 1000L * peer.describe().condition().delayMicros();
+    return (int) Math.min(4 * (delayNanos / Ticks.LENGTH.toNanos()), Ticks.HANDOVER_TO_A_SLOW_DISK);
   }
 
   private View view() {

@@ -330,7 +330,12 @@ final class PlacementPolicy {
     if (own.compareTo(Fitness.STALLED) > 0) {
       return other.compareTo(own) < 0;
     }
+    // A new leader that only waits for its first commit would undo the move that brought it.
+    boolean hasMoreWork =
+        leader.applied() >= leader.commit()
+            && peer.condition().unfinishedWork() > leader.condition().unfinishedWork();
     return applies(other)
+        && (own == Fitness.STALLED || !hasMoreWork)
         && other.compareTo(own) <= 0
         && peer.applied() > leader.applied()
         && (own == Fitness.STALLED || peer.applied() >= leader.last() - NEAR_THE_END);

@@ -39,6 +39,9 @@ final class Ticks {
   /** Proposals wait during a handover, so it must end well inside the 300 ms promised to writes. */
   static final int HANDOVER = 4;
 
+  /** How much longer one that was asked for may wait for a successor with a slow disk. */
+  static final int HANDOVER_TO_A_SLOW_DISK = 2 * SECOND;
+
   /** How much longer a leader that leaves for its slowness may take to apply what it committed. */
   static final int BACKLOG_OF_A_SLOW_LEADER = 5 * SECOND;
 

@@ -40,6 +40,7 @@ class PlacementPolicyTest {
     }
   }
 
+  private boolean serving = true;
   private final State leader = new State();
   private final State preferred = new State();
   private final State other = new State();
@@ -94,6 +95,16 @@ class PlacementPolicyTest {
     other.cold = true;
     other.work = 3;
     assertThat(nextMove()).hasValue(new Move(Reason.CANNOT_WORK, OTHER, Ticks.STALL));
+  }
+
+  @Test
+  void aNewLeaderThatAwaitsItsFirstCommitDoesNotReturnToMoreWork() {
+    serving = false;
+    preferred.applied = INDEX + 1;
+    preferred.work = 1;
+    assertThat(nextMove()).isEmpty();
+    preferred.work = 0;
+    assertThat(nextMove().map(Move::reason)).hasValue(Reason.CANNOT_WORK);
   }
 
   @Test
@@ -308,7 +319,7 @@ class PlacementPolicyTest {
     return new View(
         new Leader(
             leader.condition(),
-            true,
+            serving,
             leader.applied,
             leader.applied,
             INDEX,
