@@ -12,7 +12,7 @@ The table had [moved to a family of its own](../own-families.md), and the purge 
 
 ## Fix
 
-A sweep compacts a range that it has just deleted from 128 KB on, which is five bytes for each of the 25,000 entries that make a tree move. A crash between the deletion and the compaction still leaves under 1 MB to an ordinary compaction.
+A sweep compacts a range that it has just deleted from 128 KB on, which is five bytes for each of the 25,000 entries that make a tree move. At first a crash between the deletion and the compaction left under 1 MB to an ordinary compaction. Now the same size counts for a range that is already empty, so the sweep after the restart compacts it.
 
 ## Tests
 

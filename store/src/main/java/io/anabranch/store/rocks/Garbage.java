@@ -12,10 +12,8 @@ import org.rocksdb.RocksDBException;
 
 /** Ranges of keys that no view reads and nothing will write again, to be deleted together. */
 public final class Garbage {
-  private static final long WORTH_COMPACTING_BYTES = 1 << 20;
-
   /** Less than a tree leaves behind when it moves, which no later purge of a column would reach. */
-  private static final long WORTH_COMPACTING_AT_ONCE_BYTES = 128 << 10;
+  private static final long WORTH_COMPACTING_BYTES = 128 << 10;
 
   private static final long CHEAP_TO_COMPACT_BYTES = 4 << 20;
 
@@ -120,7 +118,7 @@ public final class Garbage {
     if (rocks.repeatable()) {
       return false;
     }
-    return size(range) > (held ? WORTH_COMPACTING_AT_ONCE_BYTES : WORTH_COMPACTING_BYTES)
+    return size(range) > WORTH_COMPACTING_BYTES
         || (held && db.getColumnFamilyMetaData(handle(range)).size() <= CHEAP_TO_COMPACT_BYTES);
   }
 

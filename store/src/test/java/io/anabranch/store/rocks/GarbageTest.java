@@ -1,5 +1,7 @@
 package io.anabranch.store.rocks;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
@@ -69,14 +71,20 @@ class GarbageTest {
     }
   }
 
-  @Test
-  void whatASmallMoveLeavesBehindIsCompactedAway() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatASmallMoveLeavesBehindIsCompactedAway(boolean crashedAfterDeleting) {
     try (var tuning = new Tuning(8 * MIB, 128 * MIB, false);
         var rocks = new Rocks(folder, tuning, Rocks.Use.SERVE)) {
       write(rocks, DEAD, ROWS_IN_A_MIB / 2, 1);
       write(rocks, LIVE, 6 * ROWS_IN_A_MIB, 1);
       rocks.families().flushGently();
       long before = rocks.fileBytes();
+      if (crashedAfterDeleting) {
+        var family = rocks.families().handle(DEAD.family());
+        rocks.run(db -> db.deleteRange(family, rocks.unlogged(), Keys.of(DEAD.slot()).array(), Keys.of(LIVE.slot()).array()));
+        rocks.families().flushGently();
+      }
       var garbage = new Garbage(rocks);
       garbage.addSlots(DEAD.family(), DEAD.slot(), LIVE.slot());
       garbage.delete();
