@@ -11,4 +11,6 @@ table that differed was put to use.
 
 **Test.** `LateReplicaTest.aLateReplicaThatBuiltOtherRowsIsFetchedAnew`, with a restart of both peers.
 
-**Left open.** A peer that has installed a snapshot since has no note, and the late replica asks for only a minute.
+**Later.** A peer that had installed a snapshot since had no note, and the late replica asked for only a minute. From version 6 the leader logs the digest that a majority has, so the late replica needs no peer: `aLateReplicaIsJudgedByTheLogIfItsPeersHaveNoNotes`. That costs one entry for each swap. If the lead changes in the moment after a swap, only the questions remain.
+
+The rows that catching up writes are still read back from the write buffer only. They take the path of every later write, whose files have checksums, so that was left as it is.

@@ -6,7 +6,9 @@
 
 **Cause.** A large transaction is translated when it is next used. A statement tells the gateway every second that it still runs, but a vote cannot, so the gateway took the busy shard for a silent one.
 
-**Fix.** The gateway first asks each shard with staged writes to translate them, until it says that it has. Only then does it ask for votes. That commit then took 120 s, and succeeded. A swap that lands between the two steps, or while the commit waits for a vote, can still start a translation inside the vote.
+**Fix.** The gateway first asks each shard with staged writes to translate them, until it says that it has. Only then does it ask for votes. That commit then took 120 s, and succeeded.
+
+**Later.** A swap that landed between the two steps still started a translation inside the vote. Now a shard that says that it has translated arms for no swap until that transaction ends, and first calls off an attempt that is under way: `noSwapComesBetweenALargeTransactionsTranslationAndItsVote`. A new leader between the two steps does not know of it.
 
 **Cost.** One more round trip for a large commit.
 

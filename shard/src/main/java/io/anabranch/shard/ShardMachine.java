@@ -1,5 +1,7 @@
 package io.anabranch.shard;
 
+import io.anabranch.shard.term.ShardTerm;
+import java.util.Optional;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.LargeWork;
@@ -175,12 +177,18 @@ final class ShardMachine implements StateMachine<Long> {
       }
       replica.treesChanged();
       if (noted) {
-        DigestComparison.afterUse(replica, logged.index());
+        DigestComparison.afterUse(replica, logged.index(), this::term);
+      } else if (command instanceof ShardCommand.Agreed agreed) {
+        DigestComparison.against(replica, agreed);
       }
     }
     if (shared != null) {
       shared.commit(lastIndex);
     }
+  }
+
+  private Optional<ShardTerm> term() {
+    return Optional.ofNullable(replica.leader()).map(Leader::term);
   }
 
   private boolean hasTrees(Set<TreeId> trees) {

@@ -49,7 +49,7 @@ public final class TreeCost {
     void follow(Bytes key, @Nullable Bytes before, @Nullable Bytes after);
   }
 
-  private final long limit;
+  private long limit;
   private final Steps steps = Steps.boundedForEachRow(this::check, _ -> {});
   private final List<Tree> trees;
   private long computing;
@@ -71,6 +71,13 @@ public final class TreeCost {
       return false;
     }
     return total() <= limit;
+  }
+
+  /** Counts from nothing again. It is not for one that has passed its limit, maybe within a row. */
+  public void restart(long newLimit) {
+    limit = newLimit;
+    computing = 0;
+    writing = 0;
   }
 
   public long total() {

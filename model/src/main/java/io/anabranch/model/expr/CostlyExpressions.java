@@ -47,6 +47,11 @@ public final class CostlyExpressions {
                     || call.arguments().stream().anyMatch(CostlyExpressions::mayBeLong)));
   }
 
+  /** Returns whether it does more with a value of any length than pass it on. */
+  public static boolean worksOnLongValues(Expr expr) {
+    return Exprs.walk(expr).skip(1).anyMatch(CostlyExpressions::mayBeLong) || mayBeSlow(expr);
+  }
+
   /** Returns an expression that gives the same values, but whose work on a row has a bound. */
   public static Expr bound(Expr expr) {
     // A change of type looks for the conversion that binding has put around a value.

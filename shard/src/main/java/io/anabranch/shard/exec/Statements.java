@@ -203,7 +203,7 @@ public final class Statements {
   /** Says whether its writes are translated, once they are or the gateway should hear something. */
   public CompletableFuture<StatementRequests.Translated> awaitTranslation(
       StatementRequests.AwaitTranslation request) {
-    CompletableFuture<Void> work = transactions.unfitToCommit(transactions.enter(request.step()));
+    CompletableFuture<Void> work = committer.beforeVote(transactions.enter(request.step()));
     if (work == null) {
       return CompletableFuture.completedFuture(new StatementRequests.Translated(true));
     }

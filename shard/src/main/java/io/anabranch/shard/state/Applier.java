@@ -89,6 +89,7 @@ public final class Applier {
       case ShardCommand.Post post -> post(batch, post.notice());
       case ShardCommand.Purge purge -> purge(batch, purge.database());
       case ShardCommand.Digest digest -> digests.note(index, digest.trees(), store, role);
+      case ShardCommand.Agreed _ -> {}
       case ShardCommand.ForRole forRole -> role.apply(batch, forRole.command());
       case ShardCommand.Switching switching -> switches.apply(batch, switching);
     }

@@ -152,6 +152,10 @@ public sealed interface ShardCommand {
   @WireTag(0x48ee2c)
   record Digest(List<TreeId> trees) implements ShardCommand {}
 
+  /** Says what a majority noted at an earlier entry, for a replica that reaches that one late. */
+  @WireTag(0x6d1a48)
+  record Agreed(long index, TreeDigests.Digest digest) implements ShardCommand {}
+
   /** A command of the role's own. */
   @WireTag(0x7a454c)
   record ForRole(Bytes command) implements ShardCommand {}

@@ -1,5 +1,10 @@
 package io.anabranch.shard.switching;
 
+import io.anabranch.base.version.VersionGate;
+import io.anabranch.shard.state.ShardCommand;
+import io.anabranch.shard.term.ShardTerm;
+import java.util.function.Supplier;
+import java.util.Optional;
 import io.anabranch.base.Failpoints;
 import io.anabranch.net.NodeId;
 import io.anabranch.shard.role.BuildQuorum;
@@ -28,6 +33,11 @@ public final class DigestComparison {
   private static final Duration LOOK_AGAIN = Duration.ofMillis(2);
   private static final Duration RETRY = Duration.ofSeconds(5);
   private static final int MOST_RETRIES = 12;
+
+  /** They apply an entry a moment after their leader. */
+  private static final Duration FOR_FOLLOWERS = Duration.ofSeconds(1);
+
+  private static final String OUTVOTED = "its trees differ from those of a majority";
 
   /** How the replicas' trees compare. */
   enum Agreement {
@@ -72,23 +82,54 @@ public final class DigestComparison {
   }
 
   /**
-   * Compares trees that this replica has just put to use. Every replica does, so the last to get
-   * there hears from all, however late it is and whoever leads by then.
+   * Compares trees that this replica has just put to use. Every replica does, and a leader logs
+   * what a majority has. So one that gets there late is judged even if its peers are silent by
+   * then, or have lost their notes.
+   *
+   * @param leading gives this replica's term while it leads
    */
-  public static void afterUse(LocalShard shard, long index) {
+  public static void afterUse(LocalShard shard, long index, Supplier<Optional<ShardTerm>> leading) {
     if (!shard.peers().isEmpty()) {
-      afterUse(shard, index, MOST_RETRIES);
+      afterUse(shard, index, leading, MOST_RETRIES);
     }
   }
 
-  private static void afterUse(LocalShard shard, long index, int retries) {
-    at(shard, index, Duration.ZERO)
+  private static void afterUse(
+      LocalShard shard, long index, Supplier<Optional<ShardTerm>> leading, int retries) {
+    at(shard, index, leading.get().isPresent() ? FOR_FOLLOWERS : Duration.ZERO)
         .thenAccept(agreement -> {
           Failpoints.reach("switch.compared");
-          if (agreement != Agreement.AGREED && retries > 0) {
-            shard.loop().schedule(RETRY, () -> afterUse(shard, index, retries - 1));
+          if (agreement == Agreement.AGREED && VersionGate.allows(6)) {
+            leading.get().ifPresent(term -> log(term, index));
+          } else if (agreement != Agreement.AGREED && retries > 0) {
+            shard.loop().schedule(RETRY, () -> afterUse(shard, index, leading, retries - 1));
           }
         });
+  }
+
+  private static void log(ShardTerm term, long index) {
+    term.shard()
+        .digests()
+        .at(index)
+        .getNow(Optional.empty())
+        .ifPresent(digest -> term.propose(new ShardCommand.Agreed(index, digest)).thenRun(() -> Failpoints.reach("switch.agreed")));
+  }
+
+  /** Compares this replica's note, if it has one, with the one that the log holds. */
+  public static void against(LocalShard shard, ShardCommand.Agreed agreed) {
+    var _ =
+        shard
+            .digests()
+            .at(agreed.index())
+            .thenAcceptAsync(
+                own -> {
+                  if (own.isPresent() && !own.get().equals(agreed.digest())) {
+                    LOG.error(
+                        "Shard {}: built {}, and the others {}", shard.shard(), own.get(), agreed.digest());
+                    shard.discard(OUTVOTED);
+                  }
+                },
+                shard.loop());
   }
 
   private CompletableFuture<Agreement> start() {
@@ -138,18 +179,17 @@ public final class DigestComparison {
         shard.shard(),
         own,
         noted);
-    String reason = "its trees differ from those of a majority";
     if (agreed) {
       noted.forEach((peer, digest) -> {
         if (!digest.equals(own)) {
-          shard.transport().send(peer, shard.shard(), new PeerRequests.Discard(reason));
+          shard.transport().send(peer, shard.shard(), new PeerRequests.Discard(OUTVOTED));
         }
       });
       return Agreement.AGREED;
     }
     if (noted.values().stream()
         .anyMatch(digest -> Collections.frequency(noted.values(), digest) >= majority)) {
-      shard.discard(reason);
+      shard.discard(OUTVOTED);
       return Agreement.TOO_FEW;
     }
     return answered > noted.size() ? Agreement.TIED : Agreement.DISAGREED;

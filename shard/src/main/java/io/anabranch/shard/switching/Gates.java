@@ -2,6 +2,8 @@ package io.anabranch.shard.switching;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import java.util.HashSet;
+import java.util.Set;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchRequests.Outcome;
@@ -31,10 +33,14 @@ public final class Gates implements CommitGate {
   private final ShardTerm term;
   private final Transactions transactions;
   private final OrphanSearches orphans;
+  private final ShadowCharges charges;
   private final Map<DatabaseId, Attempt> attempts = new LinkedHashMap<>();
 
   /** They check commits as attempts do, during a long search. Nothing waits for them. */
   private final Map<DatabaseId, Attempt> trials = new HashMap<>();
+
+  /** A swap would have these translated again, and inside their votes. */
+  private final Set<ShardTransaction> aboutToCommit = new HashSet<>();
 
   private final Map<SwitchKey, Long> longestBlockNanos = new HashMap<>();
 
@@ -42,6 +48,11 @@ public final class Gates implements CommitGate {
     this.term = term;
     this.transactions = transactions;
     this.orphans = new OrphanSearches(term, transactions);
+    this.charges = new ShadowCharges(term, attempts::get);
+  }
+
+  ShadowCharges charges() {
+    return charges;
   }
 
   OrphanSearches orphans() {
@@ -92,6 +103,10 @@ public final class Gates implements CommitGate {
   @Override
   public @Nullable CompletableFuture<Void> obstacle(
       ShardTransaction transaction, List<RowChange> changes) {
+    CompletableFuture<Void> unpaid = charges.obstacle(transaction, changes);
+    if (unpaid != null) {
+      return unpaid;
+    }
     Attempt trial = trials.get(transaction.database());
     if (trial != null) {
       var _ = trial.obstacle(transaction, changes);
@@ -103,6 +118,25 @@ public final class Gates implements CommitGate {
       orphans.committing(transaction, changes);
     }
     return obstacle;
+  }
+
+  @Override
+  public @Nullable CompletableFuture<Void> clearWayFor(ShardTransaction transaction) {
+    if (aboutToCommit.add(transaction)) {
+      transaction.ended().thenRun(() -> aboutToCommit.remove(transaction));
+    }
+    Attempt attempt = attempts.get(transaction.database());
+    if (attempt == null) {
+      return null;
+    }
+    attempt.object();
+    return attempt.over();
+  }
+
+  /** Returns whether a large transaction is about to commit, or has and is not yet drained. */
+  boolean putOffByLargeCommit(DatabaseId database) {
+    return transactions.putOffByLargeCommit(database)
+        || aboutToCommit.stream().anyMatch(large -> large.database().equals(database));
   }
 
   @Override
@@ -179,6 +213,7 @@ public final class Gates implements CommitGate {
         .filter(attempt -> gone.test(attempt.key()))
         .forEach(Attempt::end);
     longestBlockNanos.keySet().removeIf(gone);
+    charges.forget(gone);
   }
 
   void remove(DatabaseId database, Attempt attempt) {

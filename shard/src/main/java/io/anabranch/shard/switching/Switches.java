@@ -409,6 +409,9 @@ public final class Switches {
     if (logged != Phase.BUILDING) {
       return logged;
     }
+    if (gates.charges().failure(key).isPresent()) {
+      return Phase.FAILED;
+    }
     Phase built = readiness.phase(key);
     return built == Phase.READY && obstacleToArming(key.database()) != null
         ? Phase.VERIFYING
@@ -418,7 +421,7 @@ public final class Switches {
   private @Nullable Wait obstacleToArming(DatabaseId id) {
     // Until a large commit is drained the shadows lack its rows, and may show misfits that are
     // none.
-    if (transactions.putOffByLargeCommit(id)) {
+    if (gates.putOffByLargeCommit(id)) {
       return Wait.LARGE_COMMIT;
     }
     return handovers > 0 ? new Wait(1, "a change of leader to end") : null;
@@ -432,6 +435,11 @@ public final class Switches {
     Phase phase = phase(key);
     SwitchRecord record = record(key);
     long block = longestBlockMicros(key);
+    String unpaid = gates.charges().failure(key).orElse(null);
+    if (unpaid != null && (phase == Phase.FAILED || phase == Phase.CANCELLED)) {
+      searches.forget(key::equals);
+      return CompletableFuture.completedFuture(Progress.of(phase, unpaid));
+    }
     if (!record.active()) {
       searches.forget(key::equals);
       long rows = record.rows();

@@ -1,5 +1,9 @@
 package io.anabranch.system.shard;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import io.anabranch.base.Failpoints;
+import io.anabranch.base.version.Release;
+import io.anabranch.base.version.VersionGate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -50,6 +54,12 @@ class LateReplicaTest extends ShardsFixture {
     leader = shards.leader(SHARD);
     followers = new ArrayList<>(shards.replicas(SHARD));
     followers.remove(leader);
+  }
+
+  @AfterEach
+  void forgetVersion() {
+    Failpoints.listen(null);
+    VersionGate.unsaved(Release.VERSIONS).install();
   }
 
   @AfterEach
@@ -175,6 +185,31 @@ class LateReplicaTest extends ShardsFixture {
         shards.start(peer);
         shards.until(() -> shards.status(peer).caughtUp());
       }
+    }
+
+    releaseAll();
+    shards.until(() -> Files.exists(folder.resolve(late.name()).resolve("store-2")));
+    shards.stop(followers.getLast());
+    assertThat(rowsOn(late)).containsExactly("1|11", "2|21", "3|31");
+  }
+
+  @Test
+  void aLateReplicaIsJudgedByTheLogIfItsPeersHaveNoNotes() throws IOException {
+    new VersionGate(Release.VERSIONS, VersionGate.Level.of(Release.VERSIONS.newest()), _ -> {})
+        .install();
+    NodeId late = followers.getFirst();
+    hold(late);
+    losingAWrite.add(late);
+    t.insert(SHARD, 3, 30).count(session);
+    var logged = new AtomicInteger();
+    Failpoints.listen(point -> logged.addAndGet(point.equals("switch.agreed") ? 1 : 0));
+    shards.alter(WIDEN);
+    shards.until(() -> !shards.status(late).caughtUp() && logged.get() >= Shards.COUNT);
+    for (NodeId peer : List.of(followers.getLast(), leader)) {
+      shards.stop(peer);
+      Files.deleteIfExists(folder.resolve(peer.name()).resolve("digests"));
+      shards.start(peer);
+      shards.until(() -> shards.status(peer).caughtUp());
     }
 
     releaseAll();

@@ -1,5 +1,7 @@
 package io.anabranch.system.shard;
 
+import io.anabranch.protocol.SwitchRequests.Phase;
+import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -159,6 +161,31 @@ class LongWorkAcrossSwapsTest extends ShardsFixture {
     transaction.commit();
 
     assertThat(piecesAtTheVote.get()).isPositive();
+    assertThat(shards.table("t").get(0, 3).rows(session)).containsExactly("3|10");
+  }
+
+  @Test
+  void noSwapComesBetweenALargeTransactionsTranslationAndItsVote() {
+    shards.build("ALTER TABLE t ALTER v TYPE bigint USING v * 10");
+    var votes = new AtomicReference<List<Phase>>();
+    Transaction transaction =
+        shards
+            .watchedGateway(
+                new NodeId("watched"),
+                request -> {
+                  if (request instanceof Commit && votes.get() == null) {
+                    votes.set(shards.arm(1));
+                  }
+                })
+            .database(Shards.DATABASE)
+            .session()
+            .begin();
+    t.insertAll(0, rows(3, _ -> 1)).count(transaction);
+    transaction.commit();
+    assertThat(votes.get().getFirst()).isNotEqualTo(Phase.ARMED);
+
+    shards.awaitReady();
+    shards.swap(2);
     assertThat(shards.table("t").get(0, 3).rows(session)).containsExactly("3|10");
   }
 
