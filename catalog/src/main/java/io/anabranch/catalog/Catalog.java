@@ -1,5 +1,6 @@
 package io.anabranch.catalog;
 
+import io.anabranch.protocol.control.SqlUsers;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.Problem;
 import io.anabranch.base.Loop;
@@ -192,6 +193,8 @@ public final class Catalog implements AutoCloseable {
             catalog.production.ask(
                 ShardRequests.Lease.SHARD,
                 new ShardRequests.ReadCounter(DatabaseId.PRODUCTION, request.counterId())));
+    catalog.serve(
+        SqlUsers.ReadVersion.class, GATEWAYS, (office, _, _) -> office.term().state().usersVersion());
     catalog.serve(
         DdlRequests.CancelDdl.class,
         GATEWAYS,

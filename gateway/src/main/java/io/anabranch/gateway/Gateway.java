@@ -37,7 +37,7 @@ import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves one cluster to PostgreSQL clients. It keeps no state, and needs the catalog only for DDL.
+ * Serves one cluster to PostgreSQL clients. It keeps no data, and needs the catalog only for DDL.
  */
 public final class Gateway implements AutoCloseable {
   /**
@@ -48,6 +48,7 @@ public final class Gateway implements AutoCloseable {
    * @param scratch a folder for sorts that do not fit in memory
    * @param placement where new tables go, unless a session or a statement says otherwise
    * @param gateways all those of its cluster, in the order of the cluster file
+   * @param usersFile where it notes the newest users that it has seen
    */
   public record Settings(
       InetSocketAddress listen,
@@ -55,10 +56,11 @@ public final class Gateway implements AutoCloseable {
       boolean branches,
       Path scratch,
       TablePlacement placement,
-      List<NodeId> gateways) {
+      List<NodeId> gateways,
+      @Nullable Path usersFile) {
     public Settings(
         InetSocketAddress listen, @Nullable SSLContext tls, boolean branches, Path scratch) {
-      this(listen, tls, branches, scratch, TablePlacement.SHARDED, List.of());
+      this(listen, tls, branches, scratch, TablePlacement.SHARDED, List.of(), null);
     }
   }
 
@@ -110,7 +112,7 @@ public final class Gateway implements AutoCloseable {
               INITIAL.with(Setting.PLACEMENT, settings.placement().label()));
         };
     Listener listener =
-        new Listener(settings.listen(), settings.tls(), scheduler, messages, services);
+        new Listener(settings.listen(), settings.tls(), scheduler, messages, settings.usersFile(), services);
     sessions.start();
     listener.start();
     return new Gateway(

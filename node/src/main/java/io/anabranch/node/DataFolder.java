@@ -156,6 +156,10 @@ final class DataFolder implements java.io.Closeable {
   }
 
   /** Returns a folder that is emptied at each start. */
+  Path users() {
+    return path.resolve("users");
+  }
+
   Path scratch() {
     return path.resolve("scratch");
   }

@@ -53,7 +53,8 @@ record GatewayService(Gateway gateway) implements Service {
                 .filter(
                     other -> other.role() == config.role() && other.cluster() == config.cluster())
                 .map(other -> new NodeId(other.id()))
-                .toList());
+                .toList(),
+            node.folder().users());
     return new GatewayService(
         Gateway.start(settings, node.topology(), node.transport(), node.scheduler()));
   }

@@ -8,8 +8,8 @@ import io.anabranch.gateway.session.Services;
  * with the connections that rest on them, once a shard has lost anything that it had seen.
  */
 record Knowledge(Services services, Users users, StatementCache statements) {
-  Knowledge(Services services) {
-    this(services, new Users(services.cluster(), services.scheduler()), new StatementCache());
+  Knowledge(Services services, NewestUsers newest) {
+    this(services, new Users(services.cluster(), services.scheduler(), newest), new StatementCache());
   }
 
   boolean isVoid() {

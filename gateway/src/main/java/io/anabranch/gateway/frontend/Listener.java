@@ -1,5 +1,6 @@
 package io.anabranch.gateway.frontend;
 
+import java.nio.file.Path;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -60,6 +61,7 @@ public final class Listener implements AutoCloseable {
   private final Map<Integer, Connection> connections =
       Metrics.gaugeMapSize("anabranch.gateway.connections", List.of(), new ConcurrentHashMap<>());
   private final SecureRandom random = new SecureRandom();
+  private final NewestUsers newestUsers;
   private Knowledge knowledge;
 
   public Listener(
@@ -67,11 +69,13 @@ public final class Listener implements AutoCloseable {
       @Nullable SSLContext tls,
       Scheduler scheduler,
       MessageRoom messageRoom,
+      @Nullable Path usersFile,
       Supplier<Services> freshServices) {
     this.scheduler = scheduler;
     this.freshServices = freshServices;
     this.tls = tls;
     this.messageRoom = messageRoom;
+    newestUsers = new NewestUsers(usersFile);
     knowledge = freshKnowledge();
     sessions = knowledge.services().sessions();
     try {
@@ -136,7 +140,7 @@ public final class Listener implements AutoCloseable {
   }
 
   private Knowledge freshKnowledge() {
-    var fresh = new Knowledge(freshServices.get());
+    var fresh = new Knowledge(freshServices.get(), newestUsers);
     fresh
         .services()
         .cluster()
@@ -203,6 +207,7 @@ public final class Listener implements AutoCloseable {
         Knowledge present = knowledge();
         SqlUsers current = present.users().refresh();
         connections.values().forEach(connection -> connection.dismissUnlessAmong(present, current));
+        newestUsers.settle(current.version(), present.services().schemaChanges()::usersVersion);
       } catch (SqlException e) {
         LOG.debug("Cannot read the list of users", e);
       }

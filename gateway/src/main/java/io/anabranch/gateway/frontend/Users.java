@@ -20,13 +20,15 @@ import org.jspecify.annotations.Nullable;
 final class Users {
   private final ClusterClient cluster;
   private final Scheduler scheduler;
+  private final NewestUsers newest;
   private final Bytes decoyKey = Bytes.wrap(new SecureRandom().generateSeed(32));
   private @Nullable CompletableFuture<SqlUsers> fetching;
   private long knownVersion;
   private volatile long answeredAtNanos;
   private SqlUsers known = new SqlUsers(0, List.of());
 
-  Users(ClusterClient cluster, Scheduler scheduler) {
+  Users(ClusterClient cluster, Scheduler scheduler, NewestUsers newest) {
+    this.newest = newest;
     this.cluster = cluster;
     this.scheduler = scheduler;
   }
@@ -40,7 +42,7 @@ final class Users {
       scheduler.await(sharedFetch());
     }
     synchronized (this) {
-      return known;
+      return newest.admit(known);
     }
   }
 

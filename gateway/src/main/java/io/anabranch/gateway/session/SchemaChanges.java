@@ -1,5 +1,6 @@
 package io.anabranch.gateway.session;
 
+import io.anabranch.protocol.control.SqlUsers;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
@@ -85,6 +86,11 @@ public final class SchemaChanges {
                     Math.min(100, 100 * progress.rowsCopied() / progress.rowsTotal()))));
       }
     }
+  }
+
+  /** Returns the version of the catalog's users. It waits for a while, and then throws. */
+  public long usersVersion() {
+    return ask(new SqlUsers.ReadVersion(), false);
   }
 
   String newId() {

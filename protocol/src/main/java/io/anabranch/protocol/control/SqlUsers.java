@@ -1,5 +1,6 @@
 package io.anabranch.protocol.control;
 
+import io.anabranch.net.Request;
 import java.util.List;
 import java.util.Optional;
 
@@ -12,6 +13,9 @@ import java.util.Optional;
 public record SqlUsers(long version, List<SqlUser> users) {
   /** A user whose roles allow SQL on this cluster. */
   public record SqlUser(String name, boolean administrator, ScramVerifier verifier) {}
+
+  /** Asks the catalog for the version of its own users. */
+  public record ReadVersion() implements Request<Long> {}
 
   public Optional<SqlUser> find(String name) {
     return users.stream().filter(user -> user.name().equals(name)).findFirst();
