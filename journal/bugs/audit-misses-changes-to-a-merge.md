@@ -4,6 +4,6 @@ Found by independent model-run testing of 70dcf0bd. `--keep 0s` on a queued merg
 
 **Cause.** Only a change of the window after the swap was recorded.
 
-**Fix.** Every change of its length is a `merge.keep`, and a recording is a `merge.recorded`. Any developer may still record.
+**Fix.** Every change of its length is a `merge.keep`, and a recording is a `merge.recorded`.
 
 **Tests.** `RevertWindowTest.whoeverAppliedAMergeMayRevertItWithoutItsBranch`.

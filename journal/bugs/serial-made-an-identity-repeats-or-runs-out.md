@@ -6,6 +6,6 @@ Found by independent model-run testing of 70dcf0bd. With 1,000 rows and `START W
 
 **Fix.** An identity that is added to a serial column of production's reads positions as a serial does, with its start as a floor and its increment as a stride. So neither the merge nor its revert moves any value. A new counter would have needed the old one raised at the revert. The mark is a new field, and waits for version 6.
 
-**Left open.** The old count is still added to the new start if the column was an identity with another start or step, or lost its default in an earlier merge. A revert of the former can repeat values.
+**Later.** [A scale for each column](identity-added-again-adds-its-old-count.md) replaced the mark, and covers every identity.
 
 **Tests.** `DefinitionsTest.aSerialThatBecomesAnIdentityCountsFromItsStartAndNeverBack`.

@@ -1,6 +1,6 @@
 """A serial column's sequence changes its name with its table. So after a table is renamed away and made anew, nextval by the old name gives its values again.
 
-Status: open
+Status: fixed
 """
 from lib import CONTROL, Bug, Cluster, Postgres, rows, run
 

@@ -3,7 +3,7 @@
 Trigger: a branch fills a column with gen_random_uuid(). Another first merges lower() of a key column.
 Right: production gets the values that the branch showed, or the diff has a conflict or warns of it. The control lowers another column.
 
-Status: open, unchecked
+Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
 

@@ -1,6 +1,5 @@
 package io.anabranch.catalog;
 
-import io.anabranch.protocol.control.SqlUsers;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.Problem;
 import io.anabranch.base.Loop;
@@ -44,6 +43,7 @@ import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.protocol.control.LayoutRequests;
+import io.anabranch.protocol.control.SqlUsers;
 import io.anabranch.raft.Raft;
 import io.anabranch.raft.RaftConfig;
 import io.anabranch.raft.RaftGroup;
@@ -194,7 +194,9 @@ public final class Catalog implements AutoCloseable {
                 ShardRequests.Lease.SHARD,
                 new ShardRequests.ReadCounter(DatabaseId.PRODUCTION, request.counterId())));
     catalog.serve(
-        SqlUsers.ReadVersion.class, GATEWAYS, (office, _, _) -> office.term().state().usersVersion());
+        SqlUsers.ReadVersion.class,
+        GATEWAYS,
+        (office, _, _) -> office.term().state().usersVersion());
     catalog.serve(
         DdlRequests.CancelDdl.class,
         GATEWAYS,

@@ -129,6 +129,7 @@ class ApprovalTest extends CatalogFixture {
           CREATE SEQUENCE fresh | CREATE TABLE u (id bigint PRIMARY KEY DEFAULT nextval('fresh'))  | false
           """)
   void aChangeOfWhatARevertNeedsIsToldOf(String edit, String later, boolean ends) {
+    finishUpgrade();
     catalog.ddl(
         "production",
         "CREATE DOMAIN whole AS int",
@@ -140,6 +141,11 @@ class ApprovalTest extends CatalogFixture {
     assertThat(admin.diff("later").warnings())
         .filteredOn(line -> line.contains("ends the chance to revert the merge of drop"))
         .hasSize(ends ? 1 : 0);
+
+    admin.approveMerge("later", null);
+    admin.applyMerge("later", false);
+    admin.awaitMerge("later", _ -> {});
+    assertThat(admin.mergeStatus("drop").revertibleUntil() == null).isEqualTo(ends);
   }
 
   @Test

@@ -8,6 +8,8 @@ import io.anabranch.api.ApiException;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.Release;
+import io.anabranch.base.version.VersionGate;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -32,6 +34,12 @@ abstract class CatalogFixture {
   @AfterEach
   void stop() {
     catalog.close();
+    VersionGate.unsaved(Release.VERSIONS).install();
+  }
+
+  static void finishUpgrade() {
+    new VersionGate(Release.VERSIONS, VersionGate.Level.of(Release.VERSIONS.newest()), _ -> {})
+        .install();
   }
 
   static Problem assertProblem(Problem.Kind kind, String words, Runnable call) {

@@ -105,7 +105,9 @@ class RevertWindowTest extends CatalogFixture {
     owner.awaitMerge("b", _ -> {});
     owner.applyMerge("b", false, Duration.ofHours(1));
     owner.awaitMerge("b", _ -> {});
-    owner.recorded("b", Recordings.Done.of(owner.mergeStatus("b").id(), List.of(), false));
+    var done = Recordings.Done.of(owner.mergeStatus("b").id(), List.of(), false);
+    assertProblem(Kind.FORBIDDEN, "application", () -> owner.recorded("b", done));
+    catalog.user("ci", Role.DEVELOPER, Role.APPLICATION).recorded("b", done);
     owner.await(owner.dropBranch("b"), _ -> {});
     owner.await(owner.revertMerge("b", Messages.Revert.PLAIN), _ -> {});
     assertThat(admin.audit().entries())

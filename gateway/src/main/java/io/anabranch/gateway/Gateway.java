@@ -112,7 +112,8 @@ public final class Gateway implements AutoCloseable {
               INITIAL.with(Setting.PLACEMENT, settings.placement().label()));
         };
     Listener listener =
-        new Listener(settings.listen(), settings.tls(), scheduler, messages, settings.usersFile(), services);
+        new Listener(
+            settings.listen(), settings.tls(), scheduler, messages, settings.usersFile(), services);
     sessions.start();
     listener.start();
     return new Gateway(

@@ -46,6 +46,7 @@ public final class ChangeScript {
     namespaces.stream().filter(NamespaceChange::created).forEach(this::namespace);
     var types = new TypeScript(schema, change, script);
     var definitions = new DefinitionScript(schema, change, script);
+    var counters = new CounterScript(schema, change, script);
     SchemaChange restated = types.restate(change);
     var foreignKeys =
         new ForeignKeyScript(schema, change.applyTo(schema), restated.tables(), script);
@@ -66,7 +67,7 @@ public final class ChangeScript {
                 new MergeResult.Change(
                     "table " + before.name(), "DROP TABLE " + SqlPrinter.name(before)));
         case TableChange.Altered edit ->
-            altered.add(new TableScript(definitions.release(edit), script));
+            altered.add(new TableScript(definitions.release(counters.release(edit)), script));
         case TableChange.Created(Table after) -> created.add(after);
       }
     }
@@ -84,6 +85,7 @@ public final class ChangeScript {
                     .map(View::name),
                 types.names(),
                 definitions.names(),
+                counters.names(),
                 Stream.of(schema, change.applyTo(schema))
                     .flatMap(each -> each.tables().stream())
                     .flatMap(ChangeScript::names)));
@@ -91,14 +93,22 @@ public final class ChangeScript {
     types.addRenames(renames);
     definitions.addRenames(renames);
     views.addRenames(renames);
+    counters.addRenames(renames);
     renames.run();
     types.createAndAlter();
     definitions.createAndAlter();
     altered.forEach(table -> table.changeColumns(restated, types));
     altered.forEach(TableScript::addRules);
-    created.forEach(table ->
-        SqlPrinter.createTable(table)
-            .forEach(sql -> script.add(new MergeResult.Change("table " + table.name(), sql))));
+    for (TableChange table : restated.tables()) {
+      if (table instanceof TableChange.Altered edit) {
+        counters.nameNew(edit.after());
+      }
+    }
+    for (Table table : created) {
+      SqlPrinter.createTable(table)
+          .forEach(sql -> script.add(new MergeResult.Change("table " + table.name(), sql)));
+      counters.nameNew(table);
+    }
     foreignKeys.add();
     views.create();
     definitions.finish();

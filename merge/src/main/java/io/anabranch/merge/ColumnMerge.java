@@ -1,5 +1,6 @@
 package io.anabranch.merge;
 
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
@@ -7,6 +8,7 @@ import io.anabranch.sql.bind.Retyping;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,18 +84,11 @@ final class ColumnMerge {
             Clash.pick("nullability", base.notNull(), ours.notNull(), theirs.notNull()),
             defaultValue(base, converted),
             generated ? converted.generated() : null,
-            Clash.pick(
-                    "identity",
-                    Optional.ofNullable(base.identity()),
-                    Optional.ofNullable(ours.identity()),
-                    Optional.ofNullable(theirs.identity()))
-                .orElse(null),
-            Clash.pick(
-                    "domain",
-                    Optional.ofNullable(base.domain()),
-                    Optional.ofNullable(ours.domain()),
-                    Optional.ofNullable(theirs.domain()))
-                .orElse(null));
+            identity(base),
+            pick("domain", base, Column::domain));
+    if (VersionGate.allows(6)) {
+      merged = merged.withScale(ours.scale());
+    }
     if (merged.identity() != null
         && merged.identity().kind() != Column.Identity.Kind.SERIAL
         && (merged.defaultValue() != null || !merged.notNull() || !merged.type().isInteger())) {
@@ -103,6 +98,28 @@ final class ColumnMerge {
     }
     return merged.withNotNull(
         merged.notNull() || (merged.domain() != null && merged.domain().notNull()));
+  }
+
+  /** A rename stores the name of a counter's sequence, which is no change to the counter. */
+  private Column.@Nullable Identity identity(Column base) {
+    Column.Identity counter =
+        pick("identity", base, column -> column.withoutSequenceName().identity());
+    return counter == null
+        ? null
+        : counter.withSequence(
+            pick(
+                "sequence",
+                base,
+                column -> column.identity() == null ? null : column.identity().sequence()));
+  }
+
+  private <T> @Nullable T pick(String what, Column base, Function<Column, @Nullable T> attribute) {
+    return Clash.pick(
+            what,
+            Optional.ofNullable(attribute.apply(base)),
+            Optional.ofNullable(attribute.apply(production.table().column(base.id()))),
+            Optional.ofNullable(attribute.apply(branch.table().column(base.id()))))
+        .orElse(null);
   }
 
   private @Nullable Expr defaultValue(Column base, Column converted) {

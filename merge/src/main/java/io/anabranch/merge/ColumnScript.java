@@ -102,14 +102,6 @@ final class ColumnScript {
     if (old.generated() != null && column.generated() == null) {
       alone(column, alter + " DROP EXPRESSION");
     }
-    if (old.identity() != null && !old.identity().equals(column.identity())) {
-      alone(
-          column,
-          alter
-              + (old.identity().kind() == Column.Identity.Kind.SERIAL
-                  ? " DROP DEFAULT"
-                  : " DROP IDENTITY"));
-    }
     if (!Expressions.changesDefault(old, column)) {
       return;
     }
@@ -218,7 +210,7 @@ final class ColumnScript {
     if (identity != null
         && before
             .findColumn(column.id())
-            .filter(old -> !identity.equals(old.identity()))
+            .filter(old -> !CounterScript.countsAlike(old, column))
             .isPresent()) {
       alone(column, alter + " ADD " + SqlPrinter.identity(identity));
     }

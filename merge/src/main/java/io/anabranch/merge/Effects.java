@@ -1,22 +1,19 @@
 package io.anabranch.merge;
 
 import io.anabranch.model.change.Conversions;
-import io.anabranch.model.change.DefinitionChange;
 import io.anabranch.model.change.NamespaceChange;
+import io.anabranch.model.change.ObjectChange;
+import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
-import io.anabranch.model.change.TypeChange;
-import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
-import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.EnumType;
 import java.util.ArrayList;
-import java.util.Map;
-import java.util.Objects;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -39,20 +36,9 @@ public final class Effects {
    */
   public static Set<String> of(Schema schema, SchemaChange change) {
     var list = new Effects();
-    SchemaChange tables = new TypeScript(schema, change, new ArrayList<>()).restate(change);
-    for (TableChange table : tables.tables()) {
-      switch (table) {
-        case TableChange.Created(Table after) -> {
-          list.add("create", after.id().value());
-          Rule.allOf(after).forEach(rule -> list.add("create", rule.id()));
-          after.foreignKeys().forEach(key -> list.add(LATER + "create", key.id()));
-        }
-        case TableChange.Dropped(Table before) -> list.add("drop", before.id().value());
-        case TableChange.Altered altered -> list.addTable(altered);
-      }
-    }
-    change.types().forEach(list::addType);
-    change.definitions().forEach(list::addDefinition);
+    SchemaChange restated = new TypeScript(schema, change, new ArrayList<>()).restate(change);
+    ObjectChange.allOf(change.withTables(restated.tables())).forEach(list::addObject);
+    restated.tables().forEach(list::addRewrites);
     change.comments().forEach(comment -> list.add("comment", comment.object()));
     for (NamespaceChange namespace : change.namespaces()) {
       list.effects.add(
@@ -61,122 +47,111 @@ public final class Effects {
     return list.effects;
   }
 
-  private void addTable(TableChange.Altered change) {
-    Table before = change.before();
-    Table after = change.after();
-    long table = before.id().value();
-    addUnlessEqual("rename", table, before.name(), after.name());
-    addUnlessEqual("rekey", table, before.primaryKey().columns(), after.primaryKey().columns());
-    addUnlessEqual("rename key", table, before.primaryKey().name(), after.primaryKey().name());
-    Map<ColumnId, Expr> values = change.rows().valuesById();
-    for (Column old : before.columns()) {
-      after
-          .findColumn(old.id())
-          .ifPresentOrElse(
-              column -> addColumn(old, column, Objects.requireNonNull(values.get(old.id()))),
-              () -> add("drop", old.id().value()));
-    }
-    after.columns().stream()
-        .filter(column -> before.findColumn(column.id()).isEmpty())
-        .forEach(column -> add("create", column.id().value()));
-    addForeignKeys(before, after);
-    for (Rule old : Rule.allOf(before)) {
-      old.in(after)
-          .ifPresentOrElse(
-              rule -> {
-                addUnlessEqual("rename", old.id(), old.name(), rule.name());
-                addUnlessEqual("validate", old.id(), old.isValid(), rule.isValid());
-              },
-              () -> add("drop", old.id()));
-    }
-    Rule.allOf(after).stream()
-        .filter(rule -> rule.in(before).isEmpty())
-        .forEach(rule -> add("create", rule.id()));
-  }
-
   /** Returns whether every release that records what an approval covers has listed such effects. */
   public static boolean wasAlwaysListed(String effect) {
     return !effect.startsWith(LATER);
   }
 
-  private void addForeignKeys(Table before, Table after) {
-    for (ForeignKey old : before.foreignKeys()) {
-      after
-          .findForeignKey(old.id())
-          .ifPresentOrElse(
-              key -> {
-                addUnlessEqual(LATER + "rename", old.id(), old.name(), key.name());
-                addUnlessEqual(LATER + "validate", old.id(), old.valid(), key.valid());
-                addUnlessEqual(
-                    LATER + "redefine",
-                    old.id(),
-                    old.withName(key.name()).withValidity(key.valid()),
-                    key);
-              },
-              () -> add(LATER + "drop", old.id()));
-    }
-    after.foreignKeys().stream()
-        .filter(key -> before.findForeignKey(key.id()).isEmpty())
-        .forEach(key -> add(LATER + "create", key.id()));
-  }
-
-  private static @Nullable String domainOf(Column column) {
-    return column.domain() == null ? null : column.domain().name();
-  }
-
-  private void addColumn(Column old, Column column, Expr value) {
-    long id = old.id().value();
-    addUnlessEqual("rename", id, old.name(), column.name());
-    addUnlessEqual("retype", id, old.type(), column.type());
-    addUnlessEqual(LATER + "domain", id, domainOf(old), domainOf(column));
-    addUnlessEqual("nullability", id, old.notNull(), column.notNull());
-    addUnlessEqual("identity", id, old.identity(), column.identity());
-    addUnlessEqual("generation", id, old.generated() == null, column.generated() == null);
-    if (Expressions.changesDefault(old, column)) {
-      add("default", id);
-    }
-    if (column.generated() == null && !Conversions.isWidening(value, old.id())) {
-      add("rewrite", id);
-    }
-  }
-
-  private void addDefinition(DefinitionChange change) {
-    Definition before = change.before();
-    Definition after = change.after();
-    if (before == null || after == null) {
-      add(before == null ? "create" : "drop", change.id());
-    } else {
-      addUnlessEqual("rename", change.id(), before.name(), after.name());
-      addUnlessEqual("redefine", change.id(), before.withName(after.name()), after);
-    }
-  }
-
-  private void addType(TypeChange change) {
-    EnumType before = change.before();
-    EnumType after = change.after();
-    if (after == null) {
-      add("drop", change.id());
-      return;
-    }
-    if (before == null) {
-      add("create", change.id());
-    } else {
-      addUnlessEqual("rename", change.id(), before.name(), after.name());
-    }
-    for (EnumType.Label label : after.labels()) {
-      if (before == null || before.findLabel(label.id()).isEmpty()) {
-        add("add value " + label.id(), change.id());
-      } else {
-        String old = before.findLabel(label.id()).orElseThrow().text();
-        addUnlessEqual("rename value " + label.id(), change.id(), old, label.text());
+  private void addObject(ObjectChange change) {
+    Record before = change.before();
+    Record after = change.after();
+    String since = change.newest() instanceof ForeignKey ? LATER : "";
+    if (before != null && after != null) {
+      for (String component : ObjectChange.differences(before, after)) {
+        verbsOf(component, before, after, change.table())
+            .forEach(verb -> add(since + verb, change.id()));
       }
+    } else if (!goesWithItsTable(change)) {
+      add(since + (before == null ? "create" : "drop"), change.id());
+    }
+    if (after instanceof EnumType type) {
+      addLabels((EnumType) before, type);
     }
   }
 
-  private void addUnlessEqual(
-      String verb, long object, @Nullable Object before, @Nullable Object after) {
-    if (!Objects.equals(before, after)) {
-      add(verb, object);
+  private static boolean goesWithItsTable(ObjectChange change) {
+    return switch (change.table()) {
+      case TableChange.Created _ -> change.after() instanceof Column;
+      case TableChange.Dropped _ -> !(change.before() instanceof Table);
+      case null, default -> false;
+    };
+  }
+
+  /** A component that has no word of its own is listed by its name. */
+  private static List<String> verbsOf(
+      String component, Record before, Record after, @Nullable TableChange table) {
+    List<String> plain = List.of(LATER + component);
+    // Expressions follow the types of the columns that they read.
+    List<String> ofExpression = retypesAny(table) ? List.of() : plain;
+    return switch (component) {
+      case "name" -> List.of("rename");
+      case "valid", "notValid" -> List.of("validate");
+      case String _ when after instanceof Definition || after instanceof ForeignKey ->
+          List.of("redefine");
+      case "type" -> List.of("retype");
+      case "notNull" -> List.of("nullability");
+      case "identity" -> List.of("identity");
+      case "labels" -> List.of();
+      case "primaryKey" -> verbsOfKey(((Table) before).primaryKey(), ((Table) after).primaryKey());
+      case "defaultValue" ->
+          Expressions.changesDefault((Column) before, (Column) after)
+              ? List.of("default")
+              : List.of();
+      case "generated" ->
+          ((Column) before).generated() == null || ((Column) after).generated() == null
+              ? List.of("generation")
+              : ofExpression;
+      case "parts", "predicate", "included", "condition" -> ofExpression;
+      default -> plain;
+    };
+  }
+
+  private static List<String> verbsOfKey(Table.PrimaryKey before, Table.PrimaryKey after) {
+    return ObjectChange.differences(before, after).stream()
+        .filter(component -> !component.equals("id"))
+        .map(component ->
+            switch (component) {
+              case "columns" -> "rekey";
+              case "name" -> "rename key";
+              default -> LATER + component;
+            })
+        .toList();
+  }
+
+  private static boolean retypesAny(@Nullable TableChange table) {
+    return table instanceof TableChange.Altered(Table before, Table after, _)
+        && after.columns().stream()
+            .anyMatch(column ->
+                before
+                    .findColumn(column.id())
+                    .filter(old -> !old.type().equals(column.type()))
+                    .isPresent());
+  }
+
+  private void addRewrites(TableChange table) {
+    if (table instanceof TableChange.Altered(Table before, Table after, RowMapping rows)) {
+      rows.valuesById()
+          .forEach((id, value) -> {
+            if (before.findColumn(id).isPresent()
+                && after.column(id).generated() == null
+                && !Conversions.isWidening(value, id)) {
+              add("rewrite", id.value());
+            }
+          });
+    }
+  }
+
+  private void addLabels(@Nullable EnumType before, EnumType after) {
+    for (EnumType.Label label : after.labels()) {
+      EnumType.Label old = before == null ? null : before.findLabel(label.id()).orElse(null);
+      if (old == null) {
+        add("add value " + label.id(), after.id());
+        continue;
+      }
+      for (String component : ObjectChange.differences(old, label)) {
+        String verb = component.equals("text") ? "rename" : LATER + component + " of";
+        add(verb + " value " + label.id(), after.id());
+      }
     }
   }
 

@@ -1,13 +1,21 @@
 package io.anabranch.merge;
 
 import com.google.common.collect.Streams;
+import io.anabranch.base.version.VersionGate;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.Domain;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.sql.edit.DefaultNames;
+import io.anabranch.sql.edit.SerialNames;
 import io.anabranch.sql.print.DefinitionPrinter;
 import io.anabranch.sql.print.SqlPrinter;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -48,6 +56,9 @@ final class NameClashes {
                 .filter(named ->
                     merged.findType(named.name()).isPresent()
                         || merged.find(Domain.class, named.name()).isPresent()));
+    if (VersionGate.allows(6)) {
+      findAmongCounters(merged);
+    }
     for (Table table : merged.tables()) {
       findIn(table, "column ", NameClashes::columns);
       findIn(
@@ -55,6 +66,46 @@ final class NameClashes {
           "constraint ",
           each -> Stream.concat(rules(each, Rule::isConstraint), foreignKeys(each)));
     }
+  }
+
+  /**
+   * A counter that only wants a name gives way by itself, and its callers would draw from another.
+   */
+  private void findAmongCounters(Schema merged) {
+    Map<ColumnId, String> names = DefaultNames.sequences(merged);
+    List<Named> claims = new ArrayList<>();
+    Map<ColumnId, String> old = DefaultNames.sequences(base);
+    Map<ColumnId, String> ours = DefaultNames.sequences(production);
+    Map<ColumnId, String> theirs = DefaultNames.sequences(branch);
+    for (Table table : merged.tables()) {
+      for (Column column : table.columns()) {
+        ColumnId id = column.id();
+        if (names.containsKey(id)) {
+          Stream.of(ours.get(id), theirs.get(id))
+              .filter(name -> name != null && !name.equals(old.get(id)))
+              .findFirst()
+              .or(() -> Optional.ofNullable(names.get(id)))
+              .ifPresent(name -> claims.add(counter(table, column, name)));
+        }
+      }
+    }
+    find(claims.stream(), "sequence ", NameClashes::counters);
+  }
+
+  private static Stream<Named> counters(Schema schema) {
+    Map<ColumnId, String> names = DefaultNames.sequences(schema);
+    return schema.tables().stream()
+        .flatMap(table ->
+            table.columns().stream()
+                .flatMap(column ->
+                    Stream.ofNullable(names.get(column.id()))
+                        .map(name -> counter(table, column, name))));
+  }
+
+  private static Named counter(Table table, Column column, String name) {
+    return new Named(
+        SerialNames.qualified(table, name),
+        () -> "the counter of " + table.name() + "." + column.name());
   }
 
   /** Looking a table up reads all the others, so that is done only to describe a clash. */

@@ -185,7 +185,10 @@ record Side(
     Column column = table.column(old.id());
     return converts(old.id())
         || (column.generated() == null) != (old.generated() == null)
-        || !column.withGenerated(null).equals(old.withGenerated(null));
+        || !column
+            .withGenerated(null)
+            .withoutSequenceName()
+            .equals(old.withGenerated(null).withoutSequenceName());
   }
 
   /** Shows a column in a report, with the values that it was given. */

@@ -1,5 +1,6 @@
 package io.anabranch.merge;
 
+import com.google.common.collect.Streams;
 import io.anabranch.model.change.CommentChange;
 import io.anabranch.model.change.NamespaceChange;
 import io.anabranch.model.change.SchemaChange;
@@ -101,7 +102,10 @@ public final class ThreeWayMerge {
     return new MergeResult(
         ChangeScript.of(ours, change),
         List.of(),
-        Stream.concat(Warnings.about(ofTables).stream(), Warnings.aboutForeignKeys(toMerged))
+        Streams.concat(
+                Warnings.about(ofTables).stream(),
+                Warnings.aboutForeignKeys(toMerged),
+                RandomFills.aboutRedrawn(production, ofTables))
             .toList(),
         change,
         withDefinitions(

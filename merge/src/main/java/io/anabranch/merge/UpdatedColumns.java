@@ -1,17 +1,17 @@
 package io.anabranch.merge;
 
 import io.anabranch.model.change.ColumnLineage;
+import io.anabranch.model.change.ObjectChange;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Updates;
+import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Stream;
 
 /**
  * Keeps a branch's UPDATE to the columns that it was tested on. Its text has their names, and its
@@ -47,27 +47,35 @@ final class UpdatedColumns {
     if (statement == null || production.base().findColumn(id).isEmpty()) {
       return;
     }
-    List<Function<Table, Object>> attributes =
-        List.of(
-            table -> table.findColumn(id).map(Column::name),
-            table -> table.findColumn(id).map(Column::type),
-            table -> table.findColumn(id).map(Column::notNull),
-            table -> table.findColumn(id).map(Column::defaultValue),
-            table -> table.findColumn(id).map(Column::generated).isPresent());
-    Stream<Function<Table, Object>> checks =
+    boolean lostCheck =
         production.base().checks().stream()
             .filter(check -> Exprs.columns(check.condition()).contains(id))
-            .map(check ->
-                table -> table.checks().stream().anyMatch(kept -> kept.id() == check.id()));
-    if (Stream.concat(attributes.stream(), checks).anyMatch(this::onlyProductionChanged)) {
+            .anyMatch(check -> !has(production, check) && has(branch, check));
+    if (lostCheck || onlyProductionChanged(id)) {
       throw new Clash(
           "Production has changed it, and the branch uses it in: " + statement, Clash.START_AGAIN);
     }
   }
 
-  private boolean onlyProductionChanged(Function<Table, Object> attribute) {
-    Object ours = attribute.apply(production.table());
-    return !ours.equals(attribute.apply(production.base()))
-        && !ours.equals(attribute.apply(branch.table()));
+  private static boolean has(Side side, Check check) {
+    return side.table().checks().stream().anyMatch(kept -> kept.id() == check.id());
+  }
+
+  private boolean onlyProductionChanged(ColumnId id) {
+    if (!production.has(id) || !branch.has(id)) {
+      return production.has(id)
+          ? !asTested(production.table(), id).equals(asTested(production.base(), id))
+          : branch.has(id);
+    }
+    Column ours = asTested(production.table(), id);
+    return !Collections.disjoint(
+        ObjectChange.differences(ours, asTested(production.base(), id)),
+        ObjectChange.differences(ours, asTested(branch.table(), id)));
+  }
+
+  /** A generation expression follows other columns, and a sequence's name follows a rename. */
+  private static Column asTested(Table table, ColumnId id) {
+    Column column = table.column(id).withoutSequenceName();
+    return column.generated() == null ? column : column.withGenerated(Exprs.TRUE);
   }
 }

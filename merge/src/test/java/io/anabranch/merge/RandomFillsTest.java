@@ -43,6 +43,17 @@ class RandomFillsTest {
         .doesNotHaveDuplicates();
   }
 
+  @ParameterizedTest
+  @CsvSource({"int USING abs(k), 1", "text, 0", "bigint, 0"})
+  void onlyAKeyWithNoWayBackIsToldOf(String conversion, int warnings) {
+    SchemaChange fill = edit(base, "ALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()");
+    assertThat(
+            ThreeWayMerge.merge(base, edit(base, "ALTER TABLE t ALTER k TYPE " + conversion), fill)
+                .warnings())
+        .filteredOn(line -> line.contains("t.token gets other random values"))
+        .hasSize(warnings);
+  }
+
   @Test
   void aKeyThatWasATimeIsWorkedOutBackwards() {
     Schema times =

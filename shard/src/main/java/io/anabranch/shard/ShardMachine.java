@@ -1,7 +1,5 @@
 package io.anabranch.shard;
 
-import io.anabranch.shard.term.ShardTerm;
-import java.util.Optional;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.LargeWork;
@@ -19,6 +17,7 @@ import io.anabranch.shard.state.ShardCommand.Transactional;
 import io.anabranch.shard.state.Trees;
 import io.anabranch.shard.switching.DigestComparison;
 import io.anabranch.shard.term.DiskWatch;
+import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.store.Batch;
 import io.anabranch.store.Storage;
 import io.anabranch.store.Store;
@@ -30,6 +29,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

@@ -52,8 +52,15 @@ final class CheapChanges {
         revert.tables().stream()
             .filter(table ->
                 !(table instanceof TableChange.Altered back)
-                    || steps(back).allMatch(CheapChanges::isCheapToKeep))
+                    || Stream.concat(steps(back), requiredOf(back, revert))
+                        .allMatch(CheapChanges::isCheapToKeep))
             .toList());
+  }
+
+  private static Stream<Expr> requiredOf(TableChange.Altered table, SchemaChange revert) {
+    return Stream.ofNullable(revert.reversal())
+        .flatMap(reversal -> reversal.requirementsOf(table.id()).stream())
+        .flatMap(required -> Exprs.walk(required.condition()));
   }
 
   static boolean includes(SchemaChange change) {

@@ -39,7 +39,8 @@ final class CounterRoom {
                   .filter(
                       old -> old.identity() != null && old.largestCount() > column.largestCount())
                   .isPresent()
-              && identity.valueAt(position(leader, column.id().value())) > column.largestCount()) {
+              && identity.scale().valueAt(position(leader, column.id().value()))
+                  > column.largestCount()) {
             throw passed(
                 "the counter of column " + after.name() + "." + column.name(),
                 column.largestCount());

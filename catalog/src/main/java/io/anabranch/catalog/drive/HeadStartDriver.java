@@ -85,7 +85,7 @@ final class HeadStartDriver {
       if (now.production().current().version() != version || !queue.isUnwanted(task, change)) {
         throw new Stopped(Failure.CANCELLED);
       }
-      KeptMerge kept = KeptMerge.of(change, draft::nextNumber, Keeping.now(draft), seed);
+      KeptMerge kept = Keeping.keep(draft, change, seed);
       long id = draft.nextOrder();
       draft.put(task.with(new Task.BuildAhead(mergeId, kept)));
       draft.put(

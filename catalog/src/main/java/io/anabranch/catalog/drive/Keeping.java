@@ -1,6 +1,7 @@
 package io.anabranch.catalog.drive;
 
 import io.anabranch.base.SqlException;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
@@ -9,14 +10,16 @@ import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.catalog.state.Task;
+import io.anabranch.model.change.ChildMarks;
 import io.anabranch.model.change.EnumVersions;
 import io.anabranch.model.change.KeptMerge;
+import io.anabranch.model.change.ObjectChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
-import io.anabranch.model.change.TypeChange;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.schema.Dependencies;
+import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -57,9 +60,19 @@ final class Keeping {
     if (window == null || window.length().isZero()) {
       return new SwitchPlan(version, stored(state, change), null);
     }
-    KeptMerge kept = KeptMerge.of(change, draft::nextNumber, now(draft), seed);
+    KeptMerge kept = keep(draft, change, seed);
     draft.put(window.with(kept));
     return revertible(state, kept);
+  }
+
+  static KeptMerge keep(Draft draft, SchemaChange change, long seed) {
+    return KeptMerge.of(change, marked(draft.state(), change), draft::nextNumber, now(draft), seed);
+  }
+
+  private static List<Reference> marked(CatalogState state, SchemaChange change) {
+    return VersionGate.allows(6)
+        ? ChildMarks.neededBy(change, state.production().current())
+        : List.of();
   }
 
   static SwitchPlan revertible(CatalogState state, KeptMerge kept) {
@@ -85,7 +98,9 @@ final class Keeping {
       return change;
     }
     var unusedIds = new AtomicLong(Long.MAX_VALUE);
-    KeptMerge kept = KeptMerge.of(change, unusedIds::decrementAndGet, Environment.DEFAULT, 0);
+    KeptMerge kept =
+        KeptMerge.of(
+            change, marked(state, change), unusedIds::decrementAndGet, Environment.DEFAULT, 0);
     try {
       var _ = kept.revert(Map.of(), false);
     } catch (SqlException unplanned) {
@@ -102,6 +117,9 @@ final class Keeping {
     overlapping(draft.state(), stored)
         .forEach(window -> draft.put(window.without(tablesOf(stored))));
     SchemaChange visible = StoredChanges.visible(stored);
+    if (VersionGate.allows(6)) {
+      endedBy(draft.state(), visible).toList().forEach(window -> draft.put(window.undermined()));
+    }
     StrayedKeys.note(draft, visible);
     draft.changeProduction(visible);
   }
@@ -134,18 +152,29 @@ final class Keeping {
   }
 
   private static Stream<RevertWindow> endedBy(CatalogState state, SchemaChange change) {
+    Set<TableId> marked =
+        marked(state, change).stream().map(key -> key.child().id()).collect(Collectors.toSet());
     return state.windows().values().stream()
         .filter(RevertWindow::isOpen)
         .filter(window ->
-            endsChance(change, StoredChanges.visible(window.kept().change()))
-                || takesAway(change, window.kept(), state.production().current()));
+            !Collections.disjoint(marked, tablesOf(window.kept().change()))
+                || ends(change, window.kept(), state.production().current()));
+  }
+
+  /** Returns whether a change of the present schema ends the chance to revert a merge. */
+  static boolean ends(SchemaChange change, KeptMerge kept, Schema present) {
+    return !Collections.disjoint(tablesOf(change), tablesOf(kept.change()))
+        || StrayedKeys.leftBehind(change, StoredChanges.visible(kept.change()))
+            .findAny()
+            .isPresent()
+        || takesAway(change, kept, present);
   }
 
   /**
    * Returns whether a change alters or drops something without which the revert is refused. What it
    * only creates does not count, since that can be dropped again.
    */
-  static boolean takesAway(SchemaChange change, KeptMerge kept, Schema present) {
+  private static boolean takesAway(SchemaChange change, KeptMerge kept, Schema present) {
     if (needsNothingElse(kept.change())) {
       return false;
     }
@@ -181,27 +210,26 @@ final class Keeping {
                         : Stream.empty())
                 .toList());
     return merged.definitions().isEmpty()
+        && merged.types().isEmpty()
+        && alone.tables().stream().flatMap(EnumVersions::usedBy).findAny().isEmpty()
         && alone.tables().stream().allMatch(table -> table.foreignKeys().isEmpty())
         && Dependencies.broken(alone).findAny().isEmpty();
   }
 
-  /** A revert is refused once an enum has changed that it would have to bring back or to use. */
-  private static boolean endsChance(SchemaChange change, SchemaChange earlier) {
-    Stream<Long> needed =
-        Stream.concat(
-            earlier.types().stream().map(TypeChange::id),
-            earlier.tables().stream()
-                .flatMap(table ->
-                    switch (table) {
-                      case TableChange.Created _ -> Stream.empty();
-                      case TableChange.Dropped(Table before) -> EnumVersions.usedBy(before);
-                      case TableChange.Altered altered -> EnumVersions.usedBy(altered.before());
-                    })
-                .map(EnumType::id));
-    Set<Long> changed = change.types().stream().map(TypeChange::id).collect(Collectors.toSet());
-    return !Collections.disjoint(tablesOf(change), tablesOf(earlier))
-        || needed.anyMatch(changed::contains)
-        || StrayedKeys.leftBehind(change, earlier).findAny().isPresent();
+  /** Before its swap, only a branch's edits say what its merge's revert will need. */
+  private static boolean wouldEndChance(SchemaChange change, SchemaChange edits) {
+    Set<Long> needed =
+        ObjectChange.allOf(edits)
+            .flatMap(each ->
+                Stream.concat(
+                    Stream.of(each.id()),
+                    each.before() instanceof Table old
+                        ? EnumVersions.usedBy(old).map(EnumType::id)
+                        : Stream.empty()))
+            .collect(Collectors.toSet());
+    return !Collections.disjoint(tablesOf(change), tablesOf(edits))
+        || ObjectChange.allOf(change).map(ObjectChange::id).anyMatch(needed::contains)
+        || StrayedKeys.leftBehind(change, edits).findAny().isPresent();
   }
 
   /** Returns the merges whose kept values a change would destroy. */
@@ -217,7 +245,7 @@ final class Keeping {
         .filter(other -> other.isOpen() && !other.branch().equals(branch.id()))
         .filter(other -> {
           SchemaChange edits = state.branch(other.branch()).definition().edits();
-          return endsChance(change, edits) && KeptMerge.destroysValues(edits);
+          return KeptMerge.destroysValues(edits) && wouldEndChance(change, edits);
         });
   }
 

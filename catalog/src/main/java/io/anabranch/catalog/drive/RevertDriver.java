@@ -22,6 +22,8 @@ import io.anabranch.protocol.SwitchPlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -133,11 +135,35 @@ final class RevertDriver implements SwitchDriver.Owner {
     return true;
   }
 
-  private static Failure blocked(SwitchDriver.Built built) {
+  /** DDL that needs none of the revert's tables may still have come to need what it takes away. */
+  @Override
+  public void recheck(CatalogState state, Switch change) {
+    if (command instanceof Task.RevertMerge && change.plan().change().reversal() != null) {
+      SchemaChange planned = change.plan().change();
+      SchemaChange definitions =
+          RevertPlanner.definitionsBack(
+              task.databaseName(), window(state), state.production().current());
+      if (!planned.withDefinitions(definitions).equals(planned)) {
+        throw new Stopped(
+            Failure.refused("production's schema changed during the revert; run it again"));
+      }
+    }
+  }
+
+  private RevertWindow window(CatalogState state) {
+    return Objects.requireNonNull(state.windows().get(command.mergeId()));
+  }
+
+  private Failure blocked(SwitchDriver.Built built) {
+    Set<String> oldRules = window(term.state()).kept().reasonsOfOldRules();
     List<Failure.ShardMisfit> named =
         Refusals.name(built).stream().map(RevertDriver::explain).toList();
     long newData =
-        named.stream().filter(found -> found.misfit().state() == Reversal.NEW_DATA).count();
+        named.stream()
+            .map(Failure.ShardMisfit::misfit)
+            .filter(
+                found -> found.state() == Reversal.NEW_DATA && !oldRules.contains(found.reason()))
+            .count();
     List<String> hints = new ArrayList<>();
     if (newData < named.size()) {
       hints.add(

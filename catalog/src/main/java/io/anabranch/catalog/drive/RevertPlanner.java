@@ -28,6 +28,7 @@ import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.sql.edit.Fills;
+import io.anabranch.sql.edit.SerialNames;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,7 +40,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Works out the switch that reverts a merge, and refuses one that cannot succeed. */
-final class RevertPlanner {
+public final class RevertPlanner {
   private RevertPlanner() {}
 
   /** Returns the plan, or throws {@link Stopped}. */
@@ -69,7 +70,21 @@ final class RevertPlanner {
       throw new Stopped(Failure.of(invalid).as(Problem.Kind.BAD_REQUEST));
     }
     Schema present = state.production().current();
-    Schema reverted = reverted(kept, present);
+    return SwitchPlan.direct(
+        present.version(),
+        change.withDefinitions(definitionsBack(branch, window, present)),
+        revert.discardsNewData() ? Set.of() : kept.createdTables());
+  }
+
+  /** Returns whether a merge's chance lasts, though rows or later objects may block its revert. */
+  public static boolean hasChance(RevertWindow window, Schema present) {
+    return window.isOpen()
+        && (window.lostNeeds() == null || obstacles(window, present).findAny().isEmpty());
+  }
+
+  /** Returns what a revert does to other objects than tables, or throws {@link Stopped}. */
+  static SchemaChange definitionsBack(String branch, RevertWindow window, Schema present) {
+    Schema reverted = reverted(window.kept(), present);
     requireFreeNames(
         branch,
         Stream.concat(
@@ -81,17 +96,28 @@ final class RevertPlanner {
             reverted.all(Domain.class).stream().map(Domain::name),
             reverted.tables().stream().map(Table::name),
             reverted.types().stream().map(EnumType::name)));
-    Stream.concat(obstacles(kept, present), StrayedKeys.obstacles(window, reverted))
+    requireFreeNames(
+        branch,
+        reverted.tables().stream()
+            .flatMap(table ->
+                table.columns().stream()
+                    .flatMap(column -> Stream.ofNullable(column.identity()))
+                    .flatMap(counter -> Stream.ofNullable(counter.sequence()))
+                    .map(name -> SerialNames.qualified(table, name))));
+    obstacles(window, present)
         .findFirst()
         .ifPresent(reason -> {
           throw new Stopped(
               Failure.refused(
                   "the merge of %s cannot be reverted, because %s".formatted(branch, reason)));
         });
-    return SwitchPlan.direct(
-        present.version(),
-        change.withDefinitions(definitionsBetween(present, reverted)),
-        revert.discardsNewData() ? Set.of() : kept.createdTables());
+    return definitionsBetween(present, reverted);
+  }
+
+  private static Stream<String> obstacles(RevertWindow window, Schema present) {
+    return Stream.concat(
+        obstacles(window.kept(), present),
+        StrayedKeys.obstacles(window, reverted(window.kept(), present)));
   }
 
   /** Returns why a schema, which has the merge's tables as it left them, allows no revert. */

@@ -4,12 +4,12 @@ import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.model.change.Meanings;
+import io.anabranch.model.change.ObjectChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.StoredChanges;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Schema;
-import io.anabranch.model.schema.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -39,7 +39,7 @@ final class StrayedKeys {
 
   private static List<Long> after(SchemaChange change, SchemaChange merged, List<Long> earlier) {
     List<Long> keys = new ArrayList<>(earlier);
-    added(change)
+    ObjectChange.created(change, ForeignKey.class)
         .filter(key -> Meanings.renumbersParents(merged.tables(), key))
         .forEach(key -> keys.add(key.id()));
     for (Long key : leftBehind(change, merged).toList()) {
@@ -54,7 +54,7 @@ final class StrayedKeys {
   static Stream<Long> leftBehind(SchemaChange change, SchemaChange merged) {
     List<? extends TableChange> tables =
         change.reversal() == null ? change.tables() : change.reversal().merged();
-    return dropped(merged)
+    return ObjectChange.dropped(merged, ForeignKey.class)
         .filter(key -> Meanings.renumbersParents(tables, key))
         .map(ForeignKey::id);
   }
@@ -67,29 +67,5 @@ final class StrayedKeys {
                 .map(key ->
                     "foreign key \"%s\" of table \"%s\" would then name other rows than it was written for"
                         .formatted(key.name(), table.name())));
-  }
-
-  private static Stream<ForeignKey> added(SchemaChange change) {
-    return change.tables().stream()
-        .flatMap(table ->
-            switch (table) {
-              case TableChange.Created(Table after) -> after.foreignKeys().stream();
-              case TableChange.Altered(Table before, Table after, _) -> onlyIn(after, before);
-              case TableChange.Dropped _ -> Stream.empty();
-            });
-  }
-
-  private static Stream<ForeignKey> dropped(SchemaChange change) {
-    return change.tables().stream()
-        .flatMap(table ->
-            switch (table) {
-              case TableChange.Created _ -> Stream.empty();
-              case TableChange.Altered(Table before, Table after, _) -> onlyIn(before, after);
-              case TableChange.Dropped(Table before) -> before.foreignKeys().stream();
-            });
-  }
-
-  private static Stream<ForeignKey> onlyIn(Table table, Table other) {
-    return table.foreignKeys().stream().filter(key -> other.findForeignKey(key.id()).isEmpty());
   }
 }

@@ -9,6 +9,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.net.NodeKind;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.control.HealthRequests.SqlAddress;
+import io.anabranch.sql.edit.SerialNames;
 import io.anabranch.sql.print.SqlPrinter;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -72,6 +73,8 @@ final class Databases {
             name.equals(CatalogState.PRODUCTION_NAME)
                 ? DatabaseId.PRODUCTION
                 : Guards.startedBranch(state, name).id());
-    return new Messages.SchemaText(schema.version(), SqlPrinter.schema(schema));
+    var serials = new SerialNames(List.of());
+    return new Messages.SchemaText(
+        schema.version(), SqlPrinter.schema(schema, table -> serials.after(table, _ -> true)));
   }
 }

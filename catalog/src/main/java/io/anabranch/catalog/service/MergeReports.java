@@ -13,6 +13,7 @@ import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.MergePlanner;
 import io.anabranch.catalog.drive.ProgressBoard;
 import io.anabranch.catalog.drive.Refusals;
+import io.anabranch.catalog.drive.RevertPlanner;
 import io.anabranch.catalog.drive.Shards;
 import io.anabranch.catalog.state.Act;
 import io.anabranch.catalog.state.Branch;
@@ -319,7 +320,9 @@ final class MergeReports {
 
   private static @Nullable String revertibleUntil(CatalogState state, Merge merge) {
     RevertWindow window = state.windows().get(merge.id());
-    return window != null && window.isOpen() ? window.ends().toString() : null;
+    return window != null && RevertPlanner.hasChance(window, state.production().current())
+        ? window.ends().toString()
+        : null;
   }
 
   /** Whoever follows a paused merge goes on waiting, or a script would take it for done. */

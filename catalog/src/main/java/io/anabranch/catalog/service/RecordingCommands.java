@@ -5,6 +5,7 @@ import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Recordings;
+import io.anabranch.api.Role;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.RankDriver;
@@ -74,6 +75,8 @@ final class RecordingCommands {
   }
 
   Messages.Empty recorded(Caller caller, String name, Recordings.Done done) {
+    // The note says that production's history was written, so it takes a user who may write that.
+    Routes.requireRole(caller, Set.of(Role.APPLICATION));
     List<Recordings.Mark> marks = Objects.requireNonNullElse(done.marks(), List.of());
     if (marks.stream().anyMatch(Objects::isNull)) {
       throw new ApiException(Kind.BAD_REQUEST, "a mark cannot be null");

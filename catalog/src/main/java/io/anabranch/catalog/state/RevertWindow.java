@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     freed
  * @param strayed the foreign keys whose children the revert would give other parents, once for each
  *     later change that made it so; null for none
+ * @param lostNeeds true if a later change altered or dropped something else that the revert needs
  */
 public record RevertWindow(
     long mergeId,
@@ -28,10 +29,11 @@ public record RevertWindow(
     @Nullable Instant opened,
     Duration age,
     boolean superseded,
-    @Nullable List<Long> strayed) {
+    @Nullable List<Long> strayed,
+    @Nullable Boolean lostNeeds) {
 
   public static RevertWindow wanted(long mergeId, Duration length) {
-    return new RevertWindow(mergeId, length, null, null, Duration.ZERO, false, null);
+    return new RevertWindow(mergeId, length, null, null, Duration.ZERO, false, null, null);
   }
 
   public KeptMerge kept() {
@@ -52,23 +54,28 @@ public record RevertWindow(
   }
 
   public RevertWindow withLength(Duration next) {
-    return new RevertWindow(mergeId, next, planned, opened, age, superseded, strayed);
+    return new RevertWindow(mergeId, next, planned, opened, age, superseded, strayed, lostNeeds);
   }
 
   public RevertWindow with(KeptMerge plan) {
-    return new RevertWindow(mergeId, length, plan, opened, age, superseded, strayed);
+    return new RevertWindow(mergeId, length, plan, opened, age, superseded, strayed, lostNeeds);
   }
 
   public RevertWindow openedAt(Instant swap) {
-    return new RevertWindow(mergeId, length, planned, swap, age, superseded, strayed);
+    return new RevertWindow(mergeId, length, planned, swap, age, superseded, strayed, lostNeeds);
   }
 
   public RevertWindow withAge(Duration next) {
-    return new RevertWindow(mergeId, length, planned, opened, next, superseded, strayed);
+    return new RevertWindow(mergeId, length, planned, opened, next, superseded, strayed, lostNeeds);
   }
 
   public RevertWindow without(Set<TableId> tables) {
-    return new RevertWindow(mergeId, length, kept().without(tables), opened, age, true, strayed);
+    return new RevertWindow(
+        mergeId, length, kept().without(tables), opened, age, true, strayed, lostNeeds);
+  }
+
+  public RevertWindow undermined() {
+    return new RevertWindow(mergeId, length, planned, opened, age, superseded, strayed, true);
   }
 
   public List<Long> strayedKeys() {
@@ -77,6 +84,6 @@ public record RevertWindow(
 
   public RevertWindow withStrayedKeys(List<Long> keys) {
     return new RevertWindow(
-        mergeId, length, planned, opened, age, superseded, keys.isEmpty() ? null : keys);
+        mergeId, length, planned, opened, age, superseded, keys.isEmpty() ? null : keys, lostNeeds);
   }
 }

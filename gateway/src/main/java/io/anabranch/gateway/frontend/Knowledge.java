@@ -9,7 +9,10 @@ import io.anabranch.gateway.session.Services;
  */
 record Knowledge(Services services, Users users, StatementCache statements) {
   Knowledge(Services services, NewestUsers newest) {
-    this(services, new Users(services.cluster(), services.scheduler(), newest), new StatementCache());
+    this(
+        services,
+        new Users(services.cluster(), services.scheduler(), newest),
+        new StatementCache());
   }
 
   boolean isVoid() {

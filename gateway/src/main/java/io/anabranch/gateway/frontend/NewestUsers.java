@@ -63,8 +63,8 @@ final class NewestUsers {
   }
 
   /**
-   * Saves the list, and forgets it if the catalog was put back as far as the shards. For one thread,
-   * which may wait for the catalog here.
+   * Saves the list, and forgets it if the catalog was put back as far as the shards. For one
+   * thread, which may wait for the catalog here.
    */
   void settle(long posted, LongSupplier ofCatalog) {
     Seen seen = newest;

@@ -24,6 +24,7 @@ import java.util.Optional;
  * @param unit how much the value grows with each position
  * @param stride how many positions one value takes
  * @param floor the least position
+ * @param grain how many positions the shard counts as one, as an earlier identity had it do
  */
 public record Counter(
     long id,
@@ -33,7 +34,8 @@ public record Counter(
     long origin,
     long unit,
     long stride,
-    long floor) {
+    long floor,
+    long grain) {
   public static Counter of(DatabaseId database, Column column) {
     Column.Identity identity = Objects.requireNonNull(column.identity());
     var range =
@@ -44,22 +46,23 @@ public record Counter(
             -column.largestCount() - 1,
             column.largestCount());
     long skipped = skipped(database, range, range.maximum());
-    if (identity.countsAsSerial() != null) {
-      long floor =
-          LongMath.saturatedAdd(
-              identity.start() - 1, LongMath.saturatedMultiply(skipped, identity.increment()));
+    long id = column.id().value();
+    Column.Scale scale = identity.inherited();
+    if (scale == null) {
       return new Counter(
-          column.id().value(), column.name(), false, range, 1, 1, identity.increment(), floor);
+          id, column.name(), false, range, identity.start(), identity.increment(), 1, skipped, 1);
     }
+    long first = new Column.Scale(identity.start(), identity.increment()).valueAt(skipped);
     return new Counter(
-        column.id().value(),
+        id,
         column.name(),
         false,
         range,
-        identity.start(),
-        identity.increment(),
+        scale.origin(),
         1,
-        skipped);
+        identity.increment(),
+        first - scale.origin(),
+        scale.unit());
   }
 
   public static Counter of(DatabaseId database, Sequence sequence, Schema schema) {
@@ -89,7 +92,8 @@ public record Counter(
         0,
         1,
         range.increment(),
-        Math.max(first, sequence.floor()));
+        Math.max(first, sequence.floor()),
+        1);
   }
 
   /** Returns the counter with an id, as a schema defines it. */
@@ -121,6 +125,27 @@ public record Counter(
                 : end == Long.MAX_VALUE ? 8_000_000_000_000_000L : lastSixteenth;
     long branchStart = range.start() < usual - usual / 16 ? usual : lastSixteenth;
     return Math.max(0, (branchStart - range.start()) / range.increment() + 1);
+  }
+
+  /** Returns the least count of the shard's that leaves no position below this one. */
+  long countPast(long position) {
+    return Math.ceilDiv(position, grain);
+  }
+
+  /** Returns the count of the shard's at which its first value lies. */
+  long leastCount() {
+    return Math.floorDiv(floor, grain);
+  }
+
+  long positionOf(long count) {
+    return LongMath.saturatedMultiply(count, grain);
+  }
+
+  /** Returns the next position that has a value: a column's is its start plus whole steps. */
+  long aligned(long position) {
+    return isSequence
+        ? position
+        : LongMath.saturatedAdd(position, Math.floorMod(floor - position, stride));
   }
 
   long stepAbove(long position) {

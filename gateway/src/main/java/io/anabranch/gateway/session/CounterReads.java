@@ -17,7 +17,7 @@ public final class CounterReads {
   /** Returns the first position that no row can hold, and that is a whole step above the last. */
   public static long next(Session session, Counter counter) {
     if (!counter.isSequence()) {
-      return session.database().counter(counter.id());
+      return counter.aligned(counter.positionOf(session.database().counter(counter.id())));
     }
     long next = read(session, counter.id(), counter.name());
     long highest = read(session, Sequence.idOfHighest(counter.id()), counter.name()) - 1;

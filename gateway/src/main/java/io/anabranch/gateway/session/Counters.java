@@ -90,7 +90,7 @@ public final class Counters {
     if (position <= counter.floor() || !VersionGate.allows(6)) {
       return;
     }
-    cluster.database(database).lease(counter.id() + NOTE_OF_SETVAL, position, 0);
+    cluster.database(database).lease(counter.id() + NOTE_OF_SETVAL, counter.countPast(position), 0);
     CompletableFuture<Void> expired = scheduler.after(SURELY_EXPIRED);
     try {
       cancellation.await(
@@ -108,7 +108,7 @@ public final class Counters {
    */
   void skipTo(DatabaseId database, Counter counter, long position, boolean afterValue) {
     if (position > counter.floor()) {
-      cluster.database(database).lease(counter.id(), position, 0);
+      cluster.database(database).lease(counter.id(), counter.countPast(position), 0);
       marks.put(
           new Id(database, counter.id()),
           new Mark(position, afterValue ? counter.stride() : Long.MAX_VALUE));
@@ -172,7 +172,10 @@ public final class Counters {
   private long look(Key key, Block block) {
     long startNanos = scheduler.nanos();
     long heardBefore = heardOf(key);
-    long set = cluster.database(key.database()).counter(key.counter().id() + NOTE_OF_SETVAL);
+    long set =
+        key.counter()
+            .positionOf(
+                cluster.database(key.database()).counter(key.counter().id() + NOTE_OF_SETVAL));
     long stride = key.counter().stride();
     synchronized (block) {
       if (set > block.next) {
@@ -207,11 +210,12 @@ public final class Counters {
   private long fill(Key key, Block block, long size) {
     long startNanos = scheduler.nanos();
     long heardBefore = heardOf(key);
-    long stride = key.counter().stride();
-    long positions = size * stride;
-    long first;
+    Counter counter = key.counter();
+    long stride = counter.stride();
+    long count = counter.countPast(size * stride);
+    long leased;
     try {
-      first = cluster.database(key.database()).lease(key.counter().id(), floorOf(key), positions);
+      leased = cluster.database(key.database()).lease(counter.id(), floorOf(key), count);
     } catch (SqlException e) {
       // Near the end of bigint, a smaller block may still fit.
       if (size > 1 && e.state() == SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED) {
@@ -219,17 +223,19 @@ public final class Counters {
       }
       throw e;
     }
-    noteHighest(key.database(), key.counter(), first + positions - stride);
-    Mark left =
-        marks.put(new Id(key.database(), key.counter().id()), new Mark(first + positions, stride));
+    long start = counter.positionOf(leased);
+    long end = counter.positionOf(leased + count);
+    long first = leased == counter.leastCount() ? counter.floor() : counter.aligned(start);
+    noteHighest(key.database(), counter, end - stride);
+    Mark left = marks.put(new Id(key.database(), counter.id()), new Mark(end, stride));
     // The counter may have been left under a smaller step. Clients such as Hibernate take the whole
     // step below a value as theirs, so a value that may lie too near the last is left out.
-    long distance = left != null && left.position() == first ? left.distance() : 1;
-    boolean tooNear = first > key.counter().floor() && distance < stride;
+    long distance = left != null && left.position() == start ? left.distance() : 1;
+    boolean tooNear = first > counter.floor() && distance < stride;
     synchronized (block) {
       // Gateways that take turns at single values would use them all up.
       block.next = tooNear && (size > 1 || block.size == 0) ? first + stride : first;
-      block.end = first + positions;
+      block.end = end;
       block.size = size;
       block.leasedAtNanos = scheduler.nanos();
       // A new block lies above every earlier setval.
@@ -244,14 +250,14 @@ public final class Counters {
    * type that the column no longer has could leave it no value.
    */
   private long floorOf(Key key) {
-    long floor = key.counter().floor();
+    long floor = key.counter().leastCount();
     return key.database().equals(DatabaseId.PRODUCTION)
         ? floor
         : Counter.find(
                 key.database(),
                 key.counter().id(),
                 cluster.database(key.database()).refreshSchema())
-            .map(now -> Math.min(floor, now.floor()))
+            .map(now -> Math.min(floor, now.leastCount()))
             .orElse(floor);
   }
 }

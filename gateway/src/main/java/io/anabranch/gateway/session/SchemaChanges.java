@@ -1,6 +1,5 @@
 package io.anabranch.gateway.session;
 
-import io.anabranch.protocol.control.SqlUsers;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
@@ -13,6 +12,7 @@ import io.anabranch.net.Request;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.control.DdlRequests;
+import io.anabranch.protocol.control.SqlUsers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;

@@ -4,7 +4,9 @@ import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Hidden;
+import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import java.util.ArrayList;
@@ -29,16 +31,32 @@ public record KeptMerge(SchemaChange change) {
    * @param now and {@code seed} fix the defaults that dropped columns take in rows inserted later
    */
   public static KeptMerge of(SchemaChange visible, LongSupplier ids, Environment now, long seed) {
+    return of(visible, List.of(), ids, now, seed);
+  }
+
+  /**
+   * Does the same, and keeps the {@link ChildMarks} of some keys, also in tables that it leaves.
+   */
+  public static KeptMerge of(
+      SchemaChange visible, List<Reference> marked, LongSupplier ids, Environment now, long seed) {
+    List<ForeignKey> keys = marked.stream().map(Reference::key).toList();
+    Stream<TableChange> children =
+        marked.stream()
+            .map(Reference::child)
+            .distinct()
+            .filter(child -> visible.find(child.id()).isEmpty())
+            .map(TableChange.Altered::none);
     return new KeptMerge(
         visible.withTables(
-            visible.tables().stream()
+            Stream.concat(visible.tables().stream(), children)
                 .map(table ->
                     switch (table) {
                       case TableChange.Created _ -> table;
                       case TableChange.Dropped(Table before) ->
                           new TableChange.Altered(
                               before, Hidden.hide(before), RowMapping.identity(before.layout()));
-                      case TableChange.Altered altered -> KeptTable.keep(altered, ids, now, seed);
+                      case TableChange.Altered altered ->
+                          KeptTable.keep(altered, keys, ids, now, seed);
                     })
                 .toList()));
   }
@@ -136,9 +154,20 @@ public record KeptMerge(SchemaChange change) {
         .with(
             new Reversal(
                 keptTables().map(KeptTable::merged).toList(),
-                discardsNewData
-                    ? List.of()
-                    : keptTables().flatMap(table -> table.unwritten().stream()).toList()));
+                keptTables()
+                    .flatMap(table ->
+                        Stream.concat(
+                            discardsNewData ? Stream.empty() : table.unwritten().stream(),
+                            table.oldRules(fills)))
+                    .toList()));
+  }
+
+  /** Returns the reasons of those requirements of its revert that discarding new data leaves. */
+  public Set<String> reasonsOfOldRules() {
+    return keptTables()
+        .flatMap(table -> table.oldRules(Map.of()))
+        .map(Reversal.Requirement::reason)
+        .collect(Collectors.toSet());
   }
 
   /**

@@ -5,14 +5,17 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
 import io.anabranch.model.expr.Volatility;
+import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Casts;
 import io.anabranch.model.type.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  *       of the latter, or a large row would be stored three times.
  *   <li>An added column that differs from row to row has the value that the merge gave it, which
  *       tells whether a client has written another.
+ *   <li>A foreign key may have its {@link ChildMarks}.
  *   <li>One boolean is true in the rows that the merge found, and NULL in those inserted since.
  * </ul>
  *
@@ -53,7 +57,11 @@ record KeptTable(TableChange.Altered merged, Table stored) {
 
   /** Returns a visible change with the hidden columns added to its result. */
   static TableChange.Altered keep(
-      TableChange.Altered merged, LongSupplier ids, Environment now, long seed) {
+      TableChange.Altered merged,
+      List<ForeignKey> marked,
+      LongSupplier ids,
+      Environment now,
+      long seed) {
     Table after = merged.after();
     Map<ColumnId, Expr> forward = merged.rows().valuesById();
     List<Column> hidden = new ArrayList<>();
@@ -98,6 +106,15 @@ record KeptTable(TableChange.Altered merged, Table stored) {
                 mergedName(added),
                 added.type(),
                 fixedDefault(added)));
+        values.add(value);
+      }
+    }
+    for (ForeignKey key : merged.before().foreignKeys()) {
+      for (int i = 0; marked.contains(key) && i < key.columns().size(); i++) {
+        Expr value = Objects.requireNonNull(forward.get(key.columns().get(i)));
+        hidden.add(
+            hidden(
+                new ColumnId(ids.getAsLong()), ChildMarks.namesOf(key).get(i), value.type(), null));
         values.add(value);
       }
     }
@@ -210,6 +227,44 @@ record KeptTable(TableChange.Altered merged, Table stored) {
               "column \"%s\" has a value that was written since the merge".formatted(added.name()));
         })
         .toList();
+  }
+
+  /**
+   * Returns what later rows must meet for the old constraints, and no build or search would ask.
+   */
+  Stream<Reversal.Requirement> oldRules(Map<ColumnId, Expr> fills) {
+    return Stream.concat(
+        ChildMarks.unwritten(merged.before(), stored),
+        merged.before().checks().stream()
+            .filter(check -> !check.isValid())
+            .flatMap(check -> onComputedValues(check, fills).stream()));
+  }
+
+  /** A check that is NOT VALID spares the values that come back, and not those that are made up. */
+  private Optional<Reversal.Requirement> onComputedValues(Check check, Map<ColumnId, Expr> fills) {
+    Set<ColumnId> read = new HashSet<>(Exprs.columns(check.condition()));
+    for (ColumnId id : List.copyOf(read)) {
+      Expr generated = merged.before().column(id).generated();
+      if (generated != null) {
+        read.addAll(Exprs.columns(generated));
+      }
+    }
+    List<Column> lost = destroyed(merged).stream().filter(old -> read.contains(old.id())).toList();
+    if (lost.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Expr> kept = new ArrayList<>(List.of(stored.column(FOUND).reference()));
+    lost.forEach(
+        old -> merged.after().findColumn(old.id()).map(this::hasMergedValue).ifPresent(kept::add));
+    Expr holds = Exprs.substitute(check.condition(), revert(fills).rows().valuesById());
+    // A row with no way back is listed for that.
+    Expr condition =
+        new Expr.Case(
+            Type.BOOLEAN,
+            List.of(new Expr.When(new Expr.And(kept), Exprs.TRUE)),
+            new Expr.OnError(Unpinned.settle(holds), Exprs.TRUE));
+    return Optional.of(
+        new Reversal.Requirement(stored.id(), condition, check.violation(merged.before().name())));
   }
 
   /** Equality is not enough: '1 month' equals '30 days', and 1.0 equals 1.00. */

@@ -19,7 +19,8 @@ import java.util.stream.Collectors;
  * the two.
  *
  * @param merged what the merge did to the tables that it altered, as clients saw it
- * @param requirements what every row must meet, so that the revert discards nothing
+ * @param requirements what every row must meet, so that the revert discards nothing, and leaves no
+ *     later write with another meaning
  */
 public record Reversal(List<TableChange.Altered> merged, List<Requirement> requirements) {
   /** The error of a row that does not meet a requirement. */
@@ -72,6 +73,12 @@ public record Reversal(List<TableChange.Altered> merged, List<Requirement> requi
       SchemaChange rest = change;
       for (TableChange table :
           change.reversal() == null ? List.<TableChange>of() : change.tables()) {
+        if (table instanceof TableChange.Altered altered
+            && StoredChanges.visibleColumns(altered).changesNothing()) {
+          // It only loses its marks, so clients saw neither this nor its part in the merge.
+          rest = without(rest, table.id());
+          continue;
+        }
         for (int earlier = left.size() - 1; earlier >= 0; earlier--) {
           if (left.get(earlier).find(table.id()).isPresent()) {
             left.set(earlier, without(left.get(earlier), table.id()));

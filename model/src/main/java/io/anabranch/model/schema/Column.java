@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param generated the expression of a stored generated column, over the same table
  * @param domain the one that it was declared with, without its id
+ * @param formerScale that of an identity which it has lost, unless it was a serial's
  */
 public record Column(
     ColumnId id,
@@ -20,7 +21,8 @@ public record Column(
     @Nullable Expr defaultValue,
     @Nullable Expr generated,
     @Nullable Identity identity,
-    @Nullable Domain domain) {
+    @Nullable Domain domain,
+    @Nullable Scale formerScale) {
   public Column(
       ColumnId id,
       String name,
@@ -32,44 +34,58 @@ public record Column(
     this(id, name, type, notNull, defaultValue, generated, identity, null);
   }
 
+  public Column(
+      ColumnId id,
+      String name,
+      Type type,
+      boolean notNull,
+      @Nullable Expr defaultValue,
+      @Nullable Expr generated,
+      @Nullable Identity identity,
+      @Nullable Domain domain) {
+    this(id, name, type, notNull, defaultValue, generated, identity, domain, null);
+  }
+
+  /**
+   * What the positions of a column's counter stand for. It stays for the column's life, so that no
+   * later identity, and no revert of one, moves the values that are left.
+   */
+  public record Scale(long origin, long unit) {
+    public static final Scale SERIAL = new Scale(1, 1);
+
+    /** Returns the value at a position, or the end of a bigint. */
+    public long valueAt(long position) {
+      return LongMath.saturatedAdd(origin, LongMath.saturatedMultiply(position, unit));
+    }
+  }
+
   /**
    * A serial or identity column. Its counter is named by the column's id.
    *
    * @param sequence its sequence's name, unless that follows from the table's and the column's
+   * @param inherited its counter's scale, unless that is its own start and increment
    */
   public record Identity(
-      Kind kind,
-      long start,
-      long increment,
-      @Nullable String sequence,
-      @Nullable Boolean countsAsSerial) {
+      Kind kind, long start, long increment, @Nullable String sequence, @Nullable Scale inherited) {
     public Identity(Kind kind, long start, long increment) {
       this(kind, start, increment, null, null);
     }
 
-    /**
-     * Returns the same identity for a column that has counted as a serial. Its counter keeps that
-     * meaning, so that neither the change nor its revert moves the values that are left.
-     */
-    public Identity afterSerial() {
-      return start < 1 || increment < 1 || (start == 1 && increment == 1)
-          ? this
-          : new Identity(kind, start, increment, sequence, true);
+    public Scale scale() {
+      return inherited == null ? new Scale(start, increment) : inherited;
     }
 
-    /** Returns the value at a position of its counter, or the end of a bigint. */
-    public long valueAt(long position) {
-      return countsAsSerial != null
-          ? LongMath.saturatedAdd(position, 1)
-          : LongMath.saturatedAdd(start, LongMath.saturatedMultiply(position, increment));
+    public Identity withScale(Scale scale) {
+      return new Identity(
+          kind,
+          start,
+          increment,
+          sequence,
+          scale.equals(new Scale(start, increment)) ? null : scale);
     }
 
-    public boolean readsAsSerial() {
-      return countsAsSerial != null || (start == 1 && increment == 1);
-    }
-
-    public Identity withSequence(String name) {
-      return new Identity(kind, start, increment, name, countsAsSerial);
+    public Identity withSequence(@Nullable String name) {
+      return new Identity(kind, start, increment, name, inherited);
     }
 
     /** How the column was declared. */
@@ -93,31 +109,70 @@ public record Column(
   }
 
   public Column withId(ColumnId newId) {
-    return new Column(newId, name, type, notNull, defaultValue, generated, identity, domain);
+    return new Column(
+        newId, name, type, notNull, defaultValue, generated, identity, domain, formerScale);
   }
 
   public Column withName(String newName) {
-    return new Column(id, newName, type, notNull, defaultValue, generated, identity, domain);
+    return new Column(
+        id, newName, type, notNull, defaultValue, generated, identity, domain, formerScale);
   }
 
   public Column withType(Type newType) {
-    return new Column(id, name, newType, notNull, defaultValue, generated, identity, domain);
+    return new Column(
+        id, name, newType, notNull, defaultValue, generated, identity, domain, formerScale);
   }
 
   public Column withNotNull(boolean required) {
-    return new Column(id, name, type, required, defaultValue, generated, identity, domain);
+    return new Column(
+        id, name, type, required, defaultValue, generated, identity, domain, formerScale);
   }
 
   public Column withDefault(@Nullable Expr value) {
-    return new Column(id, name, type, notNull, value, generated, identity, domain);
+    return new Column(id, name, type, notNull, value, generated, identity, domain, formerScale);
   }
 
   public Column withGenerated(@Nullable Expr value) {
-    return new Column(id, name, type, notNull, defaultValue, value, identity, domain);
+    return new Column(id, name, type, notNull, defaultValue, value, identity, domain, formerScale);
   }
 
   public Column withIdentity(@Nullable Identity counter) {
-    return new Column(id, name, type, notNull, defaultValue, generated, counter, domain);
+    return new Column(
+        id,
+        name,
+        type,
+        notNull,
+        defaultValue,
+        generated,
+        counter,
+        domain,
+        counter == null ? formerScale : null);
+  }
+
+  /** Returns its counter's scale, which outlasts an identity. */
+  public Scale scale() {
+    return identity != null ? identity.scale() : formerScale != null ? formerScale : Scale.SERIAL;
+  }
+
+  /** Returns the column with its counter, or any later one, on that scale. */
+  public Column withScale(Scale scale) {
+    return identity != null
+        ? withIdentity(identity.withScale(scale))
+        : new Column(
+            id,
+            name,
+            type,
+            notNull,
+            defaultValue,
+            generated,
+            null,
+            domain,
+            scale.equals(Scale.SERIAL) ? null : scale);
+  }
+
+  /** Returns the column with no stored name for its counter's sequence. */
+  public Column withoutSequenceName() {
+    return identity == null ? this : withIdentity(identity.withSequence(null));
   }
 
   public Column withDomain(@Nullable Domain declared) {
@@ -129,7 +184,8 @@ public record Column(
         defaultValue,
         generated,
         identity,
-        declared == null ? null : declared.withId(0));
+        declared == null ? null : declared.withId(0),
+        formerScale);
   }
 
   /** Returns whether a row that names no value takes one from a counter or a sequence. */

@@ -96,7 +96,9 @@ public final class Committer {
   /** Returns what must end before a large transaction is asked to commit or vote, or null. */
   public @Nullable CompletableFuture<Void> beforeVote(ShardTransaction transaction) {
     CompletableFuture<Void> work = transactions.unfitToCommit(transaction);
-    return work != null || transaction.staging().writes() == null ? work : gate.clearWayFor(transaction);
+    return work != null || transaction.staging().writes() == null
+        ? work
+        : gate.clearWayFor(transaction);
   }
 
   /** Passes on a transaction's hot rows before it is logged. Returns whether they are passed on. */

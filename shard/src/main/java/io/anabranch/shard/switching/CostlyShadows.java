@@ -1,11 +1,12 @@
 package io.anabranch.shard.switching;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.CostlyExpressions;
+import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.TableId;
-import io.anabranch.model.change.SchemaChange;
 import io.anabranch.shard.staging.RowVersion;
 import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.store.Forest;
@@ -15,7 +16,6 @@ import io.anabranch.store.TreeId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.anabranch.model.row.RowChange;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;

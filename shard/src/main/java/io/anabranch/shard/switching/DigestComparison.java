@@ -1,23 +1,23 @@
 package io.anabranch.shard.switching;
 
-import io.anabranch.base.version.VersionGate;
-import io.anabranch.shard.state.ShardCommand;
-import io.anabranch.shard.term.ShardTerm;
-import java.util.function.Supplier;
-import java.util.Optional;
 import io.anabranch.base.Failpoints;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.NodeId;
 import io.anabranch.shard.role.BuildQuorum;
+import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.TreeDigests.Digest;
 import io.anabranch.shard.term.LocalShard;
 import io.anabranch.shard.term.PeerRequests;
 import io.anabranch.shard.term.PeerRequests.Digests;
+import io.anabranch.shard.term.ShardTerm;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,7 +112,9 @@ public final class DigestComparison {
         .digests()
         .at(index)
         .getNow(Optional.empty())
-        .ifPresent(digest -> term.propose(new ShardCommand.Agreed(index, digest)).thenRun(() -> Failpoints.reach("switch.agreed")));
+        .ifPresent(digest ->
+            term.propose(new ShardCommand.Agreed(index, digest))
+                .thenRun(() -> Failpoints.reach("switch.agreed")));
   }
 
   /** Compares this replica's note, if it has one, with the one that the log holds. */
@@ -125,7 +127,10 @@ public final class DigestComparison {
                 own -> {
                   if (own.isPresent() && !own.get().equals(agreed.digest())) {
                     LOG.error(
-                        "Shard {}: built {}, and the others {}", shard.shard(), own.get(), agreed.digest());
+                        "Shard {}: built {}, and the others {}",
+                        shard.shard(),
+                        own.get(),
+                        agreed.digest());
                     shard.discard(OUTVOTED);
                   }
                 },

@@ -1,8 +1,8 @@
 package io.anabranch.shard.switching;
 
 import io.anabranch.base.Scheduler;
-import io.anabranch.protocol.DatabaseId;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.protocol.DatabaseId;
 import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.ShardCommand;
@@ -73,7 +73,8 @@ final class ShadowCharges {
   }
 
   /** Returns what a commit must wait for, or null if every switch has paid for it. */
-  @Nullable CompletableFuture<Void> obstacle(ShardTransaction transaction, List<RowChange> changes) {
+  @Nullable CompletableFuture<Void> obstacle(
+      ShardTransaction transaction, List<RowChange> changes) {
     DatabaseId id = transaction.database();
     if (!id.equals(DatabaseId.PRODUCTION)) {
       return null;

@@ -380,10 +380,10 @@ class CommitPathTest {
     var cuts = new Cuts(term);
     var noSwitch =
         new CommitGate() {
-@Override
-public CompletableFuture<Void> clearWayFor(ShardTransaction transaction) {
-  return null;
-}
+          @Override
+          public CompletableFuture<Void> clearWayFor(ShardTransaction transaction) {
+            return null;
+          }
 
           @Override
           public CompletableFuture<Void> obstacle(

@@ -114,21 +114,14 @@ final class ColumnEdits {
       new SequenceEdits(schema)
           .claim(new RelationName(table.namespace, options.name().name()), false);
       table.replace(column.withIdentity(column.identity().withSequence(options.name().name())));
+    } else {
+      new CounterNames(schema).keepIfNumbered(table, column);
     }
   }
 
   void addIdentity(TableAction.AddIdentity add) {
     Column old = table.column(add.column());
-    boolean wasSerial =
-        schema
-            .inProduction(table)
-            .flatMap(live -> live.findColumn(old.id()))
-            .map(Column::identity)
-            .filter(Column.Identity::readsAsSerial)
-            .isPresent();
-    Column column =
-        old.withIdentity(
-            wasSerial && VersionGate.allows(6) ? add.identity().afterSerial() : add.identity());
+    Column column = onItsScale(old.withIdentity(add.identity()));
     requireCountable(column);
     String obstacle =
         !old.notNull()
@@ -144,6 +137,16 @@ final class ColumnEdits {
     }
     table.replace(column);
     applyOptions(column, add.sequence());
+  }
+
+  /** A column of production's keeps the scale that its counter has there. */
+  private Column onItsScale(Column column) {
+    return schema
+        .inProduction(table)
+        .flatMap(live -> live.findColumn(column.id()))
+        .filter(_ -> VersionGate.allows(6))
+        .map(live -> column.withScale(live.scale()))
+        .orElse(column);
   }
 
   /** Gives a declared column its default or generation expression, and its first values. */
@@ -210,7 +213,8 @@ final class ColumnEdits {
   void rename(TableAction.RenameColumn rename) {
     Column column = table.column(rename.column());
     isFree(rename.newName(), false);
-    table.replace(column.withName(rename.newName()));
+    new CounterNames(schema).keep(table, List.of(column));
+    table.replace(table.column(column.id()).withName(rename.newName()));
   }
 
   void setType(TableAction.SetType set) {
@@ -328,7 +332,7 @@ final class ColumnEdits {
   void dropIdentity(TableAction.DropIdentity drop) {
     Column column = table.column(drop.column());
     if (isIdentity(column)) {
-      table.replace(column.withIdentity(null));
+      table.replace(onItsScale(column.withIdentity(null)));
     } else {
       lacks(column, "an identity column", drop.ifExists());
     }

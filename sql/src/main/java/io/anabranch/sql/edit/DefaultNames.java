@@ -54,10 +54,9 @@ public final class DefaultNames {
         .forEachOrdered(counter ->
             names.put(
                 counter.column().id(),
-                choose(
+                sequence(
                     counter.table(),
-                    List.of(counter.column().name()),
-                    "seq",
+                    counter.column(),
                     name -> {
                       var qualified = new RelationName(counter.namespace(), name);
                       return isRelation.test(qualified) || !taken.add(qualified);
@@ -85,6 +84,16 @@ public final class DefaultNames {
                     .filter(column -> column.identity() != null)
                     .map(column -> new Counter(table.namespace(), table.name(), column))),
         taken::contains);
+  }
+
+  /** Returns the name of a column's sequence where nothing else has it. */
+  static String plainSequence(String table, Column column) {
+    return sequence(table, column, _ -> false);
+  }
+
+  /** Returns the name that a column's sequence gets beside those that are taken. */
+  static String sequence(String table, Column column, Predicate<String> taken) {
+    return choose(table, List.of(column.name()), "seq", taken);
   }
 
   static String choose(String table, List<String> columns, String label, Predicate<String> taken) {

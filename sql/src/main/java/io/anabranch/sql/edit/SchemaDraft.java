@@ -6,6 +6,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.change.NamespaceChange;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.ForeignKey;
@@ -255,6 +256,18 @@ final class SchemaDraft {
 
   Map<ColumnId, String> sequenceNames() {
     return DefaultNames.sequences(counters().stream(), this::isRelation);
+  }
+
+  /** Returns whether some column has stored the name as its sequence's. */
+  boolean isKeptByCounter(String name) {
+    for (TableDraft table : tables.values()) {
+      for (Column column : table.columns) {
+        if (column.identity() != null && name.equals(column.identity().sequence())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   boolean hasRelation(String name) {

@@ -20,6 +20,7 @@ import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.TableAction;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -215,6 +216,11 @@ public final class SchemaEditor {
               .ifPresent(view -> views.alter(view, alter.actions()));
       case Ddl.AlterTable alter when views.find(alter.name()).isPresent() ->
           views.alter(views.find(alter.name()).orElseThrow(), alter.actions());
+      case Ddl.AlterTable alter
+          when alter.actions().getFirst() instanceof TableAction.RenameTable(String name)
+              && !schema.isRelation(alter.name())
+              && new SequenceEdits(schema).columnOf(alter.name()).isPresent() ->
+          new SequenceEdits(schema).rename(new Ddl.RenameSequence(alter.name(), false, name));
       case Ddl.Skipped skipped -> loading.skip(skipped);
       case Ddl.CreateExtension create -> loading.createExtension(create.name());
       case Ddl.AlterTable alter -> {

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Edits to sequences.
  *
  * <p>The counter of a serial or identity column has a sequence's name too, but follows its column's
- * type and names by itself, where in PostgreSQL that takes a second statement. So such a statement
- * is accepted if it asks for what is so already.
+ * type by itself, where in PostgreSQL that takes a second statement. So such a statement is
+ * accepted if it asks for what is so already.
  */
 record SequenceEdits(SchemaDraft schema) {
   void create(Ddl.CreateSequence create) {
@@ -159,10 +159,10 @@ record SequenceEdits(SchemaDraft schema) {
 
   void rename(Ddl.RenameSequence rename) {
     var newName = new RelationName(rename.name().schema(), rename.newName());
-    if (columnOf(rename.name()).isPresent()) {
-      throw SqlException.unsupported("a sequence that is not named after its table and column");
-    }
-    if (schema.isRelation(rename.name()) || columnOf(newName).isEmpty()) {
+    Column counted = columnOf(rename.name()).orElse(null);
+    if (counted != null) {
+      new CounterNames(schema).rename(counted, newName);
+    } else if (schema.isRelation(rename.name()) || columnOf(newName).isEmpty()) {
       find(rename.name(), rename.ifExists()).ifPresent(old -> rename(old, newName));
     }
   }
@@ -202,8 +202,7 @@ record SequenceEdits(SchemaDraft schema) {
             .filter(table -> Objects.equals(table.namespace, sequence.namespace()))
             .flatMap(table ->
                 table.columns.stream()
-                    .map(column ->
-                        DefaultNames.choose(table.name, List.of(column.name()), "seq", _ -> false)))
+                    .map(column -> DefaultNames.plainSequence(table.name, column)))
             .anyMatch(sequence.name()::equals);
   }
 

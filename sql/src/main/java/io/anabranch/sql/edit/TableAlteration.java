@@ -84,6 +84,7 @@ final class TableAlteration {
       case TableAction.RenameTable rename -> {
         schema.claim(table.namespace, rename.newName(), false);
         schema.types().requireFree(rename.newName());
+        new CounterNames(schema).keep(table, List.copyOf(table.columns));
         table.name = rename.newName();
       }
     }

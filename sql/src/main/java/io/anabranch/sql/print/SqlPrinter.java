@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,6 +32,11 @@ public final class SqlPrinter {
 
   /** Returns a script that creates every object, on PostgreSQL as on Anabranch. */
   public static String schema(Schema schema) {
+    return schema(schema, _ -> List.of());
+  }
+
+  /** Does the same, with further statements after each table. */
+  public static String schema(Schema schema, Function<Table, List<String>> afterTable) {
     List<String> comments =
         SchemaObject.allOf(schema)
             .flatMap(object ->
@@ -45,7 +51,7 @@ public final class SqlPrinter {
                         .toList())),
             Stream.of(lines(schema.types().stream().map(SqlPrinter::createType).toList())),
             Stream.of(lines(DefinitionPrinter.beforeTables(schema))),
-            tables(schema).stream(),
+            tables(schema, afterTable).stream(),
             Stream.of(lines(DefinitionPrinter.afterTables(schema))),
             Stream.of(lines(Reference.allOf(schema).stream().map(KeyPrinter::add).toList())),
             new ViewPrinter(schema).createAll().stream().map(view -> lines(List.of(view))),
@@ -108,7 +114,7 @@ public final class SqlPrinter {
   }
 
   /** PostgreSQL ignores the setting. A schema whose tables are all sharded does without it. */
-  private static List<String> tables(Schema schema) {
+  private static List<String> tables(Schema schema, Function<Table, List<String>> afterTable) {
     boolean saysPlacement =
         schema.tables().stream().anyMatch(table -> table.placement() == TablePlacement.SINGLE);
     List<String> parts = new ArrayList<>();
@@ -118,7 +124,7 @@ public final class SqlPrinter {
         said = table.placement();
         parts.add("SET anabranch.placement = " + literal(said.label()) + ";\n");
       }
-      parts.add(shardKeyRemark(table) + script(table));
+      parts.add(shardKeyRemark(table) + script(table) + lines(afterTable.apply(table)));
     }
     if (saysPlacement) {
       parts.add("RESET anabranch.placement;\n");

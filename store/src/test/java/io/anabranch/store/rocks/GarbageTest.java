@@ -1,7 +1,5 @@
 package io.anabranch.store.rocks;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
@@ -11,6 +9,8 @@ import java.nio.file.Path;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GarbageTest {
   private static final long MIB = 1 << 20;
@@ -82,7 +82,12 @@ class GarbageTest {
       long before = rocks.fileBytes();
       if (crashedAfterDeleting) {
         var family = rocks.families().handle(DEAD.family());
-        rocks.run(db -> db.deleteRange(family, rocks.unlogged(), Keys.of(DEAD.slot()).array(), Keys.of(LIVE.slot()).array()));
+        rocks.run(db ->
+            db.deleteRange(
+                family,
+                rocks.unlogged(),
+                Keys.of(DEAD.slot()).array(),
+                Keys.of(LIVE.slot()).array()));
         rocks.families().flushGently();
       }
       var garbage = new Garbage(rocks);

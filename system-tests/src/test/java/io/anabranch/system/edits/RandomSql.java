@@ -10,9 +10,11 @@ import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.print.SqlPrinter;
 import io.anabranch.sql.syntax.Term;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Draws tables, edits and writes from a seed. Names come from small pools so that they collide, and
@@ -357,5 +359,26 @@ final class RandomSql {
     return sql.matches(".*, (ADD|DROP|ALTER) .*")
         && !state.equals(Session.SUCCESS)
         && !otherState.equals(Session.SUCCESS);
+  }
+
+  /** Draws up to so many statements, each a template with one choice for each of its markers. */
+  static List<String> fromTemplates(
+      SplittableRandom random,
+      List<String> templates,
+      Map<String, List<String>> choices,
+      int most) {
+    return Stream.generate(
+            () -> {
+              String sql = templates.get(random.nextInt(templates.size()));
+              for (var choice : choices.entrySet()) {
+                sql =
+                    sql.replace(
+                        choice.getKey(),
+                        choice.getValue().get(random.nextInt(choice.getValue().size())));
+              }
+              return sql;
+            })
+        .limit(random.nextInt(most + 1))
+        .toList();
   }
 }

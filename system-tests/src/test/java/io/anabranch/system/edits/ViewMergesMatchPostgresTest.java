@@ -173,19 +173,7 @@ class ViewMergesMatchPostgresTest {
   }
 
   private static List<String> edits(SplittableRandom random, int most) {
-    return Stream.generate(
-            () -> {
-              String sql = EDITS.get(random.nextInt(EDITS.size()));
-              for (var choice : CHOICES.entrySet()) {
-                sql =
-                    sql.replace(
-                        choice.getKey(),
-                        choice.getValue().get(random.nextInt(choice.getValue().size())));
-              }
-              return sql;
-            })
-        .limit(random.nextInt(most + 1))
-        .toList();
+    return RandomSql.fromTemplates(random, EDITS, CHOICES, most);
   }
 
   private TrackedSchema edited(String database, TrackedSchema base, Iterable<String> edits) {

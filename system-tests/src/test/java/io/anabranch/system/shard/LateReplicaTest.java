@@ -1,13 +1,12 @@
 package io.anabranch.system.shard;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import io.anabranch.base.Failpoints;
-import io.anabranch.base.version.Release;
-import io.anabranch.base.version.VersionGate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.anabranch.base.Failpoints;
 import io.anabranch.base.Scheduler;
+import io.anabranch.base.version.Release;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

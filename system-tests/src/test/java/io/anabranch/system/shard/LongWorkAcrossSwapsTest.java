@@ -1,7 +1,5 @@
 package io.anabranch.system.shard;
 
-import io.anabranch.protocol.SwitchRequests.Phase;
-import java.util.concurrent.atomic.AtomicReference;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -9,12 +7,14 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlState;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.SwitchRequests.Outcome;
+import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.client.StaleSchemaException;
 import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.sql.CommitRequests.Commit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
