@@ -30,6 +30,8 @@ The alter's workers used as much time as the merge's, though only one replica of
 
 On two-core machines with three branch replicas each, an alter had not ended after 214 s, where twelve shards took 37. Followers were still copying the mirror, or wanted snapshots. **The cause was not found.**
 
+A later trial on one machine, with 48 shards, three replicas, 300,000 rows and 50 writes a second, ran that cycle and the one that undoes it. The alters took 4 and 3 s, so it did not show either.
+
 | Guess | What the code says |
 | --- | --- |
 | The brake starved builds or copies | It goes by production's commits, which a branch node on a machine of its own never hears |

@@ -120,6 +120,16 @@ final class OwnUniqueValuesTest {
   }
 
   @Test
+  void manyDuplicatesHideNoRowThatTheirIndexLacks() {
+    assertThat(pair.ddl(branch, "CREATE UNIQUE INDEX halves ON t (k, (1 / n))")).isEmpty();
+    int duplicates = 20_050;
+    pair.insertTogether(
+        IntStream.range(2, 2 + duplicates).mapToObj(n -> "2,%d,v%1$d".formatted(n)).toList());
+    feed("9,0,fails");
+    assertThat(pair.rowsByIndex(branch, "halves")).hasSize(duplicates + 3).contains("9,0,fails");
+  }
+
+  @Test
   void isListedByProductionsKeyUnderANewKey() {
     assertThat(pair.ddl(branch, "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (k, v, n)"))
         .isEmpty();

@@ -161,18 +161,28 @@ class BackfillTest {
   }
 
   @Test
-  void itTakesNoIndexForItsConditionInPlaceOfABatchsKeys() throws SQLException {
+  void itTakesNoIndexForItsConditionInPlaceOfABatchsKeys() throws Exception {
     cluster.execute(
         PRODUCTION,
-        "CREATE TABLE indexed (id int PRIMARY KEY, status text, n int, place int) WITH (placement = 'single')",
-        "CREATE INDEX ON indexed (status, n)",
-        "CREATE SEQUENCE turns",
-        "INSERT INTO indexed SELECT g, 'x', -g FROM generate_series(1, 40) g");
-    // The index has the rows in the opposite order.
-    changedBy("UPDATE indexed SET place = nextval('turns') WHERE status = 'x'");
-    assertThat(cluster.query(PRODUCTION, "SELECT id FROM indexed ORDER BY place"))
-        .map(Integer::valueOf)
-        .isSorted();
+        "CREATE TABLE indexed (id int PRIMARY KEY, status text, n int) WITH (placement = 'single')",
+        "CREATE INDEX by_status ON indexed (status)",
+        "INSERT INTO indexed SELECT g, 'x', 0 FROM generate_series(1, 9) g");
+    String running = "SELECT query FROM pg_stat_activity WHERE query LIKE 'UPDATE indexed%'";
+    Process command;
+    try (Connection holder = cluster.connect(PRODUCTION);
+        Statement holds = holder.createStatement()) {
+      holds.execute("BEGIN; SELECT 1 FROM indexed WHERE id = 5 FOR UPDATE");
+      command = start("UPDATE indexed SET n = n + 1 WHERE status = 'x'");
+      List<String> batch =
+          await()
+              .atMost(PATIENCE)
+              .until(() -> cluster.query(PRODUCTION, running), found -> !found.isEmpty());
+      assertThat(cluster.query(PRODUCTION, "EXPLAIN " + batch.getFirst()))
+          .isNotEmpty()
+          .noneMatch(line -> line.contains("by_status"));
+    }
+    assertThat(command.waitFor()).isZero();
+    assertThat(counts("indexed")).containsExactly("1|9");
   }
 
   @Test

@@ -117,14 +117,17 @@ class FedRowsTest {
   @Test
   void itDoesNotSkipADeletedRowThatItsHolderCommits() throws Exception {
     create("held", false);
-    try (Connection holder = open("held", "UPDATE held SET paid = 10 WHERE id = 1")) {
-      Future<List<Integer>> update = waiting("held", PAY_ALL.formatted("held"));
-      cluster.execute(PRODUCTION, "DELETE FROM held WHERE id <= 2");
-      cluster.ok("branch", "wait", "held");
-      holder.commit();
-      assertThat(update.get()).containsExactly(1, 3, 4);
+    for (int id = 1; id <= 4; id++) {
+      String where = " WHERE id BETWEEN %d AND %1$d.5".formatted(id);
+      try (Connection holder = open("held", "UPDATE held SET paid = 10" + where)) {
+        var update = waiting("held", "UPDATE held SET paid = paid + 1" + where + " RETURNING id");
+        cluster.execute(PRODUCTION, "DELETE FROM held" + where);
+        cluster.ok("branch", "wait", "held");
+        holder.commit();
+        assertThat(update.get()).containsExactly(id);
+      }
     }
-    assertThat(rows("held")).containsExactly("1|10|11", "3|30|1", "4|40|1");
+    assertThat(rows("held")).containsExactly("1|10|11", "2|20|11", "3|30|11", "4|40|11");
   }
 
   /** A transaction of 20,000 rows is staged. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class UnindexedRows implements RowCursor {
   private static final int MOST_MISFITS = 20_000;
+  private static final int MOST_PASSED = 500_000;
   private static final long MOST_BYTES = 16 << 20;
 
   private final NavigableMap<Bytes, Bytes> keysByEntry = new TreeMap<>();
@@ -30,7 +31,7 @@ final class UnindexedRows implements RowCursor {
   private final KeyRange range;
   private final boolean reverse;
   private int misfitsSeen;
-  private boolean anyPlaced;
+  private int placed;
   private long bytes;
   private Map.@Nullable Entry<Bytes, Bytes> present;
 
@@ -56,28 +57,27 @@ final class UnindexedRows implements RowCursor {
     return found;
   }
 
-  /** Returns whether to look further. A duplicate of a unique value has its entry. */
+  /**
+   * Always asks for more. A duplicate of a unique value has its entry, but others may follow it.
+   */
   private boolean add(TreeMisfit misfit, EntryEncoder encoder) {
     Bytes row = misfit.state() == SqlState.UNIQUE_VIOLATION ? null : rows.apply(misfit.key());
     Bytes entry = row == null ? null : encoder.placeOfMisfit(misfit.key(), row);
-    anyPlaced |= entry != null;
+    placed += entry == null ? 0 : 1;
     if (entry != null
         && entry.compareTo(range.from()) >= 0
         && (range.to() == null || entry.compareTo(range.to()) < 0)) {
       keysByEntry.put(entry, misfit.key());
       bytes += entry.length();
     }
-    if (++misfitsSeen <= MOST_MISFITS && bytes <= MOST_BYTES) {
-      return true;
-    }
-    if (anyPlaced) {
+    if (++misfitsSeen > MOST_PASSED || placed > MOST_MISFITS || bytes > MOST_BYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "index \"%s\" lacks too many of production's rows".formatted(index.name()),
           null,
           "Drop the index, or fix the rows that `anabranch branch misfits` lists.");
     }
-    return false;
+    return true;
   }
 
   @Override
