@@ -17,6 +17,7 @@ public record MoveList(List<Move> moves, List<String> nodes) {
    *
    * @param started false while it waits for its turn
    * @param silent the nodes that it needs and that do not answer
+   * @param full the nodes that lack the disk for it, or null from an earlier release
    */
   public record Move(
       ClusterStatus.Cluster cluster,
@@ -24,5 +25,6 @@ public record MoveList(List<Move> moves, List<String> nodes) {
       List<String> from,
       List<String> to,
       boolean started,
-      List<String> silent) {}
+      List<String> silent,
+      @Nullable List<String> full) {}
 }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -143,15 +144,21 @@ final class ConfigCommand extends Subcommand {
                     move -> List.of(move.cluster(), move.shard(), move.from(), move.to())));
   }
 
+  private static Stream<String> awaitedBy(MoveList.Move move) {
+    return Stream.concat(
+        move.silent().stream(),
+        Stream.ofNullable(move.full()).flatMap(List::stream).map("more free disk on "::concat));
+  }
+
   private MoveList awaitMoves(ApiClient client, MoveList planned) {
     long total = replicasIn(planned);
     MoveList left = planned;
     try (var progress = tool.progress()) {
       while (!left.moves().isEmpty()) {
-        List<String> silent =
-            left.moves().stream().flatMap(move -> move.silent().stream()).distinct().toList();
+        List<String> awaited =
+            left.moves().stream().flatMap(ConfigCommand::awaitedBy).distinct().toList();
         progress.update(
-            silent.isEmpty() ? "moving" : "moving, and waiting for " + String.join(", ", silent),
+            awaited.isEmpty() ? "moving" : "moving, and waiting for " + String.join(", ", awaited),
             Math.max(0, total - replicasIn(left)),
             total,
             Operation.Unit.REPLICAS);

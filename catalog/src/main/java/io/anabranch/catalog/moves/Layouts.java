@@ -45,6 +45,8 @@ public final class Layouts {
   private final Transport transport;
   private final Scheduler scheduler;
 
+  private volatile Set<NodeId> full = Set.of();
+
   public Layouts(CatalogTerm term, KnownLayout known, Transport transport, Scheduler scheduler) {
     this.term = term;
     this.known = known;
@@ -54,6 +56,15 @@ public final class Layouts {
 
   public ClusterLayout latest() {
     return in(term.state());
+  }
+
+  /** Returns the nodes that lacked the disk for a move, when moves were last started. */
+  public Set<NodeId> full() {
+    return full;
+  }
+
+  void noteFull(Set<NodeId> nodes) {
+    full = nodes;
   }
 
   /** Takes any later layout from the nodes, which a catalog that was put back has forgotten. */

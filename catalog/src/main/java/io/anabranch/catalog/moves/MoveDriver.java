@@ -65,15 +65,16 @@ public final class MoveDriver {
       boolean busy = layout.shards().stream().anyMatch(ShardLayout::isMoving);
       if (busy) {
         Map<Integer, Membership> reached = askLeaders(layout);
-        Map<Machine, Room> present = rooms(layout);
+        var vacancies = new Vacancies(rooms(layout), Vacancies.Margin.MOVE);
         layouts.update(
             latest ->
                 startMoves(
                     latest.next(latest.machines(), settle(latest.shards(), reached)),
                     healer.silent(),
                     healer.ailing(),
-                    new Vacancies(present, Vacancies.Margin.MOVE)),
+                    vacancies),
             _ -> {});
+        layouts.noteFull(vacancies.full());
       }
       leader.term().awaitUntil(_ -> layouts.latest().epoch() > layout.epoch(), busy ? POLL : IDLE);
     }
@@ -171,7 +172,7 @@ public final class MoveDriver {
       if (shard.move() != null) {
         next.add(shard.move().voters().equals(voters) ? shard : moving);
       } else if (!silent.containsAll(shard.arriving())
-          && joining(moving).stream().noneMatch(node -> vacancies.lacksDisk(node, number))
+          && joining(moving).stream().allMatch(node -> vacancies.admits(node, number))
           && moving.holders().stream().allMatch(node -> busy.count(node) < MOST_MOVES_OF_A_NODE)) {
         joining(moving).forEach(node -> vacancies.promise(node, number));
         busy.addAll(moving.holders());

@@ -8,9 +8,11 @@ import io.anabranch.net.NodeKind;
 import io.anabranch.net.layout.Machine;
 import io.anabranch.protocol.control.LayoutRequests.Room;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /** What the shard nodes that have answered can still take, as replicas are promised to them. */
 final class Vacancies {
@@ -35,6 +37,7 @@ final class Vacancies {
   private final Map<NodeId, Room> rooms = new HashMap<>();
   private final Map<NodeId, NodeKind> kinds = new HashMap<>();
   private final Map<NodeId, Long> promisedBytes = new HashMap<>();
+  private final Set<NodeId> full = new HashSet<>();
   private final Table<NodeKind, Integer, Long> sizes = HashBasedTable.create();
 
   Vacancies(Map<Machine, Room> answers, Margin margin) {
@@ -57,6 +60,19 @@ final class Vacancies {
     return room != null
         && room.freeBytes() - promisedBytes.getOrDefault(node, 0L) - needs(node, shard)
             < margin.reserveBytes;
+  }
+
+  /** Returns whether a node may be promised a replica, and otherwise notes it as {@link #full}. */
+  boolean admits(NodeId node, int shard) {
+    boolean lacks = lacksDisk(node, shard);
+    if (lacks) {
+      full.add(node);
+    }
+    return !lacks;
+  }
+
+  Set<NodeId> full() {
+    return Set.copyOf(full);
   }
 
   /** Returns the heap that each of so many replicas would have on a node, if it has said. */

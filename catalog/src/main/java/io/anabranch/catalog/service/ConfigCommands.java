@@ -111,7 +111,10 @@ final class ConfigCommands {
                 names(shard.leaving().stream()),
                 names(shard.arriving().stream()),
                 shard.move() != null,
-                names(shard.planned().stream().filter(silent::contains))));
+                names(shard.planned().stream().filter(silent::contains)),
+                names(
+                    shard.arriving().stream()
+                        .filter(node -> shard.move() == null && layouts.full().contains(node)))));
       }
     }
     return new MoveList(moves, names(layout.machines().stream().map(Machine::id)));

@@ -128,6 +128,7 @@ class PlannerTest {
       assertThat(MoveDriver.startMoves(planned, Set.of(), Set.of(), vacancies))
           .filteredOn(shard -> shard.move() != null)
           .hasSize(gigabytes - 1);
+      assertThat(vacancies.full()).hasSize(gigabytes < 3 ? 1 : 0);
     }
   }
 
