@@ -1,8 +1,11 @@
 package io.anabranch.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.testkit.cluster.TestCluster;
+import java.io.IOException;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -16,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** Statements that are small to send and large to run. No other session may notice them. */
 class GatewayLimitsTest {
@@ -213,6 +218,21 @@ class GatewayLimitsTest {
     assertThat(outcome(patient, upsert)).containsExactly("23514");
     assertThat(outcome("INSERT INTO dear VALUES (1, 1) RETURNING 1 / (n - 1)"))
         .containsExactly("23505");
+  }
+
+  @Test
+  void aCopyIsBatchedByTheSizeOfItsDefaults() throws SQLException, IOException {
+    outcome(
+        "CREATE SEQUENCE sheet_ids",
+        "CREATE TABLE sheets (id bigint DEFAULT nextval('sheet_ids') PRIMARY KEY, owner int CHECK (owner > 1), cells text DEFAULT repeat('0', 1000000))");
+    try (Connection loader = cluster.connect(PRODUCTION)) {
+      CopyManager copies = loader.unwrap(PGConnection.class).getCopyAPI();
+      String copy = "COPY sheets (owner) FROM STDIN";
+      // Together these rows would take 2 GB.
+      assertThatThrownBy(() -> copies.copyIn(copy, new StringReader("1\n".repeat(2000) + "x\n")))
+          .hasMessageContaining("check constraint");
+      assertThat(copies.copyIn(copy, new StringReader("2\n".repeat(5)))).isEqualTo(5);
+    }
   }
 
   @Test

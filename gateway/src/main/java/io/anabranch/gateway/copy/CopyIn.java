@@ -34,11 +34,13 @@ import io.anabranch.query.run.RowSizes;
 import io.anabranch.sql.syntax.Copy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -91,6 +93,11 @@ public final class CopyIn {
   private final Zone zone;
 
   private final Delivery delivery;
+
+  /** The lines that wait for their defaults, with which they may fill many batches. */
+  private final Deque<Consumer<ObjLongConsumer<Object[]>>> readAhead = new ArrayDeque<>();
+
+  private boolean hasUnread;
   private long batchBytes;
 
   /** Takes whether it is all of its transaction, which it then commits. */
@@ -209,23 +216,38 @@ public final class CopyIn {
             position -> SequenceCalls.usedBy(table.columns().get(position)).findAny().isEmpty())) {
       return read(records, execution, batch::bytes, add);
     }
-    // A row that is sent after a RESTART must not draw from before it, so the rows are read first.
-    List<Runnable> waiting = new ArrayList<>();
+    if (readAhead.isEmpty()) {
+      readAhead(records, execution);
+    }
+    while (!readAhead.isEmpty() && batch.bytes() < batchBytes) {
+      execution.checkCancelled();
+      readAhead.remove().accept(add);
+    }
+    return hasUnread || !readAhead.isEmpty();
+  }
+
+  /**
+   * A row that is sent after a RESTART must not draw from before it, so the rows are read first.
+   */
+  private void readAhead(RecordReader records, Execution execution) {
     var bytes = new AtomicLong();
     try {
-      return read(
-          records,
-          execution,
-          bytes::get,
-          (values, line) -> {
-            Object[] own = values.clone();
-            waiting.add(() -> add.accept(own, line));
-            bytes.addAndGet(RowSizes.of(Arrays.asList(values)));
-          });
-    } finally {
-      Defaults.renewSequences(execution);
-      waiting.forEach(Runnable::run);
+      hasUnread =
+          read(
+              records,
+              execution,
+              bytes::get,
+              (values, line) -> {
+                Object[] own = values.clone();
+                readAhead.add(add -> add.accept(own, line));
+                bytes.addAndGet(RowSizes.of(Arrays.asList(values)));
+              });
+    } catch (BadLine e) {
+      readAhead.add(_ -> {
+        throw e;
+      });
     }
+    Defaults.renewSequences(execution);
   }
 
   /** Passes on rows with their lines, and returns whether they filled a batch. */
