@@ -4,9 +4,12 @@ Run a script from a checkout, or set ANABRANCH_HOME. PORT is the first of the 10
 A script exits 0 if the product is right, 1 if the bug shows, and 2 if the script itself failed.
 With the argument `control` it leaves the trigger out, and must then exit 0.
 """
+import collections
+import contextlib
 import glob
 import json
 import os
+import select
 import shutil
 import signal
 import subprocess
@@ -199,15 +202,32 @@ class Cluster:
                 pass
 
     def kill(self, node=None, number=signal.SIGKILL):
-        """Ends one node, or all, and waits until it is gone."""
-        self.send(node, number)
-        until(lambda: not self.pids(node), 90, f"{node} did not exit")
+        """Ends one node, or all, and waits until it is gone. A dying process has no arguments, but keeps its ports."""
+        with contextlib.ExitStack() as handles:
+            exits, count = select.poll(), 0
+            for pid in self.pids(node):
+                with contextlib.suppress(ProcessLookupError):
+                    handle = os.pidfd_open(pid)
+                    handles.callback(os.close, handle)
+                    exits.register(handle)
+                    count += 1
+            self.send(node, number)
+            until(lambda: len(exits.poll(0)) == count, 90, f"{node} did not exit")
 
     def start(self, node, env=None):
         self.must("start-node", node, env=env)
 
     def data(self, node):
         return f"{self.dir}/data/{node}"
+
+    def print_logs(self):
+        """Prints the end of each node's log. Those that do not run come last, and at more length."""
+        logs = {os.path.basename(path)[: -len(".log")]: path for path in glob.glob(f"{self.dir}/logs/*.log")}
+        for is_dead, node in sorted((not self.pids(node), node) for node in logs):
+            with open(logs[node], errors="replace") as log:
+                lines = collections.deque((line for line in log if not line.startswith("\t")), 8 if is_dead else 2)
+            print(f"{node} {'does not run' if is_dead else 'runs'}. Its log ends:")
+            print(*(f"    {line[:300].rstrip()}" for line in lines), sep="\n", flush=True)
 
     def close(self):
         self.kill()
@@ -283,7 +303,7 @@ def compare_with_postgres(setup, cases):
 
 
 def run(main):
-    """Runs `main`, prints the verdict last, and removes what it started."""
+    """Runs `main`, prints the verdict last, and removes what it started. A failure shows the nodes' logs."""
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     code, verdict = 2, "SCRIPT FAILED: stopped"
     try:
@@ -292,10 +312,12 @@ def run(main):
     except Bug as bug:
         code, verdict = 1, f"BUG: {bug}"
     except Exception as error:
-        traceback.print_exc()
-        verdict = f"SCRIPT FAILED: {error!r}"
+        complaint = error.stderr if isinstance(error, subprocess.CalledProcessError) else None
+        verdict = f"{traceback.format_exc()}SCRIPT FAILED: {error!r} {complaint or ''}".rstrip()
     finally:
         for started in reversed(_open):
+            if code and isinstance(started, Cluster):
+                started.print_logs()
             started.close()
         print(verdict, flush=True)
         os._exit(code)
