@@ -186,6 +186,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [full-size](full-size.md) | Why 48 shards took 292 s where twelve took 120, and what a later run on twelve still missed |
 | [documents-that-disagreed](documents-that-disagreed.md) | Twenty places where the documents of 0.2.0 disagreed |
 | [loosened-tests](loosened-tests.md) | Tests that had been loosened |
+| [planted-bugs-in-features](planted-bugs-in-features.md) | Bugs planted for the check of the features |
 | [midway-check-of-the-promises](midway-check-of-the-promises.md) | The midway check of 0.4.0's promises |
 | [twelve-shards-with-a-brake](twelve-shards-with-a-brake.md) | Twelve shards, with a brake |
 | [full-size-with-workers](full-size-with-workers.md) | Release 0.4.0 on 48 shards: 145 s, the peak carried, and why some writes are still slow. On twelve: 25 branches, and a backup beside faults |
