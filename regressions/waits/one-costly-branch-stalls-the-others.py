@@ -44,6 +44,11 @@ def main():
         raise Bug(f"the other branch failed: {error}".strip()) from None
     if time.time() - began > 3:
         raise Bug(f"the other branch took {time.time() - began:.0f} s")
+    # The command line's own start can take 3 s, so the wait is timed without it.
+    began = time.time()
+    reached = cluster.api("POST", "/branches/victim/wait")["reached"]
+    if not reached or time.time() - began > 3:
+        raise Bug(f"a wait for the other branch gave {reached} after {time.time() - began:.0f} s")
     blamed = [each["name"] for each in listing.result()["branches"] if "table rates" in (each.get("problem") or "")]
     expect(blamed, [] if CONTROL else ["hog"], "the branches that had fallen behind")
     cluster.must("branch", "wait", "victim", timeout=20)
