@@ -7,6 +7,7 @@ With the argument `control` it leaves the trigger out, and must then exit 0.
 import collections
 import contextlib
 import glob
+import http.client
 import json
 import os
 import select
@@ -53,6 +54,12 @@ def rows(connection, *statements):
         for statement in statements:
             cursor.execute(statement)
         return cursor.fetchall() if cursor.description else None
+
+
+def shard_node(name, port, memory="512MB"):
+    """The text that adds a node such as `production-2` to a cluster's file."""
+    where = f"host = '127.0.0.1'\nport = {port}\nmemory = '{memory}'\n"
+    return f"\n[[node]]\nid = '{name}'\ncluster = '{name.split('-')[0]}'\nrole = 'shard'\n{where}"
 
 
 class Cluster:
@@ -115,6 +122,21 @@ class Cluster:
         if code:
             raise RuntimeError(f"{' '.join(words)} exited {code}: {answer}")
         return answer
+
+    def api(self, method, path):
+        """Asks the first catalog node, which is much quicker than starting the command line."""
+        with open(f"{self.dir}/credentials/admin.token") as file:
+            headers = {"Authorization": f"Bearer {file.read().strip()}"}
+        with contextlib.closing(http.client.HTTPConnection(self.host, self.port + 10, timeout=60)) as server:
+            server.request(method, f"/api/v1{path}", None, headers)
+            return json.load(server.getresponse())
+
+    def admits_branch(self, name):
+        """Creates a branch, unless that is refused."""
+        operation = self.api("POST", f"/branches/{name}")
+        while operation.get("finished") is False:
+            operation = self.api("GET", f"/operations/{operation['id']}")
+        return "finished" in operation
 
     def url(self, database="production", gateway=1):
         if database not in self.urls:
@@ -280,22 +302,23 @@ class Postgres:
         shutil.rmtree(self.dir, ignore_errors=True)
 
 
-def compare_with_postgres(setup, cases):
-    """Each case, whose statements have semicolons between them, must give PostgreSQL's rows or 0A000."""
+def compare_with_postgres(setup, cases, may_refuse=True):
+    """Each case must give PostgreSQL's rows, or perhaps 0A000. It is a session, with semicolons between statements."""
 
-    def answer(connection, case):
-        try:
-            return [tuple(map(str, row)) for row in rows(connection, *case.split(";"))]
-        except psycopg2.Error as error:
-            return error.pgcode
+    def answer(server, case):
+        with contextlib.closing(server.connect()) as connection:
+            try:
+                return [tuple(map(str, row)) for row in rows(connection, *case.split(";"))]
+            except psycopg2.Error as error:
+                return error.pgcode or "a closed connection"
 
-    ours, theirs = Cluster().connect(), Postgres().connect()
-    rows(ours, *setup), rows(theirs, *setup)
+    ours, theirs = Cluster(), Postgres()
+    rows(ours.connect(), *setup), rows(theirs.connect(), *setup)
     wrong = 0
     for case in cases:
         got, right = answer(ours, case), answer(theirs, case)
         assert isinstance(right, list), (case, right)
-        if got != right and got != "0A000":
+        if got != right and not (may_refuse and got == "0A000"):
             wrong += 1
             print(f"{case}\n    got {got}, right is {right}")
     if wrong:

@@ -7,63 +7,34 @@ and the whole cluster is up between any two. The control restarts them with thei
 
 Status: fixed
 """
-import os
 import shutil
 import subprocess
 import threading
 import time
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from urllib.parse import parse_qs, unquote, urlparse
 
 from lib import CONTROL, HOME, PORT, Bug, Cluster, expect, run, until
+from s3 import Store
+
+flowing = threading.Event()
 
 
-class Store(BaseHTTPRequestHandler):
-    """A small S3, which can be slow to give shard 1's base."""
-
-    protocol_version = "HTTP/1.1"
-    objects, flowing = {}, threading.Event()
-
-    def do_GET(self):
-        url = urlparse(self.path)
-        key, prefix = unquote(url.path)[len("/backups/") :], parse_qs(url.query).get("prefix")
-        content, code, body = self.rfile.read(int(self.headers.get("Content-Length") or 0)), 200, b""
-        if self.command == "PUT":
-            self.objects[key] = content
-        elif prefix:
-            keys = [f"<Contents><Key>{k}</Key></Contents>" for k in sorted(self.objects) if k.startswith(prefix[0])]
-            body = f"<ListBucketResult>{''.join(keys)}</ListBucketResult>".encode()
-        elif key in self.objects:
-            if "shard-1/" in key and "/log/" not in key:
-                self.flowing.wait()
-            body = self.objects[key]
-        else:
-            code, body = 404, b"<Error><Code>NoSuchKey</Code></Error>"
-        self.send_response(code)
-        self.send_header("Content-Length", str(len(body)))
-        self.end_headers()
-        self.wfile.write(body)
-
-    do_PUT = do_GET
-
-    def log_message(self, *_):
-        pass
+class SlowForOneBase(Store):
+    def get(self, key):
+        if key in self.objects and "shard-1/" in key and "/log/" not in key:
+            flowing.wait()
+        return super().get(key)
 
 
 def main():
-    server = ThreadingHTTPServer(("127.0.0.1", PORT + 49), Store)
-    server.handle_error = lambda *_: None
-    threading.Thread(target=server.serve_forever, daemon=True).start()
-    Store.flowing.set()
-    os.environ.update(AWS_ACCESS_KEY_ID="test", AWS_SECRET_ACCESS_KEY="test", AWS_EC2_METADATA_DISABLED="true")
-    store = f"s3://backups/billing?endpoint=http://127.0.0.1:{PORT + 49}"
+    flowing.set()
+    store = SlowForOneBase(PORT + 49).location
     source = Cluster(memory="512MB")
     source.sql("production", "CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t SELECT generate_series(1, 100)")
     source.must("backup", "start", "--to", store)
     source.must("backup", "stop")
     source.kill()
-    Store.flowing.clear()
+    flowing.clear()
 
     new = Cluster(replicas=3, memory="512MB", port=PORT + 50)
     nodes = [f"production-{i}" for i in (1, 2, 3)]
@@ -79,7 +50,7 @@ def main():
             new.start(node)
             new.all_up()
             time.sleep(2)
-        Store.flowing.set()
+        flowing.set()
         restore.wait(90)
     except subprocess.TimeoutExpired:
         problems = {node["id"]: node["problem"] for node in new.nodes() if node.get("problem")}

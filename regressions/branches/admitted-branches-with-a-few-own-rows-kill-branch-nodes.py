@@ -9,8 +9,6 @@ Right: every insert works or is refused, and the node starts again after a clean
 Status: fixed
 """
 
-import http.client
-import json
 import signal
 import subprocess
 import threading
@@ -18,31 +16,19 @@ import time
 
 import psycopg2
 
-from lib import Bug, CONTROL, Cluster, PORT, expect, rows, run
+from lib import CONTROL, Bug, Cluster, expect, rows, run
 
 NODE = "branch-1"
 
 
 def main():
     cluster = Cluster(shards=4)
-    token = open(f"{cluster.dir}/credentials/admin.token").read().strip()
-
-    def api(method, path):
-        server = http.client.HTTPConnection("127.0.0.1", PORT + 10, timeout=60)
-        server.request(method, f"/api/v1{path}", None, {"Authorization": f"Bearer {token}"})
-        return json.load(server.getresponse())
-
-    def create(i):
-        operation = api("POST", f"/branches/b{i}")
-        while operation.get("finished") is False:
-            operation = api("GET", f"/operations/{operation['id']}")
-        return "finished" in operation
 
     columns = ", ".join(f"column_{j} text" for j in range(19))
     table = "CREATE TABLE t{0} (id bigint PRIMARY KEY, {1}); CREATE INDEX ON t{0} (column_0)"
     cluster.sql("production", ";".join(table.format(i, columns) for i in range(100)))
     branches = 0
-    while branches < (15 if CONTROL else 500) and create(branches):
+    while branches < (15 if CONTROL else 500) and cluster.admits_branch(f"b{branches}"):
         branches += 1
     url, done, last = cluster.url("b0")[:-1], [], [time.time()]
 

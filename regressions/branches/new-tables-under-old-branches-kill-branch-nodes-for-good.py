@@ -8,31 +8,17 @@ Right: the branches go on. With `control` the tables come first, and branches ar
 Status: fixed
 """
 
-import http.client
-import json
 import subprocess
 
 import psycopg2
 
-from lib import Bug, CONTROL, Cluster, PORT, expect, run, until
+from lib import CONTROL, Bug, Cluster, expect, run, until
 
 NODE = "branch-1"
 
 
 def main():
     cluster = Cluster(shards=4)
-    token = open(f"{cluster.dir}/credentials/admin.token").read().strip()
-
-    def api(method, path):
-        server = http.client.HTTPConnection("127.0.0.1", PORT + 10, timeout=60)
-        server.request(method, f"/api/v1{path}", None, {"Authorization": f"Bearer {token}"})
-        return json.load(server.getresponse())
-
-    def create(i):
-        operation = api("POST", f"/branches/b{i}")
-        while operation.get("finished") is False:
-            operation = api("GET", f"/operations/{operation['id']}")
-        return "finished" in operation
 
     def add_tables():
         columns = ", ".join(f"column_{j} text" for j in range(19))
@@ -56,7 +42,7 @@ def main():
     if CONTROL:
         add_tables()
     branches = 0
-    while branches < 200 and create(branches):
+    while branches < 200 and cluster.admits_branch(f"b{branches}"):
         branches += 1
     cluster.sql("b0", "INSERT INTO t VALUES (0, 'own')")
     if not CONTROL:

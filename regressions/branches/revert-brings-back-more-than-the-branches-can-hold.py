@@ -8,29 +8,15 @@ Right: the branches go on. With `control` the merge is finished first, and not r
 Status: fixed
 """
 
-import http.client
-import json
 import subprocess
 
-from lib import Bug, CONTROL, Cluster, PORT, expect, run, until
+from lib import CONTROL, Bug, Cluster, expect, run, until
 
 NODE = "branch-1"
 
 
 def main():
     cluster = Cluster(shards=4)
-    token = open(f"{cluster.dir}/credentials/admin.token").read().strip()
-
-    def api(method, path):
-        server = http.client.HTTPConnection("127.0.0.1", PORT + 10, timeout=60)
-        server.request(method, f"/api/v1{path}", None, {"Authorization": f"Bearer {token}"})
-        return json.load(server.getresponse())
-
-    def create(i):
-        operation = api("POST", f"/branches/b{i}")
-        while operation.get("finished") is False:
-            operation = api("GET", f"/operations/{operation['id']}")
-        return "finished" in operation
 
     def deaths():
         return open(f"{cluster.dir}/logs/{NODE}.log").read().count("OutOfMemoryError")
@@ -51,7 +37,7 @@ def main():
     if CONTROL:
         cluster.must("merge", "finish", "dropping")
     branches = 0
-    while branches < 200 and create(branches):
+    while branches < 200 and cluster.admits_branch(f"b{branches}"):
         branches += 1
     cluster.sql("b0", "INSERT INTO t VALUES (0, 'own')")
     print(f"{branches} branches")

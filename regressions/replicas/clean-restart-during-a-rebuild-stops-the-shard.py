@@ -16,17 +16,9 @@ import time
 from pathlib import Path
 
 from disks import Disks
-from lib import CONTROL, PORT, Bug, Cluster, expect, run, until
+from lib import CONTROL, PORT, Bug, Cluster, expect, run, shard_node, until
 
-ADDED = f"""
-[[node]]
-id = 'production-4'
-cluster = 'production'
-role = 'shard'
-host = '127.0.0.1'
-port = {PORT + 60}
-memory = '512MB'
-"""
+ADDED = shard_node("production-4", PORT + 60)
 # Like a disk with a protected cache. It makes the stopping leader likelier to acknowledge its successor's first entry.
 QUICK_SYNCS = "int fdatasync(int fd) { return 0; }"
 SOUND = ("production-1", "production-2")

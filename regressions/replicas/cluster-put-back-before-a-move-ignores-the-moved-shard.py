@@ -14,18 +14,10 @@ from pathlib import Path
 
 import psycopg2
 
-from lib import CONTROL, PORT, Cluster, expect, run, until
+from lib import CONTROL, PORT, Cluster, expect, run, shard_node, until
 
 REASON = "shard 0 was moved to production-2"
-ADDED = f"""
-[[node]]
-id = 'production-2'
-cluster = 'production'
-role = 'shard'
-host = '127.0.0.1'
-port = {PORT + 60}
-memory = '512MB'
-"""
+ADDED = shard_node("production-2", PORT + 60)
 
 
 def main():

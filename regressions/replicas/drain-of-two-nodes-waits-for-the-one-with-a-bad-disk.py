@@ -13,17 +13,7 @@ import resource
 import subprocess
 from pathlib import Path
 
-from lib import CONTROL, PORT, Bug, Cluster, expect, run
-
-ADDED = """
-[[node]]
-id = 'production-{}'
-cluster = 'production'
-role = 'shard'
-host = '127.0.0.1'
-port = {}
-memory = '512MB'
-"""
+from lib import CONTROL, PORT, Bug, Cluster, expect, run, shard_node
 
 
 def main():
@@ -32,7 +22,7 @@ def main():
     for node in ("branch-1", "branch-2", "branch-3", "branch-gateway-1"):
         cluster.kill(node)
     file, drained = Path(cluster.dir, "cluster.toml"), Path(cluster.dir, "drained.toml")
-    file.write_text(file.read_text() + ADDED.format(4, PORT + 60) + ADDED.format(5, PORT + 62))
+    file.write_text(file.read_text() + shard_node("production-4", PORT + 60) + shard_node("production-5", PORT + 62))
     drained.write_text(re.sub(r"\[\[node]]\nid = 'production-[23]'\n(.+\n)*", "", file.read_text()))
     cluster.must("config", "credentials", str(file))
     cluster.start("production-4")

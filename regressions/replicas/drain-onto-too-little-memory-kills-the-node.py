@@ -14,17 +14,9 @@ import time
 from pathlib import Path
 
 import psycopg2
-from lib import CONTROL, HOME, PORT, Bug, Cluster, expect, rows, run
+from lib import CONTROL, HOME, PORT, Bug, Cluster, expect, rows, run, shard_node
 
-ADDED = f"""
-[[node]]
-id = 'branch-2'
-cluster = 'branch'
-role = 'shard'
-host = '127.0.0.1'
-port = {PORT + 60}
-memory = '{"2GB" if CONTROL else "512MB"}'
-"""
+ADDED = shard_node("branch-2", PORT + 60, memory="2GB" if CONTROL else "512MB")
 
 
 def count(cluster):

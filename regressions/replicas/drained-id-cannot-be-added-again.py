@@ -12,17 +12,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from lib import CONTROL, PORT, Cluster, expect, run
-
-ADDED = """
-[[node]]
-id = 'production-2'
-cluster = 'production'
-role = 'shard'
-host = '127.0.0.1'
-port = {}
-memory = '512MB'
-"""
+from lib import CONTROL, PORT, Cluster, expect, run, shard_node
 
 
 def main():
@@ -30,7 +20,7 @@ def main():
     cluster.sql("production", "CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t SELECT generate_series(1, 100)")
     file = Path(cluster.dir, "cluster.toml")
     original = file.read_text()
-    file.write_text(original + ADDED.format(PORT + 60))
+    file.write_text(original + shard_node("production-2", PORT + 60))
     cluster.must("up")
     cluster.must("config", "apply", str(file))
     file.write_text(original)
@@ -38,7 +28,7 @@ def main():
     cluster.kill("production-2", signal.SIGTERM)
     shutil.rmtree(cluster.data("production-2"))
 
-    file.write_text(original + ADDED.format(PORT + (60 if CONTROL else 62)))
+    file.write_text(original + shard_node("production-2", PORT + (60 if CONTROL else 62)))
     cluster.must("config", "credentials", str(file))
     cluster.must("up")
     code, answer = cluster.cli("config", "apply", str(file), timeout=90)

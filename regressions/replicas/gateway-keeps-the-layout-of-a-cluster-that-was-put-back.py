@@ -15,17 +15,9 @@ import time
 from pathlib import Path
 
 import psycopg2
-from lib import CONTROL, PORT, Cluster, expect, run
+from lib import CONTROL, PORT, Cluster, expect, run, shard_node
 
-ADDED = f"""
-[[node]]
-id = 'production-2'
-cluster = 'production'
-role = 'shard'
-host = '127.0.0.1'
-port = {PORT + 60}
-memory = '512MB'
-"""
+ADDED = shard_node("production-2", PORT + 60)
 NODES = ("production-1", "branch-1", "catalog-1")
 
 

@@ -8,29 +8,16 @@ Right: a query on a bystander branch goes on being answered. The control has 25 
 Status: fixed
 """
 
-import http.client
-import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg2
 
-from lib import Bug, CONTROL, Cluster, PORT, rows, run
+from lib import CONTROL, Bug, Cluster, rows, run
 
 
 def main():
     cluster = Cluster(shards=4)
-    token = open(f"{cluster.dir}/credentials/admin.token").read().strip()
-
-    def api(method, path):
-        server = http.client.HTTPConnection("127.0.0.1", PORT + 10, timeout=60)
-        server.request(method, f"/api/v1{path}", None, {"Authorization": f"Bearer {token}"})
-        return json.load(server.getresponse())
-
-    def create(i):
-        operation = api("POST", f"/branches/b{i}")
-        while not operation["finished"]:
-            operation = api("GET", f"/operations/{operation['id']}")
 
     for i in range(5):
         cluster.sql(
@@ -40,7 +27,7 @@ def main():
         )
     cluster.branch("cents", "ALTER TABLE t0 ALTER v TYPE bigint USING v * 100")
     with ThreadPoolExecutor(25) as pool:
-        list(pool.map(create, range(24 if CONTROL else 499)))
+        assert all(pool.map(cluster.admits_branch, [f"b{i}" for i in range(24 if CONTROL else 499)]))
     reader = cluster.connect("b0")
     cluster.merge("cents", "--no-wait")
     end, slowest = time.time() + 45, 0

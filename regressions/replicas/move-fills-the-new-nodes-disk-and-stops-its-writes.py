@@ -17,17 +17,9 @@ import time
 from pathlib import Path
 
 import psycopg2
-from lib import CONTROL, PORT, Bug, Cluster, rows, run
+from lib import CONTROL, PORT, Bug, Cluster, rows, run, shard_node
 
-ADDED = f"""
-[[node]]
-id = 'production-2'
-cluster = 'production'
-role = 'shard'
-host = '127.0.0.1'
-port = {PORT + 60}
-memory = '768MB'
-"""
+ADDED = shard_node("production-2", PORT + 60, memory="768MB")
 
 
 def main():

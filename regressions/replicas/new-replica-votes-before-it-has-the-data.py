@@ -18,17 +18,9 @@ import urllib.request
 from pathlib import Path
 
 import psycopg2
-from lib import CONTROL, HOME, PORT, Cluster, expect, rows, run
+from lib import CONTROL, HOME, PORT, Cluster, expect, rows, run, shard_node
 
-ADDED = f"""
-[[node]]
-id = 'branch-2'
-cluster = 'branch'
-role = 'shard'
-host = '127.0.0.1'
-port = {PORT + 60}
-memory = '768MB'
-"""
+ADDED = shard_node("branch-2", PORT + 60, memory="768MB")
 
 
 def main():

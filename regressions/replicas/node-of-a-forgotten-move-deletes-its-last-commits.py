@@ -13,17 +13,7 @@ import shutil
 import signal
 from pathlib import Path
 
-from lib import CONTROL, PORT, Cluster, expect, run, until
-
-ADDED = """
-[[node]]
-id = 'production-{}'
-cluster = 'production'
-role = 'shard'
-host = '127.0.0.1'
-port = {}
-memory = '512MB'
-"""
+from lib import CONTROL, PORT, Cluster, expect, run, shard_node, until
 
 
 def main():
@@ -32,7 +22,7 @@ def main():
     nodes = [node["id"] for node in cluster.nodes() if node["cluster"] != "branch"]
 
     def add(number):
-        file.write_text(file.read_text() + ADDED.format(number, PORT + 60 + 2 * number))
+        file.write_text(file.read_text() + shard_node(f"production-{number}", PORT + 60 + 2 * number))
         cluster.must("config", "credentials", str(file))
         cluster.start(f"production-{number}")
 

@@ -11,17 +11,8 @@ import re
 import shutil
 from pathlib import Path
 
-from lib import CONTROL, PORT, Cluster, expect, run, until
+from lib import CONTROL, PORT, Cluster, expect, run, shard_node, until
 
-ADDED = """
-[[node]]
-id = 'production-{}'
-cluster = 'production'
-role = 'shard'
-host = '127.0.0.1'
-port = {}
-memory = '512MB'
-"""
 CONTROLLERS = ["catalog-1", "production-gateway-1"]
 
 
@@ -46,7 +37,7 @@ def main():
 
     cluster.sql("production", "CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1)")
     save("early")
-    file.write_text(file.read_text() + ADDED.format(2, PORT + 60))
+    file.write_text(file.read_text() + shard_node("production-2", PORT + 60))
     cluster.must("config", "credentials", str(file))
     cluster.must("up")
     move_to(2)
@@ -55,7 +46,7 @@ def main():
     expect(list(first.glob("set-aside/*")), [], "what a drained node keeps")
 
     save("latest")
-    file.write_text(file.read_text() + ADDED.format(3, PORT + 62))
+    file.write_text(file.read_text() + shard_node("production-3", PORT + 62))
     cluster.must("config", "credentials", str(file))
     start_from("latest" if CONTROL else "early", CONTROLLERS + ["production-2" if CONTROL else "production-1"])
     cluster.start("production-3")

@@ -18,17 +18,8 @@ import time
 from pathlib import Path
 
 import psycopg2
-from lib import CONTROL, HOME, PORT, Cluster, expect, rows, run, until
+from lib import CONTROL, HOME, PORT, Cluster, expect, rows, run, shard_node, until
 
-ADDED = """
-[[node]]
-id = 'production-{}'
-cluster = 'production'
-role = 'shard'
-host = '127.0.0.1'
-port = {}
-memory = '512MB'
-"""
 CATALOG = ("catalog-1", "catalog-2", "catalog-3")
 
 
@@ -53,7 +44,7 @@ def main():
         first.kill(name)
 
     text = re.sub(r"\[\[node]]\nid = 'production-[12]'\n(.+\n)*", "", Path(first.dir, "cluster.toml").read_text())
-    text += ADDED.format(4, PORT + 60) + ADDED.format(5, PORT + 62)
+    text += shard_node("production-4", PORT + 60) + shard_node("production-5", PORT + 62)
     added = machines(first, "added", text)
     added.must("config", "credentials", f"{added.dir}/cluster.toml")
     added.start("production-4")

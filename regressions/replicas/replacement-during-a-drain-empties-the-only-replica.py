@@ -14,17 +14,9 @@ import shutil
 from pathlib import Path
 
 import psycopg2
-from lib import CONTROL, PORT, Bug, Cluster, expect, run
+from lib import CONTROL, PORT, Bug, Cluster, expect, run, shard_node
 
-ADDED = f"""
-[[node]]
-id = 'production-0'
-cluster = 'production'
-role = 'shard'
-host = '127.0.0.1'
-port = {PORT + 60}
-memory = '512MB'
-"""
+ADDED = shard_node("production-0", PORT + 60)
 
 
 def count(cluster):

@@ -12,17 +12,9 @@ import re
 import resource
 from pathlib import Path
 
-from lib import CONTROL, PORT, Cluster, expect, run
+from lib import CONTROL, PORT, Cluster, expect, run, shard_node
 
-ADDED = f"""
-[[node]]
-id = 'production-4'
-cluster = 'production'
-role = 'shard'
-host = '127.0.0.1'
-port = {PORT + 60}
-memory = '512MB'
-"""
+ADDED = shard_node("production-4", PORT + 60)
 
 
 def main():

@@ -16,17 +16,9 @@ import time
 from pathlib import Path
 
 import psycopg2
-from lib import CONTROL, PORT, Cluster, expect, run, until
+from lib import CONTROL, PORT, Cluster, expect, run, shard_node, until
 
-ADDED = f"""
-[[node]]
-id = 'production-2'
-cluster = 'production'
-role = 'shard'
-host = '127.0.0.1'
-port = {PORT + 60}
-memory = '512MB'
-"""
+ADDED = shard_node("production-2", PORT + 60)
 NODES = ("production-1", "production-2")
 
 

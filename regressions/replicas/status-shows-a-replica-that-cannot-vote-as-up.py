@@ -12,17 +12,9 @@ import signal
 from pathlib import Path
 
 import psycopg2
-from lib import CONTROL, PORT, Bug, Cluster, expect, run, until
+from lib import CONTROL, PORT, Bug, Cluster, expect, run, shard_node, until
 
-ADDED = f"""
-[[node]]
-id = 'production-4'
-cluster = 'production'
-role = 'shard'
-host = '127.0.0.1'
-port = {PORT + 60}
-memory = '512MB'
-"""
+ADDED = shard_node("production-4", PORT + 60)
 
 
 def main():

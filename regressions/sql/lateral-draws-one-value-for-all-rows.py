@@ -7,9 +7,7 @@ Right: each row gets a draw of its own. The control uses that column in a condit
 Status: fixed
 """
 
-import psycopg2
-
-from lib import Bug, CONTROL, Cluster, Postgres, rows, run
+from lib import CONTROL, compare_with_postgres, run
 
 SETUP = [
     "CREATE TABLE people (id int PRIMARY KEY, name text)",
@@ -19,40 +17,16 @@ SETUP = [
 ]
 CASES = [
     "INSERT INTO invitations SELECT p.id, x.token FROM people p, LATERAL (SELECT p.name, gen_random_uuid() AS "
-    "token) x;; SELECT count(DISTINCT token) FROM invitations",
+    "token) x; SELECT count(DISTINCT token) FROM invitations",
     "SELECT count(DISTINCT x.number) FROM people p, LATERAL (SELECT upper(p.name) AS shown, nextval('numbers') AS "
     "number) x",
 ]
 CONTROLS = [
     "INSERT INTO invitations SELECT p.id, x.token FROM people p, LATERAL (SELECT p.name, gen_random_uuid() AS "
-    "token) x WHERE x.name <> '';; SELECT count(DISTINCT token) FROM invitations",
+    "token) x WHERE x.name <> ''; SELECT count(DISTINCT token) FROM invitations",
     "SELECT count(DISTINCT x.number) FROM people p, LATERAL (SELECT upper(p.name) AS shown, nextval('numbers') AS "
     "number) x WHERE x.shown <> ''",
 ]
 
 
-def answer(connect, case):
-    connection = connect()
-    try:
-        return [tuple(map(str, row)) for row in rows(connection, *case.split(";;"))]
-    except psycopg2.Error as error:
-        return error.pgcode or "a closed connection"
-    finally:
-        connection.close()
-
-
-def main():
-    ours, theirs = Cluster(), Postgres()
-    rows(ours.connect(), *SETUP), rows(theirs.connect(), *SETUP)
-    cases, wrong = CONTROLS if CONTROL else CASES, 0
-    for case in cases:
-        got, right = answer(ours.connect, case), answer(theirs.connect, case)
-        assert isinstance(right, list), (case, right)
-        if got != right:
-            wrong += 1
-            print(f"{case}\n    got {got}, right is {right}")
-    if wrong:
-        raise Bug(f"{wrong} of {len(cases)} statements differ from PostgreSQL")
-
-
-run(main)
+run(lambda: compare_with_postgres(SETUP, CONTROLS if CONTROL else CASES, may_refuse=False))

@@ -8,9 +8,7 @@ Right: PostgreSQL's rows. The control writes `j.job + 0 = 1`, so that the reads 
 Status: fixed
 """
 
-import psycopg2
-
-from lib import Bug, CONTROL, Cluster, Postgres, rows, run
+from lib import CONTROL, compare_with_postgres, run
 
 SETUP = [
     "CREATE TABLE jobs (job int PRIMARY KEY, done int, page int)",
@@ -52,28 +50,4 @@ CONTROLS = [
 ]
 
 
-def answer(connect, case):
-    connection = connect()
-    try:
-        return [tuple(map(str, row)) for row in rows(connection, *case.split(";;"))]
-    except psycopg2.Error as error:
-        return error.pgcode or "a closed connection"
-    finally:
-        connection.close()
-
-
-def main():
-    ours, theirs = Cluster(), Postgres()
-    rows(ours.connect(), *SETUP), rows(theirs.connect(), *SETUP)
-    cases, wrong = CONTROLS if CONTROL else CASES, 0
-    for case in cases:
-        got, right = answer(ours.connect, case), answer(theirs.connect, case)
-        assert isinstance(right, list), (case, right)
-        if got != right:
-            wrong += 1
-            print(f"{case}\n    got {got}, right is {right}")
-    if wrong:
-        raise Bug(f"{wrong} of {len(cases)} statements differ from PostgreSQL")
-
-
-run(main)
+run(lambda: compare_with_postgres(SETUP, CONTROLS if CONTROL else CASES, may_refuse=False))

@@ -6,9 +6,7 @@ Right: PostgreSQL's rows, or 0A000. The control spells some of them in another w
 Status: fixed
 """
 
-import psycopg2
-
-from lib import Bug, CONTROL, Cluster, Postgres, rows, run
+from lib import CONTROL, compare_with_postgres, run
 
 SETUP = [
     "CREATE TABLE t (id int PRIMARY KEY, name varchar(9))",
@@ -17,42 +15,18 @@ SETUP = [
 CASES = [
     "SELECT array_agg(DISTINCT t.name ORDER BY name) FROM t",
     "SELECT lower(name), count(*) FROM t GROUP BY lower(name::text)",
-    "BEGIN;; CREATE TABLE n (id int PRIMARY KEY, name text);; SELECT id, name, count(*) FROM n GROUP BY id",
+    "BEGIN; CREATE TABLE n (id int PRIMARY KEY, name text); SELECT id, name, count(*) FROM n GROUP BY id",
     "SELECT percentile_cont(ARRAY[0.5, 0.9]) WITHIN GROUP (ORDER BY id) FROM t",
     "INSERT INTO t VALUES (2, 'a') UNION ALL VALUES (3, 'b') RETURNING id",
-    "CREATE TABLE log (payload json, at date);; SELECT * FROM log",
+    "CREATE TABLE log (payload json, at date); SELECT * FROM log",
     "SELECT row_number() OVER (ORDER BY unnest(ARRAY[2, 1]))",
 ]
 CONTROLS = [
     "SELECT array_agg(DISTINCT name ORDER BY name) FROM t",
     "SELECT lower(name), count(*) FROM t GROUP BY lower(name)",
     "SELECT id, name, count(*) FROM t GROUP BY id",
-    "CREATE TABLE log (at date, payload json);; SELECT * FROM log",
+    "CREATE TABLE log (at date, payload json); SELECT * FROM log",
 ]
 
 
-def answer(connect, case):
-    connection = connect()
-    try:
-        return [tuple(map(str, row)) for row in rows(connection, *case.split(";;"))]
-    except psycopg2.Error as error:
-        return error.pgcode or "a closed connection"
-    finally:
-        connection.close()
-
-
-def main():
-    ours, theirs = Cluster(), Postgres()
-    rows(ours.connect(), *SETUP), rows(theirs.connect(), *SETUP)
-    cases, wrong = CONTROLS if CONTROL else CASES, 0
-    for case in cases:
-        got, right = answer(ours.connect, case), answer(theirs.connect, case)
-        assert isinstance(right, list), (case, right)
-        if got != right and got != "0A000":
-            wrong += 1
-            print(f"{case}\n    got {got}, right is {right}")
-    if wrong:
-        raise Bug(f"{wrong} of {len(cases)} statements differ from PostgreSQL")
-
-
-run(main)
+run(lambda: compare_with_postgres(SETUP, CONTROLS if CONTROL else CASES))
