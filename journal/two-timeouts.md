@@ -14,3 +14,15 @@ The listings showed one more thing. A sweep waits only for the reads that began 
 
 **`StreamedFilesTest`** failed once on starved cores, and its output is lost. It asked the system for a free port, closed it, and listened there a moment later. Those ports also go to outgoing connections, of which a whole run makes thousands.
 It and `TcpTransportTest` now take ports that nothing else gets. The other candidate is a stream that is silent for 3 s, after which the node fetches the file by design. Neither was seen again.
+
+**`bad-block-in-records-stops-node-for-good`** once failed after 3 s, so while its cluster started. Its output is lost, and **the cause is not proved**. Fifteen starts of that cluster at a load of 100 to 220 all worked.
+
+| Suspect | Found |
+| --- | --- |
+| The last job's nodes still had the ports | A real flaw, and mended. `Cluster.kill` waited for the processes' arguments to vanish, which comes before their sockets close. In 11 of 12 tries nearly all ports were still taken when it returned, for 0.1 to 0.8 s. It now waits for the exits, and none was taken in three tries. A node whose port is taken ends `up` early, as seen then. But the next job needs longer than that to start a node, so it would take a far slower death |
+| [The JDK's race at a node's start](bugs/node-dies-as-it-starts-in-the-jdks-own-set-up.md) | Fits as well, and was removed earlier |
+| `up` takes three looks at a process without arguments for an exit | Needs a process that stays 200 ms inside `exec`. Not seen, and left |
+| The fault suite's ports, from 20100 | They lie in one job's range, but in its second hundred, which no script uses |
+| The launcher's archive of classes | It is made before any job starts, and renamed into place |
+
+A script that fails now prints the end of each node's log, and what a failed program said.
