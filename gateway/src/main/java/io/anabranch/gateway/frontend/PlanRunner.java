@@ -101,7 +101,7 @@ final class PlanRunner {
                 ? e.state() == SqlState.SERIALIZATION_FAILURE
                 : plan.effect() == Planned.Effect.READS && StatementRequests.isSnapshotLost(e);
         boolean again =
-            StatementRequests.isRowMoved(e) || metLateChild(e, plan)
+            (StatementRequests.isRowMoved(e) || metLateChild(e, plan))
                 ? ++movedRows < TRIES_FOR_MOVED_ROWS && !hasSnapshot()
                 : ++otherFailures < TRIES && (lost || lostOwnInstant(e) || mayBeStale(e, plan));
         if (StatementRequests.isIndexUnfinished(e) || AbsentTable.caused(e)) {

@@ -73,7 +73,8 @@ final class WriteTarget {
 
   /** Returns whether each shard can find its rows, and compute these values for them, by itself. */
   boolean isForShards(List<Expr> values) {
-    return from.isForShards(values) && values.stream().noneMatch(planning.slots()::hasEffect);
+    // As in PostgreSQL, a subquery takes its locks before the write takes its own.
+    return from.isForShards(values) && planning.binding().variables().atMostLockOnce(values);
   }
 
   Access access() {

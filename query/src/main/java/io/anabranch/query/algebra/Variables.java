@@ -135,6 +135,21 @@ public final class Variables {
     return known;
   }
 
+  /** Returns whether the only effects of these expressions are row locks of subqueries that run once. */
+  public boolean atMostLockOnce(List<? extends Expr> exprs) {
+    return slots.slotsIn(exprs).stream()
+        .filter(slots::hasEffect)
+        .map(subqueries::get)
+        .allMatch(found -> found != null && !found.correlated() && atMostLocks(found.query()));
+  }
+
+  private boolean atMostLocks(Node node) {
+    return !hasEffect(node)
+        || (atMostLockOnce(node.expressions())
+            && !(node instanceof Node.Mention mention && !atMostLocks(mention.common().query()))
+            && node.inputs().stream().allMatch(this::atMostLocks));
+  }
+
   private static boolean locks(Node node) {
     return node instanceof Node.Lock
         || (node instanceof Node.Scan scan && scan.reading() instanceof Node.Locking);

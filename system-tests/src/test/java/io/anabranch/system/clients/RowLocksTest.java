@@ -145,6 +145,17 @@ class RowLocksTest {
   }
 
   @Test
+  void anUpdateLocksItsSubquerysRowBeforeItsOwn() throws Exception {
+    run(first, "BEGIN", "UPDATE @ SET v = 7 WHERE id = 1");
+    Future<String> writer =
+        start(second, "UPDATE @ SET v = (SELECT v FROM @ WHERE id = 1 FOR SHARE) WHERE id = 2");
+    assertStillWaits(writer);
+    run(first, "UPDATE @ SET v = 1 WHERE id = 2", "COMMIT");
+
+    assertThat(writer.get(1, MINUTES)).isEqualTo("done");
+  }
+
+  @Test
   void aTruncateTakesAlongAChildThatComesMeanwhile() throws Exception {
     run(
         first,

@@ -1,0 +1,11 @@
+# An update locked its own row before its subquery's
+
+**Found by:** Independent model-run testing of bfd700f3. No release had it.
+
+**How it showed.** `UPDATE lines SET price = (SELECT ... FOR SHARE)` got 40P01 beside a transaction that also locked the product before the line.
+
+**Cause.** A fix had counted a row lock as an effect, which must not come for a row that is never reached. Such a write then locks its rows first, and computes their values afterwards.
+
+**Fix.** A write whose values only lock, in subqueries that run once, goes to its shards with those values, as in 0.4.0. So such a subquery locks even if the write finds no row. One in a branch that may not be taken, or that depends on the row, still comes after the row's lock.
+
+**Test.** `RowLocksTest.anUpdateLocksItsSubquerysRowBeforeItsOwn`.
