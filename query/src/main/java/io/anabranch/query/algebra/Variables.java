@@ -135,7 +135,10 @@ public final class Variables {
     return known;
   }
 
-  /** Returns whether the only effects of these expressions are row locks of subqueries that run once. */
+  /**
+   * Returns whether the only effects of these expressions are row locks of subqueries that run
+   * once.
+   */
   public boolean atMostLockOnce(List<? extends Expr> exprs) {
     return slots.slotsIn(exprs).stream()
         .filter(slots::hasEffect)

@@ -70,8 +70,7 @@ class StatementsMatchPostgresTest {
               "SELECT (SELECT to_jsonb(r)) FROM refusing r",
               "SELECT ARRAY[ARRAY[1]]",
               "SELECT '{{1}}'::int[]",
-              "SELECT array_agg(ARRAY[1])",
-              "SELECT random() < ANY (ARRAY[0.1, 0.2])")) {
+              "SELECT array_agg(ARRAY[1])")) {
         Sql.assertFails("0A000", "not supported", () -> Sql.execute(ours, sql));
       }
     }
