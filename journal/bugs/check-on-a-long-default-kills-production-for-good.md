@@ -12,5 +12,9 @@
 
 **Wrong guess.** The first version also charged each default's first copy. That would have refused a lone default of 5 MB, which works.
 
-**Not cured.** A change that 0.4.0 has already put in a shard's log is applied as before. Folding the constants there would change what an entry does on nodes that had room for it.
-The way back is by hand, and was tried on a node that 0.4.0 had left so: start it with 8GB, drop the column, and go back to 768MB. It kept its rows.
+**A node that 0.4.0 left so.** We first took the change to be in the shard's log, and gave a way back by hand: start the node with 8GB, and drop the column. A stack trace then showed that production's leader dies before it logs anything, and that the catalog sends the change again at each start.
+So a catalog that takes up a change which some shard lacks now measures it again, and refuses it. `SchemaLimitsTest.aChangeThatWasPlannedUnderALaxerLimitIsNotSentAgain` and `upgrade-frees-a-shard-that-a-long-default-had-stopped.py` test that.
+
+**What failed.** Sharing the repeated constant when a definition is decoded and compiled was not enough: production's leader then ran out of heap while it encoded the definition.
+
+**Not cured.** A branch node logs the change before it places it, and still ends at each start. It needs one start with more memory.

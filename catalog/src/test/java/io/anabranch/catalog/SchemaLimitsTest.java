@@ -1,5 +1,8 @@
 package io.anabranch.catalog;
 
+import org.junit.jupiter.api.AfterEach;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Failpoints;
@@ -53,7 +56,30 @@ class SchemaLimitsTest extends CatalogFixture {
   }
 
   @Test
-  void aLongDomainCountsForEachColumnBeforeItIsCopied() {
+void aChangeThatWasPlannedUnderALaxerLimitIsNotSentAgain() {
+  catalog.production.rowsPerTable = 0;
+catalog.schemaBytes = 1 << 30;
+  catalog.restartAll();
+  var planned = new AtomicBoolean();
+  
+  Failpoints.listen(point -> {
+    if (point.equals("catalog.switch.planned") ) {
+      planned.set(true);
+      throw new IllegalStateException("no shard takes it");
+    }
+  });
+  String statement = "ALTER TABLE t ADD a text DEFAULT repeat('x', 10000) CHECK (%s)".formatted(each(500, "a <> '%d'", " AND "));
+  var refusal = CompletableFuture.runAsync(() -> assertRefused("each mention", "production", statement), Thread.ofPlatform()::start);
+  catalog.await(planned::get);
+  catalog.schemaBytes = 16 << 20;
+  catalog.restartAll();
+  Failpoints.listen(null);
+
+  refusal.join();
+  assertThat(catalog.columns("production")).doesNotContain("a");
+}
+
+@Test void aLongDomainCountsForEachColumnBeforeItIsCopied() {
     catalog.ddl(
         "production", "CREATE DOMAIN code AS text CHECK (VALUE <> '" + "x".repeat(100_000) + "')");
     assertRefused(
@@ -163,4 +189,7 @@ class SchemaLimitsTest extends CatalogFixture {
     assertRefused("smallest node", "b", "ALTER TABLE t ADD a text DEFAULT " + text);
     assertRefused("smallest node", "b", "COMMENT ON TABLE t IS " + text);
   }
+
+@AfterEach
+void stopListening() { Failpoints.listen(null); }
 }

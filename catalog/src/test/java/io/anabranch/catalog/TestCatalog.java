@@ -76,6 +76,9 @@ final class TestCatalog implements AutoCloseable {
       network.join(new NodeId("branch-gateway"), NodeKind.BRANCH_GATEWAY);
   final List<NodeId> ids = IntStream.range(0, 3).mapToObj(i -> new NodeId("catalog-" + i)).toList();
   private final Path folder;
+  /** The heap for a schema that a replica is told of when it starts. */
+  volatile long schemaBytes = 16 << 20;
+
   private final Map<NodeId, Catalog> replicas = new ConcurrentHashMap<>();
   private final List<HttpApi> servers = new ArrayList<>();
   private final Map<String, DatabaseId> databases =
@@ -118,8 +121,8 @@ final class TestCatalog implements AutoCloseable {
             Duration.ofMinutes(10),
             members,
             new Token(ADMIN_TOKEN),
-            HeapShares.of(16 << 20, 16 << 20),
-            (_, _) -> HeapShares.of(16 << 20, 16 << 20),
+            HeapShares.of(schemaBytes, 16 << 20),
+            (_, _) -> HeapShares.of(schemaBytes, 16 << 20),
             CatalogSettings.HEAD_START_ROWS);
     replicas.put(id, Catalog.start(settings, network.join(id, NodeKind.CATALOG), withClockError()));
   }

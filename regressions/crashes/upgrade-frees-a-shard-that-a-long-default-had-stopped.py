@@ -1,0 +1,48 @@
+"""A shard that a check on a long default ended under 0.4.0 starts on this build, with the memory that it had.
+
+RELEASED_040 names a built checkout of 0.4.0. With the argument `branch` the statement runs on a branch.
+The control's check reads the column three times.
+
+Status: fixed
+"""
+import json
+import os
+import sys
+import threading
+
+import psycopg2
+from lib import CONTROL, HOME, Bug, Cluster, expect, run, until
+
+KEYS = [f"text_{n}" for n in range(1500)]
+DATABASE, NODE = ("texts", "branch-1") if "branch" in sys.argv else ("production", "production-1")
+
+
+def alter(cluster):
+    default = json.dumps({key: "x" * 100 for key in KEYS})
+    has_all = " AND ".join(f"texts ? '{key}'" for key in (KEYS[:3] if CONTROL else KEYS))
+    try:
+        cluster.sql(DATABASE, f"ALTER TABLE shops ADD texts jsonb DEFAULT '{default}' CHECK ({has_all})")
+    except psycopg2.Error:
+        pass
+
+
+def main():
+    cluster = Cluster(shards=1, home=os.environ["RELEASED_040"])
+    cluster.sql("production", "CREATE TABLE shops (id int PRIMARY KEY)", "CREATE TABLE orders (id int PRIMARY KEY)")
+    cluster.sql("production", "INSERT INTO orders VALUES (1)")
+    if DATABASE != "production":
+        cluster.branch(DATABASE)
+    client = threading.Thread(target=alter, args=(cluster,), daemon=True)
+    client.start()
+    until(lambda: not (client.is_alive() and cluster.pids(NODE)), 60, "the end of the DDL or of the node")
+    cluster.kill()
+    cluster.home = HOME
+    cluster.cli("up")
+    try:
+        cluster.sql(DATABASE, "SET statement_timeout = '40s'", "ALTER TABLE shops ADD name text")
+    except psycopg2.Error as error:
+        raise Bug(f"the next DDL gave {error.pgcode}; {NODE} {'runs' if cluster.pids(NODE) else 'has ended again'}")
+    expect(cluster.sql(DATABASE, "SELECT id FROM orders"), [(1,)], "another table")
+
+
+run(main)
