@@ -1,8 +1,5 @@
 package io.anabranch.catalog;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Failpoints;
@@ -10,9 +7,12 @@ import io.anabranch.base.SqlState;
 import io.anabranch.catalog.service.ApiCall;
 import io.anabranch.net.CallException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** DDL that a node could not hold is refused, and the catalog goes on. */
@@ -56,30 +56,36 @@ class SchemaLimitsTest extends CatalogFixture {
   }
 
   @Test
-void aChangeThatWasPlannedUnderALaxerLimitIsNotSentAgain() {
-  catalog.production.rowsPerTable = 0;
-catalog.schemaBytes = 1 << 30;
-  catalog.restartAll();
-  var planned = new AtomicBoolean();
-  
-  Failpoints.listen(point -> {
-    if (point.equals("catalog.switch.planned") ) {
-      planned.set(true);
-      throw new IllegalStateException("no shard takes it");
-    }
-  });
-  String statement = "ALTER TABLE t ADD a text DEFAULT repeat('x', 10000) CHECK (%s)".formatted(each(500, "a <> '%d'", " AND "));
-  var refusal = CompletableFuture.runAsync(() -> assertRefused("each mention", "production", statement), Thread.ofPlatform()::start);
-  catalog.await(planned::get);
-  catalog.schemaBytes = 16 << 20;
-  catalog.restartAll();
-  Failpoints.listen(null);
+  void aChangeThatWasPlannedUnderALaxerLimitIsNotSentAgain() {
+    catalog.production.rowsPerTable = 0;
+    catalog.schemaBytes = 1 << 30;
+    catalog.restartAll();
+    var planned = new AtomicBoolean();
 
-  refusal.join();
-  assertThat(catalog.columns("production")).doesNotContain("a");
-}
+    Failpoints.listen(point -> {
+      if (point.equals("catalog.switch.planned")) {
+        planned.set(true);
+        throw new IllegalStateException("no shard takes it");
+      }
+    });
+    String statement =
+        "ALTER TABLE t ADD a text DEFAULT repeat('x', 10000) CHECK (%s)"
+            .formatted(each(500, "a <> '%d'", " AND "));
+    var refusal =
+        CompletableFuture.runAsync(
+            () -> assertRefused("each mention", "production", statement),
+            Thread.ofPlatform()::start);
+    catalog.await(planned::get);
+    catalog.schemaBytes = 16 << 20;
+    catalog.restartAll();
+    Failpoints.listen(null);
 
-@Test void aLongDomainCountsForEachColumnBeforeItIsCopied() {
+    refusal.join();
+    assertThat(catalog.columns("production")).doesNotContain("a");
+  }
+
+  @Test
+  void aLongDomainCountsForEachColumnBeforeItIsCopied() {
     catalog.ddl(
         "production", "CREATE DOMAIN code AS text CHECK (VALUE <> '" + "x".repeat(100_000) + "')");
     assertRefused(
@@ -190,6 +196,8 @@ catalog.schemaBytes = 1 << 30;
     assertRefused("smallest node", "b", "COMMENT ON TABLE t IS " + text);
   }
 
-@AfterEach
-void stopListening() { Failpoints.listen(null); }
+  @AfterEach
+  void stopListening() {
+    Failpoints.listen(null);
+  }
 }

@@ -76,6 +76,7 @@ final class TestCatalog implements AutoCloseable {
       network.join(new NodeId("branch-gateway"), NodeKind.BRANCH_GATEWAY);
   final List<NodeId> ids = IntStream.range(0, 3).mapToObj(i -> new NodeId("catalog-" + i)).toList();
   private final Path folder;
+
   /** The heap for a schema that a replica is told of when it starts. */
   volatile long schemaBytes = 16 << 20;
 

@@ -235,9 +235,9 @@ final class SwitchDriver {
     List<Progress> reports = unsent ? begin(change) : watch(waitMillis);
     unsent = false;
     if (any(reports, Phase.UNKNOWN)) {
-// An earlier release may have planned what ends a leader before that has logged it.
-Repetitions.requireRoom(change.plan().change(), leader.schemaLimit().heapBytes());
-reports = begin(change);
+      // An earlier release may have planned what ends a leader before that has logged it.
+      Repetitions.requireRoom(change.plan().change(), leader.schemaLimit().heapBytes());
+      reports = begin(change);
     }
     requireAlive(reports);
     boolean differs = pause ? !all(reports, Phase.PAUSED) : any(reports, Phase.PAUSED);

@@ -83,7 +83,7 @@ final class JoinedWrite implements Planned.Command {
     // As in PostgreSQL, the effects of SET come in the order of the columns.
     List<Operation.Assignment> assignments =
         written.stream()
-            .sorted(Comparator.comparing(set -> row.table().position(set.column())))
+            .sorted(Comparator.comparingInt(set -> row.table().position(set.column())))
             .toList();
     var effects = EarlyEffects.of(wanted, assignments, row, slots);
     List<Expr> returned = effects.returned();
