@@ -179,6 +179,16 @@ public final class Client {
     }
   }
 
+  /** Merges DDL through a new branch, and waits until that has settled. */
+  void merge(String branch, String ddl) {
+    finish(call(Endpoint.CREATE, branch, new Messages.CreateBranch(false, null)));
+    insist(branch, sql -> sql.run(ddl));
+    call(Endpoint.MERGE_REQUEST, branch, new Messages.RequestMerge(true, false));
+    call(Endpoint.MERGE_APPROVE, branch, new Messages.Approve(null));
+    call(Endpoint.MERGE_APPLY, branch, new Messages.Apply(false, null));
+    callUntil(Endpoint.MERGE_WAIT, branch, Messages.Empty.EMPTY, MergeStatus::settled);
+  }
+
   /** Waits for an operation to end, and throws its problem. */
   public void finish(io.anabranch.api.Operation operation) {
     while (!operation.finished()) {

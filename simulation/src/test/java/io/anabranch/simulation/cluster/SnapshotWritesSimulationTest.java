@@ -1,8 +1,5 @@
 package io.anabranch.simulation.cluster;
 
-import io.anabranch.api.Endpoint;
-import io.anabranch.api.MergeStatus;
-import io.anabranch.api.Messages;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
 import io.anabranch.branching.production.LogRetention;
@@ -46,26 +43,15 @@ class SnapshotWritesSimulationTest {
                   Stream.<CompletableFuture<?>>generate(counters::startUser).limit(4).toList();
               director.launch("faults", () -> faults.run(director, FAULTS_LAST));
               director.sleep(world.between(Duration.ofSeconds(1), Duration.ofSeconds(4)));
-              merge(client);
+              client.merge(
+                  "copy",
+                  "ALTER TABLE counters ADD IF NOT EXISTS twice int GENERATED ALWAYS AS (n * 2) STORED");
               director.sleep(Duration.ofSeconds(3));
               faults.stop();
               counters.stopping = true;
               users.forEach(director::await);
             });
       }
-    }
-
-    private static void merge(Client client) {
-      client.finish(client.call(Endpoint.CREATE, "copy", new Messages.CreateBranch(false, null)));
-      client.insist(
-          "copy",
-          sql ->
-              sql.run(
-                  "ALTER TABLE counters ADD IF NOT EXISTS twice int GENERATED ALWAYS AS (n * 2) STORED"));
-      client.call(Endpoint.MERGE_REQUEST, "copy", new Messages.RequestMerge(true, false));
-      client.call(Endpoint.MERGE_APPROVE, "copy", new Messages.Approve(null));
-      client.call(Endpoint.MERGE_APPLY, "copy", new Messages.Apply(false, null));
-      client.callUntil(Endpoint.MERGE_WAIT, "copy", Messages.Empty.EMPTY, MergeStatus::settled);
     }
   }
 
