@@ -85,6 +85,8 @@ These ran at `44e9ced0`, two at a time, on a machine that the simulation's suite
 
 In the last, the first `COPY` ended with `08006` after 60.3 s, before any fault had struck. That looks like the client's own time limit. Whether it was only starved or was stuck was not traced, and the run was not repeated. No row was wrong.
 
+Looked at again for 0.5.0: the client sends for 3 s and then waits 60 s, so an end at 60.3 s puts the silence before the data, at the answer to `COPY` itself. The gateway's only wait there is a read of the schema, which gives up after 20 s. That points to a gateway that did not run, but the run's logs were not examined. It did not repeat in 132 such loads beside 66 new branches, on four shards of three replicas and an overloaded machine: the slowest began in 27 ms.
+
 ## On the final code
 
 More fixes landed, so another model-run tester that wrote none of the product repeated the check at `2e87c662`. It added the four lanes that had not run. Each lane ran once, as `scripts/faults F LANE --seed SEED --minutes 6`, with its disks in memory.
