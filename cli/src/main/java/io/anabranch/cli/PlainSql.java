@@ -21,18 +21,20 @@ final class PlainSql {
 
   static String of(String sql) {
     String escaped =
-        QUOTED.matcher(sql).replaceAll(part -> Matcher.quoteReplacement(spelled(part)));
+        QUOTED.matcher(sql).replaceAll(part -> Matcher.quoteReplacement(spelled(part, sql)));
     return HIDDEN.matcher(escaped.lines().collect(Collectors.joining("\n"))).replaceAll("?");
   }
 
-  private static String spelled(MatchResult part) {
+  private static String spelled(MatchResult part, String sql) {
     if (!HIDDEN.matcher(part.group()).find()) {
       return part.group();
     }
     String raw = part.group("raw");
     String text = raw == null ? part.group("plain") : raw.replace("'", "''");
     if (text != null) {
-      return withEscapes("E'" + text.replace("\\", "\\\\") + "'");
+      boolean followsWord =
+          part.start() > 0 && Character.isJavaIdentifierPart(sql.charAt(part.start() - 1));
+      return (followsWord ? " " : "") + withEscapes("E'" + text.replace("\\", "\\\\") + "'");
     }
     return part.group("escaped") == null ? part.group() : withEscapes(part.group());
   }

@@ -29,6 +29,7 @@ class ReportsTest {
 
   @Test
   void sqlIsShownWithItsMeaningAndWithoutControlCharacters() {
+    assertThat(PlainSql.of("text'a\rb'")).isEqualTo("text E'a\\u000db'");
     assertThat(PlainSql.of("UPDATE t\r\n\tSET a = '\t', b = 'it''s\\\r\n' -- \033"))
         .isEqualTo("UPDATE t\n\tSET a = '\t', b = E'it''s\\\\\\u000d\n' -- ?");
   }

@@ -128,6 +128,8 @@ class ConversionCycleTest {
           """
           time | text | 09:00:00 | 09:00:00
           time | text | now |
+          time | interval | 24:00:00 | 24:00:00
+          time | interval | 1 day |
           time | varchar(5) USING v::varchar(5) | 09:00 | 09:00:00
           time[] | text[] | {09:00:00} | {09:00:00}
           int | int USING extract(year FROM current_date)::int - v | 2020 | 7

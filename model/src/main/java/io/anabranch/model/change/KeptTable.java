@@ -12,7 +12,9 @@ import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Casts;
+import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Zone;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -144,6 +147,22 @@ record KeptTable(TableChange.Altered merged, Table stored) {
         : back;
   }
 
+  /**
+   * A cast takes an interval of 24 hours to the start of a day, and the merge made it of the end.
+   */
+  private static Expr withEndOfDay(Expr back) {
+    if (back instanceof Expr.ExactCast cast
+        && cast.type().kind() == Type.Kind.TIME
+        && cast.operand().type().kind() == Type.Kind.INTERVAL) {
+      Function<Type, Expr> end =
+          type -> Exprs.constant(type, TextFormat.parse(type, "24:00:00", Zone.UTC));
+      var isEnd = same(cast.operand(), end.apply(cast.operand().type()));
+      return new Expr.Case(
+          cast.type(), List.of(new Expr.When(isEnd, end.apply(cast.type()))), back);
+    }
+    return back;
+  }
+
   /** Returns the old columns that the merge dropped or rewrote. */
   static List<Column> destroyed(TableChange.Altered merged) {
     return writable(merged.before()).stream()
@@ -166,7 +185,9 @@ record KeptTable(TableChange.Altered merged, Table stored) {
     for (Column old : writable(before)) {
       back.put(
           old.id(),
-          undo(merged, old.id()).orElseGet(() -> keptValue(old, fills.get(old.id()), intact)));
+          undo(merged, old.id())
+              .map(KeptTable::withEndOfDay)
+              .orElseGet(() -> keptValue(old, fills.get(old.id()), intact)));
     }
     for (Column old : before.columns()) {
       Expr generated = old.generated();
