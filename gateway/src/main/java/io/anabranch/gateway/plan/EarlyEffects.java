@@ -24,7 +24,8 @@ record EarlyEffects(List<Definition> early, List<Expr> returned) {
       List<Operation.Assignment> assignments,
       StoredRow row,
       ParameterSlots slots) {
-    if (assignments.stream().map(Operation.Assignment::value).anyMatch(slots::hasEffect)) {
+    if (written.stream().anyMatch(slots::showsEffects)
+        && assignments.stream().map(Operation.Assignment::value).anyMatch(slots::hasEffect)) {
       List<Definition> early = new ArrayList<>();
       List<Expr> returned = written.stream().map(value -> take(value, early, row, slots)).toList();
       if (returned.stream().noneMatch(slots::hasEffect)) {

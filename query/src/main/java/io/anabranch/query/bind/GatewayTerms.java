@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * the system catalogs.
  */
 final class GatewayTerms {
+  private static final Set<String> SHOWING_EFFECTS = Set.of("nextval", "currval", "lastval");
+
   private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regtype", "regnamespace");
 
   private static final Term ONE = new Term.Numeral("1");
@@ -158,6 +160,9 @@ final class GatewayTerms {
     List<Formula> arguments = Formula.all(bound);
     ParameterSlots.Computation body =
         execution -> function.body().apply(execution, Formula.evaluate(arguments, execution));
+    if (SHOWING_EFFECTS.contains(call.name())) {
+      return slots.showingEffects(function.result(), arguments, body);
+    }
     return function.hasEffect()
         ? slots.withEffect(function.result(), arguments, body)
         : slots.computed(function.result(), arguments, body);

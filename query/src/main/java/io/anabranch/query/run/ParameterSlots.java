@@ -37,6 +37,8 @@ public final class ParameterSlots {
   public enum Trait {
     /** Reading it changes something, as taking a lock does. */
     EFFECT,
+    /** Its value shows earlier effects, as a sequence's does. */
+    SHOWS_EFFECTS,
     /** It may have another value each time. */
     VOLATILE,
     /** It cannot be computed once and sent to a shard with a request. */
@@ -72,6 +74,15 @@ public final class ParameterSlots {
   /** Adds a value that is computed from these. */
   public Expr.Parameter computed(Type type, List<Formula> inputs, Computation computation) {
     return derived(type, Lists.transform(inputs, Formula::expr), Set.of(), computation);
+  }
+
+  /** Adds such a value, whose computation changes something and shows earlier changes. */
+  public Expr.Parameter showingEffects(Type type, List<Formula> inputs, Computation computation) {
+    return derived(
+        type,
+        Lists.transform(inputs, Formula::expr),
+        Set.of(Trait.EFFECT, Trait.VOLATILE, Trait.SHOWS_EFFECTS),
+        computation);
   }
 
   /** Adds such a value, whose computation changes something. */
@@ -132,6 +143,10 @@ public final class ParameterSlots {
 
   public boolean isComputed(Expr.Parameter slot) {
     return computations.get(slot.index()) != null;
+  }
+
+  public boolean showsEffects(Expr expr) {
+    return has(expr, Trait.SHOWS_EFFECTS);
   }
 
   public boolean hasEffect(Expr expr) {

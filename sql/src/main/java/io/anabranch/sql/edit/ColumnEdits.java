@@ -113,6 +113,7 @@ final class ColumnEdits {
         && !options.name().name().equals(schema.sequenceNames().get(column.id()))) {
       new SequenceEdits(schema)
           .claim(new RelationName(table.namespace, options.name().name()), false);
+      schema.noteKept(options.name().name());
       table.replace(column.withIdentity(column.identity().withSequence(options.name().name())));
     } else {
       new CounterNames(schema).keepIfNumbered(table, column);

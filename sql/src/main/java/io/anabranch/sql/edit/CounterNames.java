@@ -47,7 +47,10 @@ record CounterNames(SchemaDraft schema) {
     store(table, column, isPlain ? null : name.name());
   }
 
-  private static void store(TableDraft table, Column column, @Nullable String name) {
+  private void store(TableDraft table, Column column, @Nullable String name) {
+    if (name != null) {
+      schema.noteKept(name);
+    }
     table.replace(
         column.withIdentity(Objects.requireNonNull(column.identity()).withSequence(name)));
   }

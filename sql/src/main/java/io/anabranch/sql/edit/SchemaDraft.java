@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ final class SchemaDraft {
   private final Set<String> namespaces;
   private final List<Definition> definitionsBefore;
   private final Map<Long, Definition> definitions = new TreeMap<>();
+  private @Nullable Set<String> keptNames;
   private EditContext context;
   private SchemaChange unmerged = SchemaChange.NONE;
 
@@ -233,8 +235,11 @@ final class SchemaDraft {
    * IF NOT EXISTS.
    */
   boolean claim(@Nullable String namespace, String name, boolean ifNotExists) {
-    boolean taken = hasRelation(name);
-    if (taken && !isRelation(new RelationName(namespace, name))) {
+    var wanted = new RelationName(namespace, name);
+    boolean ofCounter =
+        keptNames().contains(name) && new SequenceEdits(this).columnOf(wanted).isPresent();
+    boolean taken = ofCounter || hasRelation(name);
+    if (taken && !ofCounter && !isRelation(wanted)) {
       throw SqlException.unsupported("using the name \"" + name + "\" in two schemas");
     }
     if (taken) {
@@ -256,6 +261,24 @@ final class SchemaDraft {
 
   Map<ColumnId, String> sequenceNames() {
     return DefaultNames.sequences(counters().stream(), this::isRelation);
+  }
+
+  /** Notes a name that a column stores as its sequence's. */
+  void noteKept(String name) {
+    keptNames().add(name);
+  }
+
+  /** Returns all such names, and some former ones, without a walk of every table each time. */
+  private Set<String> keptNames() {
+    if (keptNames == null) {
+      keptNames =
+          tables.values().stream()
+              .flatMap(table -> table.columns.stream())
+              .flatMap(column -> Stream.ofNullable(column.identity()))
+              .flatMap(identity -> Stream.ofNullable(identity.sequence()))
+              .collect(Collectors.toCollection(HashSet::new));
+    }
+    return keptNames;
   }
 
   /** Returns whether some column has stored the name as its sequence's. */

@@ -156,6 +156,15 @@ class RowLocksTest {
   }
 
   @Test
+  void aRefusedUpdateTakesNoLockOfItsReturning() throws SQLException {
+    run(first, "CREATE SEQUENCE @_turns");
+    String update = "UPDATE @ SET id = 2, v = nextval('@_turns') WHERE id = 1";
+
+    assertThat(outcome(first, update + " RETURNING pg_advisory_lock(77)")).isEqualTo("23505");
+    assertThat(Sql.query(second, "SELECT pg_try_advisory_xact_lock(77)")).containsExactly("t");
+  }
+
+  @Test
   void aTruncateTakesAlongAChildThatComesMeanwhile() throws Exception {
     run(
         first,

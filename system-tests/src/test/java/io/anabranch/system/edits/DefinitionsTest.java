@@ -244,6 +244,13 @@ class DefinitionsTest {
   }
 
   @Test
+  void noTableTakesTheNameThatAColumnsSequenceKeeps() throws SQLException {
+    t.run(
+        PRODUCTION, "CREATE TABLE @_o (id serial PRIMARY KEY)", "ALTER TABLE @_o RENAME TO @_old");
+    t.fails(PRODUCTION, "CREATE TABLE @_o_id_seq (id int)", "42P07", "already exists");
+  }
+
+  @Test
   void aSequenceShowsItsRestartAtOnce() throws SQLException {
     t.run(PRODUCTION, "CREATE SEQUENCE @_ids", LAST_VALUE, "ALTER SEQUENCE @_ids RESTART 500");
     assertThat(t.read(PRODUCTION, LAST_VALUE)).containsExactly("500");
