@@ -137,3 +137,4 @@ SELECT (SELECT count(*) FROM edues), (SELECT count(*) FROM eitems)
 -- SET has its effects in the order of the columns, and RETURNING sees those of its own row
 UPDATE eclaims SET n = nextval('eonce') WHERE id < 9 RETURNING n = currval('eonce'), currval('eonce') - n
 UPDATE elines SET quantity = currval('eonce'), cents = nextval('eonce') RETURNING cents = quantity
+SELECT DISTINCT generate_series(1, 2) + id FROM elines ORDER BY generate_series(1, 2) + elines.id

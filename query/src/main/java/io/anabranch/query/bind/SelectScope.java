@@ -11,8 +11,10 @@ import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.bind.Scope;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -31,6 +33,7 @@ final class SelectScope implements Scope {
   /** Calls that read alike may each draw their own values, so they are told apart by identity. */
   private final IdentityHashMap<Term, Expr> supplied = new IdentityHashMap<>();
 
+  private final Map<Term, Expr> firstAlike = new HashMap<>();
   private final Optional<Node> multiplier;
 
   /** Takes the scope of the query's rows, or of its groups. */
@@ -38,21 +41,28 @@ final class SelectScope implements Scope {
     this.rows = rows;
     this.windows = new Windows(query.windows(), names, names.binding().binder(rows));
     List<Term> outputs = Lists.transform(query.outputs(), Query.Output::value);
+    List<Term.Call> shown =
+        setCalls(outputs.stream()).filter(Sets.newIdentityHashSet()::add).toList();
+    // A call in ORDER BY is the output's that reads alike, as DISTINCT needs.
     List<Term.Call> calls =
-        Stream.concat(
-                outputs.stream(),
-                query.resultTerms().filter(Predicate.not(Set.copyOf(outputs)::contains)))
-            .flatMap(SelectScope::subterms)
-            .filter(SetFunctions::returnsRows)
-            .filter(Sets.newIdentityHashSet()::add)
-            .map(Term.Call.class::cast)
-            .toList();
+        Node.concat(
+            shown,
+            setCalls(query.resultTerms())
+                .filter(Predicate.not(Set.copyOf(shown)::contains))
+                .distinct()
+                .toList());
     this.multiplier =
         calls.isEmpty()
             ? Optional.empty()
             : Optional.of(new SetFunctions(names).bindAsValues(calls));
-    multiplier.ifPresent(
-        node -> Streams.forEachPair(calls.stream(), node.columns().stream(), supplied::put));
+    multiplier.ifPresent(node ->
+        Streams.forEachPair(
+            calls.stream(),
+            node.columns().stream(),
+            (call, column) -> {
+              supplied.put(call, column);
+              firstAlike.putIfAbsent(call, column);
+            }));
   }
 
   @Override
@@ -68,7 +78,10 @@ final class SelectScope implements Scope {
       }
       return supplied.computeIfAbsent(window, _ -> windows.bind(window));
     }
-    Expr known = multiplier.isPresent() && term instanceof Term.Call ? supplied.get(term) : null;
+    Expr known =
+        multiplier.isPresent() && term instanceof Term.Call
+            ? supplied.getOrDefault(term, firstAlike.get(term))
+            : null;
     return known != null ? known : rows.intercept(term, binder);
   }
 
@@ -88,6 +101,13 @@ final class SelectScope implements Scope {
         multiplier.isEmpty()
             ? windowed.apply(input)
             : new Node.Join(JoinKind.EXPAND, windowed.apply(input), multiplier.get(), List.of());
+  }
+
+  private static Stream<Term.Call> setCalls(Stream<Term> terms) {
+    return terms
+        .flatMap(SelectScope::subterms)
+        .filter(SetFunctions::returnsRows)
+        .map(Term.Call.class::cast);
   }
 
   private static Stream<Term> subterms(Term term) {
