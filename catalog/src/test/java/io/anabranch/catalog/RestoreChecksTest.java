@@ -1,5 +1,6 @@
 package io.anabranch.catalog;
 
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.api.Backups;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What the catalog makes sure of before it takes a backup's records. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RestoreChecksTest {
   @TempDir Path folder;
   @AutoClose private TestCatalog catalog;
