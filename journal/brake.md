@@ -68,7 +68,7 @@ And where pieces queue for over a second, work gets its floor at any pace. `2d4e
 
 ## Bounds that the brake loosened
 
-`cd23d117` changed `BudgetTest` to fit the brake. These bounds are not restored.
+`cd23d117` changed `BudgetTest` to fit the brake. [Some were later restored in part](loosened-tests.md#judged-again-by-a-reader-who-had-eased-none-of-them).
 
 | Case | Before | Now | Why |
 | --- | --- | --- | --- |

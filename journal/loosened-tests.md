@@ -26,3 +26,25 @@ A whole run on a machine that was 1.45 times slower, at a load of 165, failed tw
 | --- | --- | --- |
 | `ShortFaultSuiteTest` | A fault aimed at `seed.copied` gave up after 90 s, which was meant as several cycles. One took 75 s, and the seed began a second before the aim ended. Every rule held, but 11 faults of 12 had struck | An aim now also waits until a whole cycle has run. All twelve must still strike |
 | `one-costly-branch-stalls-the-others` | Its 3 s included the start of the tool's JVM for `branch wait`, and commands took 2 to 4 s in that run | The limit stays. It now ends when the other branch shows production's last rows |
+
+## Judged again, by a reader who had eased none of them
+
+| Test | Verdict |
+| --- | --- |
+| `RandomMisfitsTest` | Restored. Inserts and deletes had stopped the writer for nothing, since `RETURNING` gives their keys. An update that may change the key now races production at REPEATABLE READ, where a query of the same snapshot gives the old key. Only if that fails does it run again with the writer held. At READ COMMITTED such an update still meets no race here, since nothing tells the model which row it found |
+| Stories, a shed branch | Right. A branch that is behind cannot stand just before a merge that it never reached. The model compares its rows at the P that it reports, and seeds without shedding demand the latest |
+| Stories, 8 s for a moment | Right. Each simulated clock is off by up to 5 s, so the old 3 s did not cover the difference between two. That leaves the same 3 s for the product. A moment that is a few seconds late can pass there |
+| Stories, what the model skips | Not eased: a table merged again after a revert, and own rows taken back through one, were left out from the first commit. They remain gaps, and the model was not extended |
+| Stories, a paused branch that "may lack" reverted values | Left. The manual's two pages disagreed, and the product does what the weaker says. A stricter model would need a change of the product |
+| `BudgetTest`, speed is back after 20 s | Partly restored: the floor by 8 s, and full speed by 17. The manual's rule takes 15 s to learn what is usual, so 8 cannot hold |
+| `BudgetTest`, slow writes at a build's start | Partly restored: over 2 processors at once, and 5 a second later. The product gives 2.5 and 6.3 |
+| `BudgetTest`, an idle node's grant | Restored in what it was for: the grant must fall back to exactly that of a node that never worked, from over twice as much |
+| `BudgetTest`, the floor | Restored where it still holds: work that rests in vain has its floor again after 10 s. Going below it meanwhile is the brake, and the floor that rose with the host's share is a rule that is gone |
+| `BudgetTest`, a hidden quota | Left, and **a real loss of the product**. With no write timed in a stall, the model's process is stopped 48% of the time, against the test's 3%. The model of one timed write is right for a busy shard, which always has one under way. A shard with few writes may not find its quota |
+| `OverloadSimulationTest` | Not eased. The test and its seed are unchanged, and the product stopped refusing writes that it should take. The wait beyond three syncs is still not traced |
+| `DamagedFilesTest`, the wait | Right. The manual says that a compaction that meets damage interrupts a lone replica, so the old test demanded more than is promised, and only by luck. No test aims at that interruption |
+| `DamagedFilesTest`, [bytes in place of files](two-timeouts.md) | As strict. Only the wait changed. Rows and log take about 2.2 MB and a leftover 1.1 more, so 2.4 admits none, even if a piece of under 256 KB goes uncounted. It cannot pass with the rows undamaged, since their sum must fail with a checksum |
+| `ShortFaultSuiteTest`'s aim | Right. It waits for a fault to strike, all twelve must, and no rule's limit moved |
+| `one-costly-branch-stalls-the-others` | Restored. The wait has 3 s again, through the HTTP API, where it had 20. A first try counted it in the same 3 s as the write and the rows. At a load of 200 it took 0.4 s, and the whole 2.9 |
+| `ProcessWorkerTest` | Right. A process of the idle class is promised no time, and the node then does its task. The launcher only executes the same program, and other tests hold its class, its death with the node, and a task that starts in it |
+| `LostSeedTest` | The one `57P03` is right, since it must come after the full 20 s. But any error had then been ignored for a minute. Restored: each further try must also answer, or give `57P03` after 20 s |

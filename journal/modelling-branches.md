@@ -25,5 +25,5 @@ orders, and a model that shares the product's code shares its mistakes.
   whose key value changes is another row. The model still hid by id. Seed 1 puts a written column in the key and updates a row, so it
   failed only if the writer then changed that column of that row within a few steps: in none of 20 runs on a fairly quiet machine, and in 10 of 12
   on an overloaded one. The model now hides by the branch's key. Eight overloaded runs passed, and in five of them both rows
-  showed. No seed or draw changed. An `UPDATE` of the key itself now holds the writer, since the model must read the old key.
+  showed. No seed or draw changed. An `UPDATE` of the key itself then held the writer, since the model must read the old key. It [races again](loosened-tests.md#judged-again-by-a-reader-who-had-eased-none-of-them).
   The first report of this failure gave no reason: `./check` printed a failure's first 60 lines, which were all story. It now prints the end too.

@@ -58,7 +58,7 @@ class LostSeedTest {
       try (Failpoint retaking = cluster.freezeAt("seed.copied").andAllOthers()) {
         up = CompletableFuture.runAsync(cluster::up);
         retaking.awaitReached();
-        answer = CompletableFuture.supplyAsync(() -> patientAnswer("lost"));
+        answer = CompletableFuture.supplyAsync(() -> patientAnswer("lost", 3));
         await().during(Duration.ofSeconds(1)).until(() -> !answer.isDone());
       }
       up.join();
@@ -160,14 +160,15 @@ class LostSeedTest {
   }
 
   /** Fails if the shard's outage gives an error before the gateway has tried for its 20 s. */
-  private static List<String> patientAnswer(String branch) {
+  private static List<String> patientAnswer(String branch, int triesLeft) {
     Stopwatch waited = Stopwatch.createStarted();
     try {
       return cluster.query(branch, SUM);
     } catch (SQLException e) {
       assertThat(e.getSQLState()).isEqualTo("57P03");
       assertThat(waited.elapsed()).isGreaterThanOrEqualTo(Duration.ofSeconds(20));
-      return firstAnswer(branch);
+      assertThat(triesLeft).as("tries left after %s", e).isPositive();
+      return patientAnswer(branch, triesLeft - 1);
     }
   }
 

@@ -137,7 +137,7 @@ class BudgetTest {
     var work = new Work(budget, AWAITED, 8);
     run(1);
     chanceOfWaiting = _ -> 0;
-    run(1);
+    assertThat(work.processorsOver(1)).isGreaterThan(2);
     assertThat(work.processorsOver(1)).isGreaterThan(5);
   }
 
@@ -237,7 +237,9 @@ class BudgetTest {
     usualP99();
     slowdownElsewhere = 5;
     var work = new Work(budget, AWAITED, 8);
-    run(20);
+    run(8);
+    assertThat(work.processorsOver(5)).isCloseTo(0.8, within(0.05));
+    run(4);
     assertThat(work.processorsOver(5)).isGreaterThan(6);
   }
 
@@ -250,6 +252,16 @@ class BudgetTest {
     run(1);
     assertThat(work.processorsOver(1)).isBetween(0.02, 0.8);
     assertThat(work.processorsOver(120)).isGreaterThan(4);
+  }
+
+  @Test
+  void workThatRestsInVainHasItsFloorAgainAfterTenSeconds() {
+    chanceOfWaiting = _ -> 0;
+    usualP99();
+    slowdownHere = 3;
+    var work = new Work(budget, AWAITED, 8);
+    run(10);
+    assertThat(work.processorsOver(1)).isCloseTo(0.8, within(0.05));
   }
 
   /** Of the writes that a stopped process holds, only the one under way is timed. */
@@ -278,11 +290,15 @@ class BudgetTest {
   void aLargeGrantDoesNotOutlastTheWorkThatEarnedIt() {
     chanceOfWaiting = _ -> 0;
     usualP99();
+    long unearned = budget.meter(AWAITED, Cost.COPY, 0);
     var work = new Work(budget, AWAITED, 8);
     run(15);
+    assertThat(budget.meter(AWAITED, Cost.COPY, 0)).isGreaterThan(2 * unearned);
     work.stopped = true;
     run(30);
-    assertThat(budget.meter(AWAITED, Cost.COPY, 0)).isBetween(128 * MIB, 320 * MIB);
+    assertThat(budget.meter(AWAITED, Cost.COPY, 0))
+        .isCloseTo(unearned, within(MIB))
+        .isBetween(128 * MIB, 320 * MIB);
   }
 
   @Test

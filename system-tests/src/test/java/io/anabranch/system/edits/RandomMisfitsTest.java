@@ -160,25 +160,35 @@ class RandomMisfitsTest {
     // Rows that the branch inserts have ids that production never uses.
     int id = 1 + random.below(PRODUCTION_IDS + 4);
     String sql = random.write(table, id, id > PRODUCTION_IDS);
+    String write = control.note("branch", sql + " RETURNING *");
     if (!mayChangeKey(table, sql)) {
-      write(table, id, sql, List.of());
+      recordWrite(table, id, sql, List.of(), branch.attemptQuery(write));
       return;
     }
-    // RETURNING does not give the old key, so it is read first, while nothing can change it.
-    writer.whileStill(() -> {
-      catchUp();
-      write(table, id, sql, branch.rows(table.name() + RandomSql.whereRow(table, id)));
-    });
+    // RETURNING does not give the old key, so it is read first, from the same snapshot.
+    String read = "SELECT * FROM " + table.name() + RandomSql.whereRow(table, id);
+    branch
+        .attemptInSnapshot(read, write)
+        .ifPresentOrElse(
+            rows -> recordWrite(table, id, sql, rows.getFirst(), rows.getLast()),
+            () ->
+                writer.whileStill(() -> {
+                  control.note("again", "with production still");
+                  catchUp();
+                  recordWrite(table, id, sql, branch.query(read), branch.attemptQuery(write));
+                }));
   }
 
   private static boolean mayChangeKey(Table table, String sql) {
-    return table.keyColumns().stream()
-        .anyMatch(column ->
-            column.generated() != null || sql.contains(" SET " + RandomSql.name(column) + " = "));
+    return sql.startsWith("UPDATE")
+        && table.keyColumns().stream()
+            .anyMatch(column ->
+                column.generated() != null
+                    || sql.contains(" SET " + RandomSql.name(column) + " = "));
   }
 
-  private void write(Table table, int id, String sql, List<String> before) {
-    List<String> written = branch.attemptQuery(control.note("branch", sql + " RETURNING *"));
+  private void recordWrite(
+      Table table, int id, String sql, List<String> before, List<String> written) {
     if (written.isEmpty()) {
       return;
     }

@@ -106,6 +106,28 @@ final class Session implements AutoCloseable {
     }
   }
 
+  /**
+   * Commits the queries at REPEATABLE READ, and returns the rows of each. Returns nothing if they
+   * meet a bad value, a constraint or another's write, or lose their snapshot.
+   */
+  Optional<List<List<String>>> attemptInSnapshot(String... queries) {
+    execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+    try (var statement = connection.createStatement()) {
+      List<List<String>> answers = new ArrayList<>();
+      for (String sql : queries) {
+        answers.add(fetch(sql));
+      }
+      statement.execute("COMMIT");
+      return Optional.of(answers);
+    } catch (SQLException e) {
+      if (!e.getSQLState().matches("2[23]...|40001|55000|72000")) {
+        throw new AssertionError(List.of(queries) + " gave " + e.getSQLState(), e);
+      }
+      execute("ROLLBACK");
+      return Optional.empty();
+    }
+  }
+
   private List<String> fetch(String sql) throws SQLException {
     try (var statement = connection.createStatement();
         var result = statement.executeQuery(sql)) {
