@@ -127,10 +127,10 @@ class JoinedWritesSimulationTest {
 
     private String write(SqlConnection sql, int board, int place) {
       String move = "UPDATE lists SET place = %d WHERE board = " + board + " AND place = %d;";
-      switch (world.random().nextInt(4)) {
+      return switch (world.random().nextInt(4)) {
         case 0 -> {
           sql.run(move.formatted(9, 0) + move.formatted(0, 1) + move.formatted(1, 9));
-          return "exchanged";
+          yield "exchanged";
         }
         case 1 -> {
           sql.run(
@@ -140,13 +140,13 @@ class JoinedWritesSimulationTest {
               INSERT INTO items VALUES (%1$d, %2$d, 1, NULL, %3$d), (%1$d, %2$d, 2, 1, %3$d)
               """
                   .formatted(board, place, ++names));
-          return "replaced";
+          yield "replaced";
         }
         default -> {
           sql.run("UPDATE items i SET copied = l.name FROM lists l WHERE " + OF_LIST);
-          return "copied";
+          yield "copied";
         }
-      }
+      };
     }
   }
 }
