@@ -10,4 +10,4 @@
 
 A first fix asked again whenever a key came back without a row. An exchange of keys leaves none without one.
 
-**Test.** `RowLocksTest.aJoinedWriteTellsRowsApartThatLookAlikeUnderEachOthersKeys`.
+**Test.** `RowLocksTest.aJoinedWriteTellsRowsApartThatLookAlikeUnderEachOthersKeys`. The second case has the script `joined-write-takes-the-other-parents-value-after-a-swap-of-keys.py`.

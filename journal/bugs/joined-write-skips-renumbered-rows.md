@@ -8,6 +8,6 @@
 
 **Fix.** Keys whose rows come back changed are numbered, and asked for again once for each bit of the number. Any row under another's key then falls outside its request, and the statement starts again.
 
-Asking key by key would take up to 256 round trips for a batch of busy rows. This takes 9, and no new field.
+Asking key by key would take up to 256 round trips for a batch of busy rows. This took 9, and no new field. It missed rows that look alike, so [the shard now refuses](joined-write-gives-a-deleted-rows-value-to-its-successor.md) instead.
 
 **Test.** `RowLocksTest.aJoinedWriteTakesTheRowsThatAnotherTransactionRenumbers`.

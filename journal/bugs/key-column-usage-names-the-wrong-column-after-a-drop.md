@@ -8,4 +8,4 @@
 
 **Fix.** Constraints carry their columns' ids. A column that appears among the others moves those after it to unused numbers, so the order holds and no number passes to another column. Pending DDL is numbered on a copy.
 
-**Test.** `SessionsAcrossSwapsTest.aColumnKeepsItsNumberForAConnectionThatHasSeenIt` and `theCatalogsListColumnsInTheOrderOfAStar`.
+**Test.** `SessionsAcrossSwapsTest.aColumnKeepsItsNumberForAConnectionThatHasSeenIt` and `theCatalogsListColumnsInTheOrderOfAStar`. The second case has the script `catalogs-list-columns-in-another-order-than-star.py`.

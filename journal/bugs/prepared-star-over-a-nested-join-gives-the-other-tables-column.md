@@ -8,4 +8,4 @@
 
 **Fix.** The whole path to the table is compared, and a new table has the same as a stored one.
 
-**Test.** `PreparedAcrossMergesTest.aDroppedColumnGivesWayToNoNamesakeFromAnotherTableOfItsSubquery`.
+**Test.** `PreparedAcrossMergesTest.aDroppedColumnGivesWayToNoNamesakeFromAnotherTableOfItsSubquery`. The second case has the script `returning-star-prepared-with-its-new-table-fails-for-ever.py`.
