@@ -1,5 +1,6 @@
 package io.anabranch.model.change;
 
+import java.util.stream.Collectors;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  *       of the latter, or a large row would be stored three times.
  *   <li>An added column that differs from row to row has the value that the merge gave it, which
  *       tells whether a client has written another.
+ *   <li>A NOT VALID check on a rewritten column and another has whether the row broke it then.
  *   <li>A foreign key may have its {@link ChildMarks}.
  *   <li>One boolean is true in the rows that the merge found, and NULL in those inserted since.
  * </ul>
@@ -110,6 +112,13 @@ record KeptTable(TableChange.Altered merged, Table stored) {
                 added.type(),
                 fixedDefault(added)));
         values.add(value);
+      }
+    }
+    for (Check check : merged.before().checks()) {
+      if (!check.isValid() && mixesValues(check, merged)) {
+        hidden.add(hidden(new ColumnId(ids.getAsLong()), sparedName(check), Type.BOOLEAN, null));
+        Expr breaks = same(Unpinned.settle(check.condition()), Exprs.FALSE);
+        values.add(new Expr.OnError(breaks, Exprs.TRUE));
       }
     }
     for (ForeignKey key : merged.before().foreignKeys()) {
@@ -263,13 +272,7 @@ record KeptTable(TableChange.Altered merged, Table stored) {
 
   /** A check that is NOT VALID spares the values that come back, and not those that are made up. */
   private Optional<Reversal.Requirement> onComputedValues(Check check, Map<ColumnId, Expr> fills) {
-    Set<ColumnId> read = new HashSet<>(Exprs.columns(check.condition()));
-    for (ColumnId id : List.copyOf(read)) {
-      Expr generated = merged.before().column(id).generated();
-      if (generated != null) {
-        read.addAll(Exprs.columns(generated));
-      }
-    }
+    Set<ColumnId> read = readBy(check, merged.before());
     List<Column> lost = destroyed(merged).stream().filter(old -> read.contains(old.id())).toList();
     if (lost.isEmpty()) {
       return Optional.empty();
@@ -277,6 +280,7 @@ record KeptTable(TableChange.Altered merged, Table stored) {
     List<Expr> kept = new ArrayList<>(List.of(stored.column(FOUND).reference()));
     lost.forEach(
         old -> merged.after().findColumn(old.id()).map(this::hasMergedValue).ifPresent(kept::add));
+    stored.findColumn(sparedName(check)).map(Column::reference).ifPresent(kept::add);
     Expr holds = Exprs.substitute(check.condition(), revert(fills).rows().valuesById());
     // A row with no way back is listed for that.
     Expr condition =
@@ -286,6 +290,28 @@ record KeptTable(TableChange.Altered merged, Table stored) {
             new Expr.OnError(Unpinned.settle(holds), Exprs.TRUE));
     return Optional.of(
         new Reversal.Requirement(stored.id(), condition, check.violation(merged.before().name())));
+  }
+
+  /** Returns the columns that a check reads, also through generated ones. */
+  private static Set<ColumnId> readBy(Check check, Table table) {
+    return Exprs.columns(check.condition()).stream()
+        .flatMap(id ->
+            Optional.ofNullable(table.column(id).generated())
+                .map(generated -> Exprs.columns(generated).stream())
+                .orElseGet(() -> Stream.of(id)))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns whether a row can come back with an old value beside one that was written since. */
+  private static boolean mixesValues(Check check, TableChange.Altered merged) {
+    Set<ColumnId> read = readBy(check, merged.before());
+    List<ColumnId> lost = destroyed(merged).stream().map(Column::id).filter(read::contains).toList();
+    return lost.size() < read.size()
+        && lost.stream().anyMatch(id -> merged.after().findColumn(id).isPresent());
+  }
+
+  private static String sparedName(Check check) {
+    return Hidden.name("spared " + check.id());
   }
 
   /** Equality is not enough: '1 month' equals '30 days', and 1.0 equals 1.00. */

@@ -205,6 +205,22 @@ class DefinitionsTest {
   }
 
   @Test
+  void aRevertPutsNoOldValueBesideALaterOneThatSuchACheckRefuses() throws SQLException {
+    t.run(
+        PRODUCTION,
+        "CREATE TABLE @ (id int PRIMARY KEY, v int, bottom int)",
+        "INSERT INTO @ VALUES (1, 5, 9), (2, 5, 1), (3, 5, NULL)");
+    t.merge(t.branch("check", "ALTER TABLE @ ADD CONSTRAINT enough CHECK (v > bottom) NOT VALID"));
+    String branch = t.branch("raise", "ALTER TABLE @ ALTER v TYPE int USING v + 100");
+    t.merge(branch);
+    t.run(PRODUCTION, "UPDATE @ SET bottom = 50 WHERE id = 2");
+    assertThat(t.control.revert(branch, List.of(), false)).singleElement().asString().contains("enough");
+
+    t.run(PRODUCTION, "UPDATE @ SET bottom = 2 WHERE id = 2");
+    assertThat(t.control.revert(branch, List.of(), false)).isEmpty();
+  }
+
+  @Test
   void aCheckThatWasDroppedAgainStillSavesItsValues() throws SQLException {
     t.run(PRODUCTION, CREATE);
     String branch =
