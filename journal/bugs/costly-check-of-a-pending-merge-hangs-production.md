@@ -8,6 +8,6 @@ Found in the project's own records. From a build to its swap, every replica comp
 
 **Cost.** While such a switch is pending, the leader computes those expressions twice.
 
-**What stays.** A commit can still be held for 2 s, so the list of cheap operations stays for head starts. A large transaction is counted for only 3 s. One that was prepared before the switch began is not counted.
+**What stays.** A commit can still be held for 2 s, which is [a known issue](../../docs/known-issues.md#writes-that-wait): a bound of 300 ms would refuse merges that convert a few large documents. So the list of cheap operations stays for head starts. A large transaction is counted for only 3 s. One that was prepared before the switch began is not counted.
 
 **Tests.** `CostlyShadowsTest`, and the script.

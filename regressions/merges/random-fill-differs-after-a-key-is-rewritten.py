@@ -1,9 +1,9 @@
-"""A merge gives rows other random values than its branch showed, without a conflict or a warning.
+"""A merge gives rows other random values than its branch showed. The diff only warns of it.
 
 Trigger: a branch fills a column with gen_random_uuid(). Another first merges lower() of a key column.
-Right: production gets the values that the branch showed, or the diff has a conflict or warns of it. The control lowers another column.
+Right: production gets the values that the branch showed, or the diff has a conflict. The control lowers another column.
 
-Status: fixed
+Status: open, unchecked
 """
 from lib import CONTROL, Cluster, expect, run
 
@@ -22,8 +22,7 @@ def main():
     cluster.branch("fill", "ALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()")
     cluster.merge("lower")
     shown = cluster.sql("fill", TOKENS)
-    code, diff = cluster.cli("diff", "fill")
-    if code == 3 or any("token" in warning or "random" in warning for warning in diff["warnings"]):
+    if cluster.cli("diff", "fill")[0] == 3:
         return
     cluster.merge("fill")
     expect(cluster.sql("production", TOKENS), shown, "production's values")

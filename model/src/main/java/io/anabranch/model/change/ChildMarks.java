@@ -30,6 +30,8 @@ public final class ChildMarks {
   private static final Set<String> SETTLING =
       Set.of("lower", "upper", "btrim", "ltrim", "rtrim", "abs", "round");
 
+  private record Step(String name, List<Object> operands) {}
+
   private ChildMarks() {}
 
   /** Returns the keys of a schema whose children a change must mark. */
@@ -56,14 +58,22 @@ public final class ChildMarks {
             .anyMatch(i -> {
               Object ofParents = numbering(parents.get(key.referenced().get(i)), key.referenced());
               return !ofParents.equals(i)
+                  && !settles(ofParents, i)
                   && !ofParents.equals(
                       numbering(children.get(key.columns().get(i)), key.columns()));
             });
   }
 
+  /** Only one such function counts, since a nest of them may change its own result again. */
+  private static boolean settles(Object numbering, int place) {
+    return numbering instanceof Step(String name, List<Object> operands)
+        && SETTLING.contains(name)
+        && operands.getFirst().equals(place)
+        && operands.stream().skip(1).allMatch(Optional.class::isInstance);
+  }
+
   /**
-   * Returns the shape of a new value, without its types and what renumbers nothing. A column of the
-   * key is its place there.
+   * Returns the shape of a new value, without its types. A column of the key is its place there.
    */
   private static Object numbering(@Nullable Expr value, List<ColumnId> key) {
     return switch (Objects.requireNonNull(value)) {
@@ -72,11 +82,9 @@ public final class ChildMarks {
       case Expr.Constant constant -> Optional.ofNullable(Exprs.value(constant));
       case Expr.Cast _, Expr.Pinned _, Expr.Bounded _ ->
           numbering(Exprs.children(value).getFirst(), key);
-      case Expr.Call call when SETTLING.contains(call.function()) ->
-          numbering(call.arguments().getFirst(), key);
       default ->
-          List.of(
-              value instanceof Expr.Call call ? call.function() : value.getClass(),
+          new Step(
+              value instanceof Expr.Call call ? call.function() : value.getClass().getName(),
               Exprs.children(value).stream().map(child -> numbering(child, key)).toList());
     };
   }

@@ -1,6 +1,5 @@
 package io.anabranch.model.change;
 
-import java.util.stream.Collectors;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -18,7 +17,6 @@ import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Zone;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -305,7 +304,8 @@ record KeptTable(TableChange.Altered merged, Table stored) {
   /** Returns whether a row can come back with an old value beside one that was written since. */
   private static boolean mixesValues(Check check, TableChange.Altered merged) {
     Set<ColumnId> read = readBy(check, merged.before());
-    List<ColumnId> lost = destroyed(merged).stream().map(Column::id).filter(read::contains).toList();
+    List<ColumnId> lost =
+        destroyed(merged).stream().map(Column::id).filter(read::contains).toList();
     return lost.size() < read.size()
         && lost.stream().anyMatch(id -> merged.after().findColumn(id).isPresent());
   }

@@ -214,7 +214,10 @@ class DefinitionsTest {
     String branch = t.branch("raise", "ALTER TABLE @ ALTER v TYPE int USING v + 100");
     t.merge(branch);
     t.run(PRODUCTION, "UPDATE @ SET bottom = 50 WHERE id = 2");
-    assertThat(t.control.revert(branch, List.of(), false)).singleElement().asString().contains("enough");
+    assertThat(t.control.revert(branch, List.of(), false))
+        .singleElement()
+        .asString()
+        .contains("enough");
 
     t.run(PRODUCTION, "UPDATE @ SET bottom = 2 WHERE id = 2");
     assertThat(t.control.revert(branch, List.of(), false)).isEmpty();
