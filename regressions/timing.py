@@ -25,6 +25,7 @@ class Probes:
             f"INSERT INTO probe SELECT generate_series(1, {clients}), 0",
         )
         self.connections = [cluster.connect(database) for _ in range(clients)]
+        self.begun = [0] * clients
         self.stop, self.pool = threading.Event(), ThreadPoolExecutor(clients)
 
     def __enter__(self):
@@ -40,7 +41,7 @@ class Probes:
 
     def write(self, row, connection):
         while not self.stop.is_set():
-            start = time.time()
+            start = self.begun[row - 1] = time.time()
             rows(connection, f"UPDATE probe SET n = n + 1 WHERE id = {row}")
             self.writes.append((start, time.time()))
             time.sleep(self.pause)
@@ -50,7 +51,8 @@ class Probes:
         began = time.time()
         work()
         ended = time.time()
-        time.sleep(1)
+        while any(at < ended and not client.done() for at, client in zip(self.begun, self.clients)):
+            time.sleep(0.01)
         start, end = max(((s, e) for s, e in self.writes if e > began and s < ended), key=lambda w: w[1] - w[0])
         millis = round(1000 * (end - start))
         print(f"{what}: the slowest write took {millis} ms, {start - began:.1f} s into {ended - began:.1f}", flush=True)

@@ -1,7 +1,7 @@
-"""Promise: PostgreSQL's result, or 0A000, which the docs give for `CASE value WHEN` on a random value.
+"""Promise: PostgreSQL's result.
 
 Trigger: the value of `CASE value WHEN` is a nextval, or a subquery that picks a row at random.
-Right: it is computed once, so one branch always matches; or 0A000. The control computes it in a WITH query first.
+Right: it is computed once, so one branch always matches. The control computes it in a WITH query first.
 
 Status: fixed
 """
@@ -29,4 +29,4 @@ CONTROLS = [
 ]
 
 
-run(lambda: compare_with_postgres(SETUP, CONTROLS if CONTROL else CASES))
+run(lambda: compare_with_postgres(SETUP, CONTROLS if CONTROL else CASES, may_refuse=False))

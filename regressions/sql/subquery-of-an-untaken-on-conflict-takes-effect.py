@@ -1,8 +1,7 @@
-"""Promise: a statement gives PostgreSQL's result or is refused. Functions with an effect are said to be refused in
-ON CONFLICT and in an INSERT's RETURNING.
+"""Promise: a statement gives PostgreSQL's result.
 
-Trigger: such a function is in a subquery there, and no row reaches it.
-Right: 0A000, or no effect. In the control a row reaches it.
+Trigger: a function with an effect is in a subquery in ON CONFLICT or an INSERT's RETURNING, and no row reaches it.
+Right: no effect. In the control a row reaches it.
 
 Status: fixed
 """
@@ -25,4 +24,4 @@ CONTROLS = [
     "SELECT pg_advisory_unlock(8)",
 ]
 
-run(lambda: compare_with_postgres(SETUP, CONTROLS if CONTROL else CASES))
+run(lambda: compare_with_postgres(SETUP, CONTROLS if CONTROL else CASES, may_refuse=False))
