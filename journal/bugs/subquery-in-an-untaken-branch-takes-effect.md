@@ -11,3 +11,5 @@
 **Test.** `evaluation.sql`, which `SqlMatchesPostgresTest` runs here and on PostgreSQL, also through views.
 
 **Later.** The same holds in a later part of `OR` or `AND`, and for a subquery that only locks rows. `RandomCounts` tests the first.
+
+**What that broke.** Independent model-run testing of bfd700f3 found that an unread column with a locking subquery now took its lock, and that `id = coalesce($1, (SELECT ... FOR UPDATE))` read the whole table. Such a column is pruned again, and the gateway computes a choice that reads no column, and sends its value (`RowLocksTest.aLockingSubqueryThatIsNotNeededLocksNothing`). `id = 1 OR id = (SELECT ... FOR UPDATE)` still reads every row.

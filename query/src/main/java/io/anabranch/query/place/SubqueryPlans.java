@@ -28,7 +28,7 @@ final class SubqueryPlans {
   private final Function<Node, Step> planner;
   private final Map<Expr.Parameter, ParameterSlots.Computation> planned = new HashMap<>();
   private final Map<Expr.Parameter, Step> unshown = new HashMap<>();
-  private final Map<Expr.Parameter, Expr> forShards = new HashMap<>();
+  private final Map<Expr, Expr> forShards = new HashMap<>();
 
   SubqueryPlans(Variables variables, Shards shards, Function<Node, Step> planner) {
     this.variables = variables;
@@ -55,17 +55,28 @@ final class SubqueryPlans {
 
   /** Returns a portable expression as a shard computes it. */
   Expr onShard(Expr expr, StoredRow row) {
-    Expr stored = row.stored(expr);
+    Expr stored = row.stored(slots.hasEffect(expr) ? choosingOnGateway(expr) : expr);
     return variables.subqueries().isEmpty() && !slots.hasEffect(expr)
         ? stored
         : Exprs.rewrite(stored, part -> part instanceof Expr.Parameter slot ? onShard(slot) : part);
   }
 
-  private Expr onShard(Expr.Parameter slot) {
+  /** A key such as {@code coalesce($1, (SELECT ... FOR UPDATE))} runs its subquery only if it needs it. */
+private Expr choosingOnGateway(Expr expr) {
+  if (expr instanceof Expr.Parameter || !slots.isOneValueWithEffect(expr)) {
+    return Exprs.mapChildren(expr, this::choosingOnGateway);
+  }
+  return forShards.computeIfAbsent(expr, _ -> {
+    ParameterSlots.Computation value = new Formula(expr)::evaluate;
+    return SubqueryValues.Attempt.onShard(expr.type(), slots, execution -> SubqueryValues.Attempt.once(value, execution));
+  });
+}
+
+private Expr onShard(Expr.Parameter slot) {
     if (variables.subqueries().containsKey(slot)) {
       return failingOnlyIfRead(slot);
     }
-    return slots.hasEffect(slot) ? forShards.computeIfAbsent(slot, this::calledOnce) : slot;
+    return slots.hasEffect(slot) ? forShards.computeIfAbsent(slot, _ -> calledOnce(slot)) : slot;
   }
 
   /** A read asks for a value several times: for its filter, for its keys, and for each request. */

@@ -1,5 +1,6 @@
 package io.anabranch.query.rewrite;
 
+import java.util.List;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.Variables;
@@ -25,7 +26,7 @@ record Pruner(Variables variables) {
                       .filter(output ->
                           wanted.contains(output.variable())
                               || slots.isVolatile(output.value())
-                              || slots.hasEffect(output.value()))
+                              || !variables.atMostLockOnce(List.of(output.value())))
                       .toList());
           default -> node;
         };
