@@ -27,7 +27,7 @@ final class RandomCounts {
           "SELECT k, #V FROM counted WHERE #C",
           "SELECT k FROM counted WHERE a = 9 OR a = #O",
           "SELECT k FROM counted WHERE k > 0 OR a = #O",
-"DELETE FROM counted WHERE k = coalesce(nullif(#O, 0), #O + 2) RETURNING k",
+          "DELETE FROM counted WHERE k = coalesce(nullif(#O, 0), #O + 2) RETURNING k",
           "SELECT k, #V FROM counted ORDER BY a, k LIMIT 3",
           "SELECT k, #V FROM counted ORDER BY a, k LIMIT 2 OFFSET 2",
           "SELECT k FROM counted ORDER BY #V, k LIMIT #O + 1",

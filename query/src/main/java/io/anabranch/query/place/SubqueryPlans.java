@@ -61,18 +61,24 @@ final class SubqueryPlans {
         : Exprs.rewrite(stored, part -> part instanceof Expr.Parameter slot ? onShard(slot) : part);
   }
 
-  /** A key such as {@code coalesce($1, (SELECT ... FOR UPDATE))} runs its subquery only if it needs it. */
-private Expr choosingOnGateway(Expr expr) {
-  if (expr instanceof Expr.Parameter || !slots.isOneValueWithEffect(expr)) {
-    return Exprs.mapChildren(expr, this::choosingOnGateway);
+  /**
+   * A key such as {@code coalesce($1, (SELECT ... FOR UPDATE))} runs its subquery only if it needs
+   * it.
+   */
+  private Expr choosingOnGateway(Expr expr) {
+    if (expr instanceof Expr.Parameter || !slots.isOneValueWithEffect(expr)) {
+      return Exprs.mapChildren(expr, this::choosingOnGateway);
+    }
+    return forShards.computeIfAbsent(
+        expr,
+        _ -> {
+          ParameterSlots.Computation value = new Formula(expr)::evaluate;
+          return SubqueryValues.Attempt.onShard(
+              expr.type(), slots, execution -> SubqueryValues.Attempt.once(value, execution));
+        });
   }
-  return forShards.computeIfAbsent(expr, _ -> {
-    ParameterSlots.Computation value = new Formula(expr)::evaluate;
-    return SubqueryValues.Attempt.onShard(expr.type(), slots, execution -> SubqueryValues.Attempt.once(value, execution));
-  });
-}
 
-private Expr onShard(Expr.Parameter slot) {
+  private Expr onShard(Expr.Parameter slot) {
     if (variables.subqueries().containsKey(slot)) {
       return failingOnlyIfRead(slot);
     }

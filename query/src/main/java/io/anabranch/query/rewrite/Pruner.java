@@ -1,10 +1,10 @@
 package io.anabranch.query.rewrite;
 
-import java.util.List;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.Variables;
 import io.anabranch.query.run.ParameterSlots;
+import java.util.List;
 import java.util.Set;
 
 /** Drops the columns that nothing reads, so that they are neither sent nor kept. */

@@ -172,7 +172,9 @@ public final class ParameterSlots {
   /** What is sent to a shard is computed beforehand, whichever branch the rows then take. */
   private boolean mayPassOverEffect(Expr expr) {
     return hasEffect(expr)
-        && Exprs.walk(expr).filter(part -> !isOneValueWithEffect(part)).anyMatch(part ->
+        && Exprs.walk(expr)
+            .filter(part -> !isOneValueWithEffect(part))
+            .anyMatch(part ->
                 switch (part) {
                   case Expr.Case _, Expr.Coalesce _ ->
                       Exprs.children(part).stream().skip(1).anyMatch(this::hasEffect);
@@ -195,12 +197,15 @@ public final class ParameterSlots {
     return expr instanceof Expr.Parameter && hasEffect(expr) && !isVolatile(expr);
   }
 
-  /** Returns whether it has an effect, and one value for the whole statement, so that the gateway can take its branches by itself. */
-public boolean isOneValueWithEffect(Expr expr) {
-  return hasEffect(expr) && !isVolatile(expr) && reads(List.of(expr)).isEmpty();
-}
+  /**
+   * Returns whether it has an effect, and one value for the whole statement, so that the gateway
+   * can take its branches by itself.
+   */
+  public boolean isOneValueWithEffect(Expr expr) {
+    return hasEffect(expr) && !isVolatile(expr) && reads(List.of(expr)).isEmpty();
+  }
 
-/** Returns whether it reads no slot but the client's parameters. */
+  /** Returns whether it reads no slot but the client's parameters. */
   public boolean readsOnlyParameters(Expr expr) {
     return slotsIn(List.of(expr)).isEmpty();
   }

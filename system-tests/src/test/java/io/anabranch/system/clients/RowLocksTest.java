@@ -386,15 +386,18 @@ class RowLocksTest {
   }
 
   @Test
-void aLockingSubqueryThatIsNotNeededLocksNothing() throws SQLException {
-  String next = "(SELECT id FROM @ ORDER BY id LIMIT 1 FOR UPDATE)";
-  String update = "UPDATE @ SET v = 1 WHERE id = coalesce(2, " + next + ")";
-  run(first, "BEGIN", update, "SELECT n FROM (SELECT 1 AS n, " + next + " AS unread) s");
-  assertThat(Sql.query(prober, "SELECT id FROM " + table + " FOR UPDATE SKIP LOCKED")).hasSize(11);
-  assertThat(Sql.query(prober, "EXPLAIN " + update.replace("@", table))).noneMatch(line -> line.contains("Filter"));
-}
+  void aLockingSubqueryThatIsNotNeededLocksNothing() throws SQLException {
+    String next = "(SELECT id FROM @ ORDER BY id LIMIT 1 FOR UPDATE)";
+    String update = "UPDATE @ SET v = 1 WHERE id = coalesce(2, " + next + ")";
+    run(first, "BEGIN", update, "SELECT n FROM (SELECT 1 AS n, " + next + " AS unread) s");
+    assertThat(Sql.query(prober, "SELECT id FROM " + table + " FOR UPDATE SKIP LOCKED"))
+        .hasSize(11);
+    assertThat(Sql.query(prober, "EXPLAIN " + update.replace("@", table)))
+        .noneMatch(line -> line.contains("Filter"));
+  }
 
-@Test void whatIsSharedDoesNotChangeAmongHotWriters() throws Exception {
+  @Test
+  void whatIsSharedDoesNotChangeAmongHotWriters() throws Exception {
     int hot = idOn(0);
     int far = idOn(1);
     var tasks = new ArrayList<Callable<Void>>();
