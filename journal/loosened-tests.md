@@ -31,7 +31,7 @@ A whole run on a machine that was 1.45 times slower, at a load of 165, failed tw
 
 | Test | Verdict |
 | --- | --- |
-| `RandomMisfitsTest` | Restored. Inserts and deletes had stopped the writer for nothing, since `RETURNING` gives their keys. An update that may change the key now races production at REPEATABLE READ, where a query of the same snapshot gives the old key. Only if that fails does it run again with the writer held. At READ COMMITTED such an update still meets no race here, since nothing tells the model which row it found |
+| `RandomMisfitsTest` | Restored. Inserts and deletes had stopped the writer for nothing, since `RETURNING` gives their keys. An update that may change the key now races production at REPEATABLE READ, where a query of the same snapshot gives the old key. Only if that fails does it run again with the writer held. None of the first four lives drew such an update at all, so a test of its own now makes 72. In three runs about 53 found a row, and up to three lost the race. At READ COMMITTED such an update still meets no race here, since nothing tells the model which row it found |
 | Stories, a shed branch | Right. A branch that is behind cannot stand just before a merge that it never reached. The model compares its rows at the P that it reports, and seeds without shedding demand the latest |
 | Stories, 8 s for a moment | Right. Each simulated clock is off by up to 5 s, so the old 3 s did not cover the difference between two. That leaves the same 3 s for the product. A moment that is a few seconds late can pass there |
 | Stories, what the model skips | Not eased: a table merged again after a revert, and own rows taken back through one, were left out from the first commit. They remain gaps, and the model was not extended |

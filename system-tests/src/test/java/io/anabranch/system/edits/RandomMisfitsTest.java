@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -82,27 +83,56 @@ class RandomMisfitsTest {
   void showsAndListsEveryRowRightly(int seed) throws Exception {
     random = new RandomSql(seed);
     for (String name : List.of("t1", "t2")) {
-      String sql = control.note("production", random.createTable(name));
-      production.execute(sql);
-      productionSchema.apply(sql);
-      IntStream.rangeClosed(1, CarelessWriter.QUIET_IDS)
-          .forEach(id ->
-              production.execute(random.insert(productionSchema.schema().table(name), id).sql()));
+      createTable(name, random.createTable(name));
     }
     createBranch();
-    try (var writing =
-        new CarelessWriter(
-            cluster.connect(TestCluster.PRODUCTION),
-            new RandomSql(-seed),
-            () -> productionSchema.schema(),
-            PRODUCTION_IDS)) {
-      writer = writing;
+    try (var _ = startWriter(seed)) {
       for (int step = 0; step < STEPS; step++) {
         step();
         writer.letWrite();
         writer.whileStill(this::check);
       }
     }
+  }
+
+  /** Chance alone seldom writes a column that has joined the key. */
+  @Test
+  void changesOfKeyHideTheRowsThatTheyFound() throws Exception {
+    random = new RandomSql(0);
+    createTable(
+        "t", "CREATE TABLE t (k integer, id integer, a integer NOT NULL, PRIMARY KEY (k, id))");
+    createBranch();
+    assertThat(edit("ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (id, k, a)")).isTrue();
+    Table table = branchSchema.schema().table("t");
+    try (var _ = startWriter(0)) {
+      for (int round = 0; round < 8; round++) {
+        reset();
+        for (int id = 1; id <= PRODUCTION_IDS; id++) {
+          write(table, id, "UPDATE t SET a = " + (1000 + round) + RandomSql.whereRow(table, id));
+        }
+        assertThat(own.of(table.id())).as(control::story).isNotEmpty();
+        writer.letWrite();
+        writer.whileStill(this::check);
+      }
+    }
+  }
+
+  private void createTable(String name, String sql) {
+    production.execute(control.note("production", sql));
+    productionSchema.apply(sql);
+    IntStream.rangeClosed(1, CarelessWriter.QUIET_IDS)
+        .forEach(id ->
+            production.execute(random.insert(productionSchema.schema().table(name), id).sql()));
+  }
+
+  private CarelessWriter startWriter(int seed) throws SQLException {
+    writer =
+        new CarelessWriter(
+            cluster.connect(TestCluster.PRODUCTION),
+            new RandomSql(-seed),
+            () -> productionSchema.schema(),
+            PRODUCTION_IDS);
+    return writer;
   }
 
   private void createBranch() throws SQLException {
@@ -115,7 +145,8 @@ class RandomMisfitsTest {
 
   private void step() throws SQLException {
     switch (random.below(16)) {
-      case 0, 1, 2, 3, 4 -> IntStream.range(0, 3).forEach(_ -> edit());
+      case 0, 1, 2, 3, 4 ->
+          IntStream.range(0, 3).forEach(_ -> edit(random.edit(branchSchema.schema())));
       case 5, 6, 7 -> IntStream.range(0, 3).forEach(_ -> writeOnBranch());
       case 8 -> {
         if (paused == null && held == null) {
@@ -140,26 +171,30 @@ class RandomMisfitsTest {
     }
   }
 
-  private void edit() {
-    String sql = random.edit(branchSchema.schema());
-    if (attempt(branch, "branch", sql)) {
-      SchemaChange change = branchSchema.plan(sql);
-      branchSchema.apply(change);
-      own = own.after(change);
-      Stream.of(live, paused, held)
-          .filter(Objects::nonNull)
-          .forEach(view -> view.followBranch(change));
-      if (live.canBeFed()) {
-        held = null;
-      }
+  private boolean edit(String sql) {
+    if (!attempt(branch, "branch", sql)) {
+      return false;
     }
+    SchemaChange change = branchSchema.plan(sql);
+    branchSchema.apply(change);
+    own = own.after(change);
+    Stream.of(live, paused, held)
+        .filter(Objects::nonNull)
+        .forEach(view -> view.followBranch(change));
+    if (live.canBeFed()) {
+      held = null;
+    }
+    return true;
   }
 
   private void writeOnBranch() {
     Table table = random.oneOf(branchSchema.schema().tables());
     // Rows that the branch inserts have ids that production never uses.
     int id = 1 + random.below(PRODUCTION_IDS + 4);
-    String sql = random.write(table, id, id > PRODUCTION_IDS);
+    write(table, id, random.write(table, id, id > PRODUCTION_IDS));
+  }
+
+  private void write(Table table, int id, String sql) {
     String write = control.note("branch", sql + " RETURNING *");
     if (!mayChangeKey(table, sql)) {
       recordWrite(table, id, sql, List.of(), branch.attemptQuery(write));
