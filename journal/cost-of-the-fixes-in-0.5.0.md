@@ -24,6 +24,26 @@ We expected the join to lose a round trip's worth. Its worst run is 14% under it
 `anabranch bench --shards 4 --replicas 3 --rows 3000000 --warm-up 8 --idle 4 --settle 5` took 28.3, 18.8 and 18.6 s on 0.4.0, and 7.7, 14.5 and 9.0 s on 0.5.0. Every row was right in all six, and no write took over 167 ms.
 The host was so busy that the machine's cores waited 400 to 960 s in each run. No fix speeds up a build, so the difference is probably the host's, and these runs could not show a small cost.
 
+## The later fixes
+
+fbabee7b was timed in the same way, with two gateways and nodes of 2GB. The tables of the last five rows had a million rows.
+
+| | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| update by key under a check, a second | 3,660, 3,475, 4,226 | 3,798, 3,884, 3,536 |
+| the same, while the other gateway reads across shards | 3,301, 3,251, 3,636 | 3,323, 3,189, 3,200 |
+| select by key | 7,654, 8,101, 8,753 | 8,142, 8,437, 7,434 |
+| insert with a serial and a foreign key | 3,582, 3,774, 4,220 | 3,612, 4,053, 3,619 |
+| join across shards | 2,273, 2,602, 3,008 | 2,399, 2,625, 2,445 |
+| joined update | 812, 858, 1,008 | 822, 857, 822 |
+| **backfill of 300,000 rows, s** | 35.4, 33.8, 30.9 | **49.6, 45.3, 48.4** |
+| merge that rewrites a column, s | 2.6, 1.8, 2.0 | 2.5, 2.5, 1.9 |
+| its revert, s | 0.7, 0.6, 0.6 | 0.6, 0.6, 0.6 |
+| first base of a backup to a folder, s | 6.9, 6.6, 6.7 | 6.6, 6.7, 6.6 |
+| restore, s | 1.2, 1.1, 1.2 | 1.2, 1.1, 1.1 |
+
+Only the backfill is slower beyond the noise, by about 40%. Each batch now names its keys, and looks for keys that changed. We did not time those apart.
+
 ## Not measured
 
 | fix | cost, by reading |

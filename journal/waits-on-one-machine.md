@@ -1,0 +1,37 @@
+# The promised waits, on one quiet machine
+
+0.4.0 listed several waits that it had never traced, and most had no script. We wrote those first, on [timing.py](../regressions/timing.py), and ran them on a machine of 32 cores that did nothing else.
+70dcf0bd and the work on 0.5.0 took turns, three times each. The scripts ran side by side on cores of their own, and shared one disk. Figures are the slowest write in ms.
+
+| Script in `regressions/waits` | Promise | 0.4.0 | 0.5.0 |
+| --- | --- | --- | --- |
+| `clean-restart-holds-writes`: the worst of three restarts, beside merges | 100 | 62, 63, 60 | 75, 67, 63 |
+| Its 15 s of merges before any restart | 300 | 58, 71, 56 | 134, 45, 58 |
+| `lost-leader-holds-writes`: the worst of three, at about 2,600 writes a second on four cores | 1,000 | 465, 423, 467 | 433, 453, 412 |
+| `swap-beside-large-commits-holds-writes`, twice a run | 300 | **304**, 191, 256, 199, 97, 195 | 171, 121, 146, 147, 114, 171 |
+| `merge-of-thousands-of-tables-holds-writes`, 3,000 | 300 | 171, 117, 136 | 158, 147, 117 |
+| The same with `TABLES=12000` | 300 | **371**, 241, **366** | 259, 278, 278 |
+
+No fix was aimed at these, so the better figures of 0.5.0 prove nothing, and the scripts stay open. The timer then left out a write that was still held a second after the work had ended; a second reader found that.
+The restart and the lost leader did not show their bugs at all. Their clients wait for each answer, so no backlog builds as it does under an open load. A write beside merges alone took as long as any beside a restart, which fits the guess that the restart was not the cause.
+
+## The cycle at the peak rate
+
+`taskset -c 0-7 anabranch bench --shards 4 --replicas 3 --rows 3000000 --rate 2900 --warm-up 20 --idle 10 --settle 15` gives each shard the 730 writes a second of [the run at scale](../docs/scale.md), with both clusters on eight cores. Every row was right in all six runs.
+
+| Slowest write, ms | 0.4.0 | 0.5.0, at 7996d902 |
+| --- | --- | --- |
+| Idle | 16, 14, 14 | 22, 12, 12 |
+| The first copy | 160, 48, 162 | 54, 61, 134 |
+| The merge's build | 108, 65, 60 | 187, 87, 108 |
+| The swap | 70, 218, 93 | 220, **311**, 95 |
+| The ten seconds after it | 53, 195, 93 | 243, 224, 73 |
+
+Four writes took over 300 ms, all at one swap. There reads were as slow as writes, and the median write took 153 ms, so all work was slow for about a second. That suggests processors, and not the swap's hold. It was not traced, and three runs cannot tell whether 0.5.0 is worse. It is the best lead, since it shows in about half of the runs.
+
+## What was fixed
+
+- [Failovers that kept coming excused an overload](bugs/failovers-excuse-an-overload-for-good.md).
+- [A run of costly rows in a branch's commit](bugs/costly-rows-of-a-load-hold-a-neighbour.md).
+
+Not tried: a cut beside slow shards, a table larger than memory, a hidden processor cap, and 25 branches after a merge.
