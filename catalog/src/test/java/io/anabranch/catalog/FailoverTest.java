@@ -62,6 +62,16 @@ class FailoverTest extends CatalogFixture {
   }
 
   @Test
+  void aCutThatWasGivenUpIsNotTakenForEditsThatTheCatalogHasForgotten() {
+    loseLeaderAt(
+        "catalog.cut.marked",
+        catalog.branches::startBranchesLate,
+        () -> catalog.createBranch(admin, "late"));
+    catalog.ddl("late", "ALTER TABLE t ADD a int");
+    assertThat(catalog.columns("late")).containsExactly("id", "v", "a");
+  }
+
+  @Test
   void aCommandOutlivesAReplicaThatClosesUnderItsQuestion() {
     catalog.createBranch(admin, "asked");
     catalog.branches.listingsToCutShort.set(1);
@@ -100,12 +110,17 @@ class FailoverTest extends CatalogFixture {
   }
 
   private void loseLeaderAt(String failpoint, Runnable work) {
+    loseLeaderAt(failpoint, () -> {}, work);
+  }
+
+  private void loseLeaderAt(String failpoint, Runnable meanwhile, Runnable work) {
     var lost = new AtomicReference<NodeId>();
     var thaw = new CountDownLatch(1);
     Failpoints.listen(point -> {
       if (point.equals(failpoint) && lost.get() == null) {
         NodeId leader = catalog.leader().orElseThrow();
         lost.set(leader);
+        meanwhile.run();
         catalog.network.lose((from, to) ->
             catalog.ids.contains(from)
                 && catalog.ids.contains(to)

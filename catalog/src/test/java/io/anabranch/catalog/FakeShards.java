@@ -143,6 +143,12 @@ final class FakeShards {
     return shards.get(shard).schemas.put(DatabaseId.PRODUCTION, schema);
   }
 
+  /** Gives every branch a later schema, as if its cut had been marked after a swap. */
+  synchronized void startBranchesLate() {
+    Schema later = Schema.EMPTY.withVersion(1_000);
+    shards.forEach(shard -> shard.branches.keySet().forEach(id -> shard.schemas.put(id, later)));
+  }
+
   /** Takes a shard's branches back to the schemas that they started with. */
   synchronized void loseEdits(int shard) {
     shards.get(shard).schemas.keySet().removeAll(shards.get(shard).branches.keySet());

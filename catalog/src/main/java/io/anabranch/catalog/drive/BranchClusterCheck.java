@@ -170,7 +170,9 @@ final class BranchClusterCheck {
         shards.stream()
             .flatMap(shard -> shard.branches().stream())
             .forEach(report -> {
-              markIfAhead(draft, report);
+              if (hadStarted(before, report.branch())) {
+                markIfAhead(draft, report);
+              }
               recallResume(before, draft, report);
             }));
     // Moving the counters past the shards' takes a number too, which leaves a pause unjudged.
@@ -179,6 +181,14 @@ final class BranchClusterCheck {
             || before.branches().values().stream()
                 .noneMatch(branch -> branch.phase() == Branch.Phase.PAUSED);
     return judged && shards.size() == leader.branches().count();
+  }
+
+  /**
+   * Until then, a shard may hold it as of a cut that was given up, or that is yet to be rewound.
+   */
+  private static boolean hadStarted(CatalogState state, DatabaseId id) {
+    Branch branch = state.branches().get(id);
+    return branch != null && branch.phase() != Branch.Phase.SEEDING;
   }
 
   private static void markIfAhead(Draft draft, BranchReport report) {
