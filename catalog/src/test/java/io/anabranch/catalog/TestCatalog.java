@@ -30,6 +30,7 @@ import io.anabranch.net.layout.KnownLayout;
 import io.anabranch.net.memory.MemoryNetwork;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.control.DdlRequests;
+import io.anabranch.protocol.control.HealthRequests;
 import io.anabranch.raft.RaftStatus;
 import io.anabranch.sql.print.SqlPrinter;
 import java.io.IOException;
@@ -50,6 +51,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -80,6 +82,7 @@ final class TestCatalog implements AutoCloseable {
   /** The heap for a schema that a replica is told of when it starts. */
   volatile long schemaBytes = 16 << 20;
 
+  private String machine = "first";
   private final Map<NodeId, Catalog> replicas = new ConcurrentHashMap<>();
   private final List<HttpApi> servers = new ArrayList<>();
   private final Map<String, DatabaseId> databases =
@@ -125,7 +128,14 @@ final class TestCatalog implements AutoCloseable {
             HeapShares.of(schemaBytes, 16 << 20),
             (_, _) -> HeapShares.of(schemaBytes, 16 << 20),
             CatalogSettings.HEAD_START_ROWS);
-    replicas.put(id, Catalog.start(settings, network.join(id, NodeKind.CATALOG), withClockError()));
+    Transport transport = network.join(id, NodeKind.CATALOG);
+    var place = new HealthRequests.Place(machine);
+    transport.serve(
+        Topology.NODE_GROUP,
+        HealthRequests.ReadPlace.class,
+        Set.of(NodeKind.CATALOG),
+        (_, _) -> CompletableFuture.completedFuture(place));
+    replicas.put(id, Catalog.start(settings, transport, withClockError()));
   }
 
   private Scheduler withClockError() {
@@ -147,6 +157,11 @@ final class TestCatalog implements AutoCloseable {
   void restartAll() {
     replicas.values().forEach(Catalog::close);
     ids.forEach(this::start);
+  }
+
+  void restartAllOn(String otherMachine) {
+    machine = otherMachine;
+    restartAll();
   }
 
   void restartAllEmpty() {

@@ -19,6 +19,7 @@ import io.anabranch.catalog.state.CatalogTerm;
 import io.anabranch.catalog.state.Edit;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
+import io.anabranch.net.NodeId;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Metrics;
@@ -119,6 +120,11 @@ public final class BackupDuty {
 
   private static Optional<BackupState.Backup> stopping(CatalogState state) {
     return state.backups().running().filter(backup -> backup.stage() == Stage.STOPPING);
+  }
+
+  /** Returns the places that a backup which is started now must note. */
+  public @Nullable Map<NodeId, String> places() {
+    return CopyGuard.askPlaces(leader);
   }
 
   public Backups.Status status() {

@@ -2,7 +2,6 @@ package io.anabranch.catalog.backup;
 
 import com.google.common.collect.ImmutableMap;
 import io.anabranch.base.Futures;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.state.BackupState;
 import io.anabranch.catalog.state.Draft;
@@ -28,9 +27,11 @@ final class CopyGuard {
   private static final int FIRST_WITH_PLACES = 6;
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
+  private record Refusal(Map<NodeId, String> noted, String message) {}
+
   private final Leader leader;
   private volatile boolean admitted;
-  private volatile @Nullable String refusal;
+  private volatile @Nullable Refusal refusal;
 
   CopyGuard(Leader leader) {
     this.leader = leader;
@@ -38,11 +39,11 @@ final class CopyGuard {
 
   /** Returns whether this cluster may write the running backup. If so, it notes the places. */
   boolean admits() {
-    if (!VersionGate.allows(FIRST_WITH_PLACES)) {
+    Map<NodeId, String> present = askPlaces(leader);
+    if (present == null) {
       admitted = true;
       return true;
     }
-    Map<NodeId, String> present = askPlaces();
     leader
         .term()
         .update(draft ->
@@ -52,7 +53,9 @@ final class CopyGuard {
 
   /** Starting the backup again is the operator's word that this cluster is the one. */
   Optional<String> problem(BackupState.Backup backup) {
-    return Optional.ofNullable(refusal).filter(_ -> !admitted && backup.places() != null);
+    return Optional.ofNullable(refusal)
+        .filter(last -> !admitted && last.noted().equals(backup.places()))
+        .map(Refusal::message);
   }
 
   private void judge(Draft draft, BackupState.Backup backup, Map<NodeId, String> present) {
@@ -60,9 +63,10 @@ final class CopyGuard {
     if (!admitted
         && !noted.isEmpty()
         && Collections.disjoint(noted.entrySet(), present.entrySet())) {
-      refusal =
+      String message =
           "this cluster may be a copy, so it writes nothing to %s: none of its catalog's nodes runs where it did, such as in %s. If it has taken the original's place, run: anabranch backup start --to '%1$s'"
               .formatted(backup.id().location(), Collections.min(noted.values()));
+      refusal = new Refusal(noted, message);
       return;
     }
     admitted = true;
@@ -73,7 +77,14 @@ final class CopyGuard {
     }
   }
 
-  private Map<NodeId, String> askPlaces() {
+  /**
+   * Returns null if the cluster's version has no places. The log says which that is, since a node
+   * that began with an empty disk may lead before its own gate has been raised.
+   */
+  static @Nullable Map<NodeId, String> askPlaces(Leader leader) {
+    if (leader.term().state().machines().versions().used() < FIRST_WITH_PLACES) {
+      return null;
+    }
     Transport transport = leader.production().router().transport();
     return ImmutableMap.copyOf(
         leader

@@ -76,6 +76,7 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
           ? Guards.refused(e.getMessage())
           : e;
     }
+    var places = duty.places();
     caller.once(
         leader.term(),
         draft -> {
@@ -86,7 +87,7 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
                   id,
                   keep.or(() -> running.map(Backup::keep)).orElse(DEFAULT_KEEP),
                   BackupState.Stage.RUNNING,
-                  null,
+                  places,
                   running.map(Backup::damage).orElse(null));
           draft.add(new Edit.PutBackups(draft.state().backups().with(backup)));
           audit(
