@@ -4,7 +4,7 @@ Promise: "put every shard back from one moment, in any order. If the schema has 
 and if "all shards are put back together, they answer as of the copy" (operating.md).
 Trigger: production-1 is drained into production-2 after the copy. The schema does not change, so the catalog stays.
 Right: the rows of the copy. But while the new holder's folder is empty, the shard waits, `status` says why, and the copy's
-replica stays in place. The control drains nothing.
+replica stays in place. The control drains nothing. With the argument `by-hand`, the operator moves `shard-0` across.
 
 Status: fixed, checked
 """
@@ -12,6 +12,7 @@ Status: fixed, checked
 import glob
 import re
 import shutil
+import sys
 import time
 from pathlib import Path
 
@@ -20,6 +21,7 @@ from lib import CONTROL, PORT, Cluster, expect, run, shard_node, until
 
 ADDED = shard_node("production-2", PORT + 60)
 NODES = ("production-1", "production-2")
+BY_HAND = "by-hand" in sys.argv
 
 
 def main():
@@ -49,13 +51,20 @@ def main():
         until(lambda: "none of its replicas has its data" in str(holder(cluster)), 120, "no wait in status")
         time.sleep(4)
         expect([shard["leader"] for shard in holder(cluster)["shards"]], [False], "whether the empty replica leads")
+        try:
+            expect(cluster.sql("production", "SELECT count(*) FROM t"), [(100,)], "the rows during the wait")
+        except psycopg2.Error as error:
+            expect(error.pgcode == "55000" or "shard 0 is unavailable" in str(error), True, f"a refusal in {error}")
 
     cluster.kill("production-2")
     shutil.rmtree(cluster.data("production-2"))
     shutil.move(f"{cluster.dir}/copy/production-2", cluster.data("production-2"))
+    if BY_HAND:
+        cluster.kill("production-1")
+        shutil.move(f"{cluster.data('production-1')}/shard-0", cluster.data("production-2"))
     cluster.start("production-2")
     expect(until(lambda: count(cluster), 120, "the shard still waits"), [(100,)], "the rows of the copy")
-    if not CONTROL:
+    if not CONTROL and not BY_HAND:
         cluster.must("config", "apply", str(drained))
         cluster.kill("production-1")
         expect(count(cluster), [(100,)], "the rows once they have moved again")
