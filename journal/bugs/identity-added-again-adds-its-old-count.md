@@ -8,6 +8,6 @@ Found in the project's own records, as what [an earlier fix](serial-made-an-iden
 
 **What was weighed.** A new counter for each identity would need the old one raised inside the revert's swap. Taking the old step as the least step was simpler, but `INCREMENT 1` after `INCREMENT 10` would have gone on in tens.
 
-**Cost.** A lower `START` no longer takes a column back. An identity that 0.4.0 dropped has left no scale, so its successor starts at its own `START`, as in PostgreSQL.
+**Cost.** A lower `START` no longer takes a column back, [unless it gave no value](identity-added-again-ignores-a-lower-start.md). An identity that 0.4.0 dropped has left no scale, so its successor starts at its own `START`, as in PostgreSQL.
 
 **Tests.** `DefinitionsTest.anIdentityWithAnotherStartAndStepAddsNoOldCount`, and the script.

@@ -4,7 +4,7 @@ Trigger: an identity with START 1000000, which has never given a value, is dropp
 Right: the first row gets 1, as in PostgreSQL and release 0.4.0.
 The control's new START is above the old one.
 
-Status: open, unchecked
+Status: fixed
 """
 
 from lib import CONTROL, Cluster, expect, rows, run

@@ -11,6 +11,7 @@ import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.protocol.DatabaseId;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a sequence or a serial or identity column makes its values of the positions that a shard
@@ -36,6 +37,9 @@ public record Counter(
     long stride,
     long floor,
     long grain) {
+  /** What is added to a counter's id for the id of its {@link #early} part. */
+  private static final long EARLY = 1L << 42;
+
   public static Counter of(DatabaseId database, Column column) {
     Column.Identity identity = Objects.requireNonNull(column.identity());
     var range =
@@ -125,6 +129,21 @@ public record Counter(
                 : end == Long.MAX_VALUE ? 8_000_000_000_000_000L : lastSixteenth;
     long branchStart = range.start() < usual - usual / 16 ? usual : lastSixteenth;
     return Math.max(0, (branchStart - range.start()) / range.increment() + 1);
+  }
+
+  /**
+   * A shard counts from 0. So the values of a later identity that lie below the origin have a
+   * counter of their own, whose positions are the values. It is of use only below the origin.
+   */
+  @Nullable Counter early() {
+    return isSequence || floor >= 0
+        ? null
+        : new Counter(id + EARLY, name, false, range, 0, 1, stride, origin + floor, 1);
+  }
+
+  /** Returns whether the other is this counter or its early part, under any definition. */
+  boolean includes(Counter other) {
+    return other.id == id || other.id == id + EARLY;
   }
 
   /** Returns the least count of the shard's that leaves no position below this one. */

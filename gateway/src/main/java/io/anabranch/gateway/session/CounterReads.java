@@ -17,7 +17,12 @@ public final class CounterReads {
   /** Returns the first position that no row can hold, and that is a whole step above the last. */
   public static long next(Session session, Counter counter) {
     if (!counter.isSequence()) {
-      return counter.aligned(counter.positionOf(session.database().counter(counter.id())));
+      long count = session.database().counter(counter.id());
+      Counter early = counter.early();
+      return counter.aligned(
+          early != null && count == 0
+              ? Math.min(0, session.database().counter(early.id()) - counter.origin())
+              : counter.positionOf(count));
     }
     long next = read(session, counter.id(), counter.name());
     long highest = read(session, Sequence.idOfHighest(counter.id()), counter.name()) - 1;

@@ -76,7 +76,30 @@ public final class Counters {
   }
 
   long next(DatabaseId database, Counter counter, Cancellation cancellation) {
-    return counter.valueAt(nextPosition(new Key(database, counter), cancellation));
+    var key = new Key(database, counter);
+    Counter early = counter.early();
+    if (early != null && mayDrawEarly(key, early, cancellation)) {
+      long value = nextPosition(new Key(database, early), cancellation);
+      if (value < counter.origin()) {
+        return early.valueAt(value);
+      }
+    }
+    return counter.valueAt(nextPosition(key, cancellation));
+  }
+
+  /**
+   * A column that has reached its origin does not go back below it. The two parts share no value,
+   * so none repeats if the answer is out of date.
+   */
+  private boolean mayDrawEarly(Key key, Counter early, Cancellation cancellation) {
+    if (blocks.containsKey(key)) {
+      return false;
+    }
+    return blocks.containsKey(new Key(key.database(), early))
+        || cancellation.await(
+            scheduler.spawnVirtual(
+                "counter-look",
+                () -> cluster.database(key.database()).counter(key.counter().id()) == 0));
   }
 
   /** Like {@link #skipTo}, for a counter of which gateways may hold blocks. */
@@ -86,6 +109,13 @@ public final class Counters {
       long position,
       boolean afterValue,
       Cancellation cancellation) {
+    Counter early = counter.early();
+    if (early != null) {
+      set(database, early, counter.origin() + Math.min(position, 0), afterValue, cancellation);
+      if (position <= 0) {
+        return;
+      }
+    }
     skipTo(database, counter, position, afterValue);
     if (position <= counter.floor() || !VersionGate.allows(6)) {
       return;
@@ -123,7 +153,7 @@ public final class Counters {
   private void dropBlocks(DatabaseId database, Counter counter) {
     blocks
         .keySet()
-        .removeIf(key -> key.counter().id() == counter.id() && key.database().equals(database));
+        .removeIf(key -> counter.includes(key.counter()) && key.database().equals(database));
   }
 
   private synchronized Block newBlock(Key key) {

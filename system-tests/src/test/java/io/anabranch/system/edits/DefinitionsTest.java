@@ -119,6 +119,37 @@ class DefinitionsTest {
   }
 
   @Test
+  void anUnusedIdentityGivesWayToALowerStartAndNoValueRepeats() throws SQLException {
+    t.run(
+        PRODUCTION,
+        "CREATE TABLE @ (id int GENERATED ALWAYS AS IDENTITY (START 1000 INCREMENT 10) PRIMARY KEY, v int)");
+    String add = "ALTER TABLE @ ALTER id ADD GENERATED ALWAYS AS IDENTITY (START 2 INCREMENT 3)";
+    String drop = "ALTER TABLE @ ALTER id DROP IDENTITY";
+    String insert = "INSERT INTO @ (v) VALUES (0) RETURNING id";
+    String last = "SELECT %s FROM @_id_seq";
+    String branch = t.branch("lower", drop, add);
+    t.merge(branch);
+    assertThat(t.read(PRODUCTION, last.formatted("NOT is_called"))).containsExactly("t");
+    assertThat(t.read(PRODUCTION, insert)).containsExactly("2");
+    assertThat(t.read(PRODUCTION, last.formatted("last_value BETWEEN 2 AND 500")))
+        .containsExactly("t");
+    t.run(PRODUCTION, "SELECT setval('@_id_seq', 500)");
+    assertThat(t.read(PRODUCTION, insert)).containsExactly("503");
+
+    // These pass the old start. The primary key refuses any value that comes again.
+    t.run(PRODUCTION, "INSERT INTO @ (v) SELECT 1 FROM generate_series(1, 400)");
+    assertThat(t.control.revert(branch, List.of(), false)).isEmpty();
+    t.run(PRODUCTION, "INSERT INTO @ (v) SELECT 2 FROM generate_series(1, 400)");
+    t.merge(t.branch("again", drop, add));
+    t.run(PRODUCTION, "INSERT INTO @ (v) SELECT 3 FROM generate_series(1, 400)");
+    assertThat(
+            t.read(
+                PRODUCTION,
+                "SELECT count(*) FROM @ WHERE v <> 2 AND id % 3 <> 2 OR id <= (SELECT max(id) FROM @ o WHERE o.v < @.v)"))
+        .containsExactly("0");
+  }
+
+  @Test
   void aSerialsSequenceKeepsItsNameUntilItIsRenamed() throws SQLException {
     String create = "CREATE TABLE @ (id serial PRIMARY KEY, v int)";
     t.run(PRODUCTION, create, "SELECT setval('@_id_seq', 500)");
