@@ -1,11 +1,11 @@
-# One Django migration cannot rename a model twice
+# One Django migration could not rename a model twice
 
-Found by an independent model-run reading of [the fix for two models](django-cannot-rename-two-models.md). Open.
+Found by an independent model-run reading of [the fix for two models](django-cannot-rename-two-models.md). A migration that swapped two models' names through a third got `0A000`. 0.4.0 ran it.
 
-**How it shows.** A migration that swaps two models' names through a third gets `0A000`. With a migration for each rename, it runs.
+**Cause.** The update of a content type waits for the commit, and no read saw it. `ModelRenames` therefore refused a lookup of a name that a waiting rename had given or taken.
 
-**Cause.** The update of a content type waits for the commit, and no read sees it. `ModelRenames` therefore refuses a lookup of a name that a waiting rename has given or taken.
+**Fix.** A query of `django_content_type` alone now reads a subquery, in which a `CASE` gives each renamed id its newest name. The renames are taken from the transaction's waiting statements, so they follow a rollback to a savepoint. The set of old and new names is gone.
 
-**No fix was tried.** The lookup would have to be answered from the waiting renames, which would then have to follow rollbacks to savepoints too. There was no time to test that.
+**What stays.** After a rename, the same transaction gets `0A000` if it joins the table or locks its rows. A rename to a name that is taken fails at the commit, where PostgreSQL fails the update and Django goes on.
 
-**Test.** The script of this name, marked as open.
+**Tests.** The script of this name, which now also merges the swap, and `MigrationToolsTest.djangoRenamesSeveralModelsInOneMigrationAndOneAgainInTheNext`. That test had expected the refusal, and now expects the rows.

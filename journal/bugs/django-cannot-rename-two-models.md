@@ -6,6 +6,6 @@ Found by independent model-run testing of 00c1ba66. The second `RenameModel` gav
 
 **Fix.** `ModelRenames` keeps the old and new names that wait for the commit, and lets a query for any other model through. Updates of this table are not judged half way, since Django itself goes on after a clash.
 
-**What stays.** Renaming one model twice in one migration gives `0A000`. Two migrations can do it. [That is still open](django-cannot-rename-one-model-twice.md).
+**What stayed.** Renaming one model twice in one migration gave `0A000`, until [a later fix](django-cannot-rename-one-model-twice.md) replaced the set of names.
 
 **Tests.** `MigrationToolsTest.djangoRenamesSeveralModelsInOneMigrationAndOneAgainInTheNext`, and the script of this name.

@@ -19,10 +19,12 @@ import io.anabranch.query.run.RowOrder;
 import io.anabranch.query.run.RowSource;
 import io.anabranch.query.run.Sorter;
 import io.anabranch.sql.syntax.Copy;
+import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.SessionStatement;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a planned statement, and starts it again where the client need never know: on a newer
@@ -61,16 +63,24 @@ final class PlanRunner {
     return work.modelRenames()
         .start(
             statement.statement(),
-            () ->
-                IndexWait.around(session, () -> tryToStart(portal, statement, alone, startNanos)));
+            renamed ->
+                IndexWait.around(
+                    session, () -> tryToStart(portal, statement, renamed, alone, startNanos)));
   }
 
   private Portal.Started tryToStart(
-      Portal portal, SharedStatement statement, boolean alone, long startNanos) {
+      Portal portal,
+      SharedStatement statement,
+      @Nullable Query renamed,
+      boolean alone,
+      long startNanos) {
     int movedRows = 0;
     int otherFailures = 0;
     while (true) {
       SharedStatement typed = portal.typedStatement(session);
+      if (renamed != null) {
+        typed = typed.part(renamed);
+      }
       Planned plan = typed.plan(session);
       if (!plan.arrayParameters().isEmpty()) {
         plan = typed.planFor(portal.parameters.arrayLengths(plan), session);

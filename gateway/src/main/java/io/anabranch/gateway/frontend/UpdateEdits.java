@@ -4,7 +4,6 @@ import io.anabranch.base.MigrationTables;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.plan.Planned;
-import io.anabranch.gateway.session.ModelRenames;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.type.Type;
@@ -17,7 +16,6 @@ import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Write;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -41,48 +39,35 @@ final class UpdateEdits {
     var update = (Write.Update) parsed.statement();
     Query.FromTable table = update.table();
     boolean counted = table.name().name().equals(MigrationTables.CONTENT_TYPES);
-    ModelRenames renames = session.work().modelRenames();
-    List<String> found =
-        ModelRenames.isRename(update)
-            ? renames.readingPast(() -> matches("model", table, text, session, plans, alone))
-            : counted ? matches("''", table, text, session, plans, alone) : List.of();
+    int found = counted ? matches(table, text, session, plans, alone) : 0;
     session
         .work()
         .addDdl(new Parsed(Ddl.of(parsed).orElseThrow(), text, 0, parsed.tokens()), alone);
-    if (!alone) {
-      renames.note(update, found);
-    }
     session.isolation().statementStarts(alone);
     if (!counted) {
       session.notice(
           SqlNotice.plain("this UPDATE is an edit of the branch, so its rows are not counted"));
     }
-    return new Portal.Started(new Outcome("UPDATE", found.size(), RowSource.EMPTY));
+    return new Portal.Started(new Outcome("UPDATE", found, RowSource.EMPTY));
   }
 
-  /** Returns a value of each row that an update would match. */
-  private static List<String> matches(
-      String value,
-      Query.FromTable table,
-      String update,
-      Session session,
-      PlanRunner plans,
-      boolean alone) {
+  /** Counts the rows that an update would match. */
+  private static int matches(
+      Query.FromTable table, String update, Session session, PlanRunner plans, boolean alone) {
     String sql =
-        "SELECT %s FROM %s AS %s WHERE %s"
+        "SELECT 1 FROM %s AS %s WHERE %s"
             .formatted(
-                value,
                 table.name(),
                 Names.quote(table.alias()),
                 StatementText.atWhere(update).condition());
     var query = new SharedStatement(Parser.parse(sql).getFirst(), List.of());
     try (Portal portal = StatementCache.textPortal(query, List.of(), session);
         RowSource rows = plans.start(portal, query, alone).outcome().rows()) {
-      List<String> values = new ArrayList<>();
-      for (var row = rows.next(); row != null; row = rows.next()) {
-        values.add(String.valueOf(row.getFirst()));
+      int count = 0;
+      while (rows.next() != null) {
+        count++;
       }
-      return values;
+      return count;
     }
   }
 

@@ -1,114 +1,128 @@
 package io.anabranch.gateway.session;
 
 import io.anabranch.base.MigrationTables;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Table;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.Statement;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
-import java.util.Collection;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The renames of Django's content types that wait for their transaction's commit, as all edits do.
- * No read sees them, but Django may go on to look up and rename a model that they do not concern.
+ * No shard has them yet, so a query of that table alone is rewritten to show them.
  */
 public final class ModelRenames {
+  private static final String ID = "id";
   private static final String MODEL = "model";
 
-  /** Old and new. A rollback to a savepoint leaves them, which only refuses more. */
-  private final Set<String> names = new HashSet<>();
+  private record Rename(RelationName table, Term id, Term model) {}
 
-  private boolean otherEdits;
+  private final Session session;
+  private final Supplier<List<Ddl>> waiting;
   private boolean reading;
 
-  void clear() {
-    names.clear();
-    otherEdits = false;
+  ModelRenames(Session session, Supplier<List<Ddl>> waiting) {
+    this.session = session;
+    this.waiting = waiting;
   }
 
-  void note(Ddl statement) {
-    List<RelationName> tables =
-        switch (statement) {
-          case Ddl.Update update when newName(update.write()).isEmpty() ->
-              List.of(update.write().table().name());
-          case Ddl.AlterTable alter -> List.of(alter.name());
-          case Ddl.DropTable drop -> drop.names();
-          default -> List.of();
-        };
-    otherEdits |= tables.stream().anyMatch(ModelRenames::isContentTypes);
-  }
-
-  /** Notes an update that now waits, with the models that it matched. */
-  public void note(Write.Update update, Collection<String> oldNames) {
-    newName(update)
-        .ifPresent(name -> {
-          names.add(name);
-          names.addAll(oldNames);
-        });
-  }
-
-  /** Returns whether it gives the content type of one id another model, and does no more. */
-  public static boolean isRename(Write.Update update) {
-    return newName(update).isPresent();
-  }
-
-  private static Optional<String> newName(Write.Update update) {
-    return isContentTypes(update.table().name())
-            && update.from() == null
-            && comparedWith("id", update.where()) instanceof Term.Numeral
-            && update.assignments().size() == 1
-            && update.assignments().getFirst().column().equals(MODEL)
-            && update.assignments().getFirst().value() instanceof Term.Text(String name)
-        ? Optional.of(name)
-        : Optional.empty();
-  }
-
-  /** Starts a statement, which may read the content types if no waiting rename would change it. */
-  public <T> T start(Statement statement, Supplier<T> start) {
-    return !names.isEmpty() && statement instanceof Query query && asksForAnotherModel(query)
-        ? readingPast(start)
-        : start.get();
-  }
-
-  /** Runs a read to which the waiting renames make no difference. */
-  public <T> T readingPast(Supplier<T> read) {
+  /** Starts a statement, and hands it the query to run in its place if renames concern it. */
+  public <T> T start(Statement statement, Function<@Nullable Query, T> start) {
+    Query renamed = statement instanceof Query query ? showingRenames(query) : null;
     boolean outer = reading;
-    reading = true;
+    reading = renamed != null;
     try {
-      return read.get();
+      return start.apply(renamed);
     } finally {
       reading = outer;
     }
   }
 
   boolean allowsRead() {
-    return reading && !otherEdits;
+    return reading;
   }
 
-  private boolean asksForAnotherModel(Query query) {
-    return query.from() instanceof Query.FromTable table
-        && isContentTypes(table.name())
-        && query.with().isEmpty()
-        && query.unions().isEmpty()
-        && !query.hasSubquery()
-        && conjuncts(query.where())
-            .anyMatch(term ->
-                comparedWith(MODEL, term) instanceof Term.Text(String name)
-                    && !names.contains(name));
+  private @Nullable Query showingRenames(Query query) {
+    if (!(query.from() instanceof Query.FromTable(RelationName name, String alias))
+        || !isContentTypes(name)
+        || !query.with().isEmpty()
+        || !query.unions().isEmpty()
+        || query.hasSubquery()) {
+      return null;
+    }
+    List<Ddl> statements = waiting.get();
+    if (statements.isEmpty() || statements.stream().anyMatch(ModelRenames::isOtherEdit)) {
+      return null;
+    }
+    return session.schema().tables().stream()
+        .filter(name::standsFor)
+        .findAny()
+        .flatMap(table -> rowsAfter(statements, table))
+        .map(rows -> query.withFrom(new Query.FromQuery(rows, false, alias, List.of())))
+        .orElse(null);
   }
 
-  private static Stream<Term> conjuncts(@Nullable Term condition) {
-    return condition instanceof Term.Form form && form.kind() == Term.Form.Kind.AND
-        ? form.operands().stream()
-        : Stream.ofNullable(condition);
+  /** Returns a query for the table's rows as its renames leave them, if it has any. */
+  private static Optional<Query> rowsAfter(List<Ddl> statements, Table table) {
+    List<Term> cases = new ArrayList<>();
+    for (Ddl statement : statements.reversed()) {
+      rename(statement)
+          .filter(rename -> rename.table().standsFor(table))
+          .ifPresent(rename -> {
+            cases.add(new Term.Operator("=", List.of(new Term.Name(null, ID), rename.id())));
+            cases.add(rename.model());
+          });
+    }
+    if (cases.isEmpty()) {
+      return Optional.empty();
+    }
+    cases.add(new Term.Name(null, MODEL));
+    var model = new Term.Form(Term.Form.Kind.CASE, List.copyOf(cases));
+    List<Query.Output> outputs =
+        table.columns().stream()
+            .map(Column::name)
+            .map(name ->
+                new Query.Output(name.equals(MODEL) ? model : new Term.Name(null, name), name))
+            .toList();
+    return Optional.of(
+        Query.of(outputs, new Query.FromTable(RelationName.of(table), table.name())));
+  }
+
+  private static boolean isOtherEdit(Ddl statement) {
+    List<RelationName> tables =
+        switch (statement) {
+          case Ddl.Update update when rename(update).isEmpty() ->
+              List.of(update.write().table().name());
+          case Ddl.AlterTable alter -> List.of(alter.name());
+          case Ddl.DropTable drop -> drop.names();
+          default -> List.of();
+        };
+    return tables.stream().anyMatch(ModelRenames::isContentTypes);
+  }
+
+  /** Recognizes an update that gives the content type of one id another model, and does no more. */
+  private static Optional<Rename> rename(Ddl statement) {
+    if (!(statement instanceof Ddl.Update edit)) {
+      return Optional.empty();
+    }
+    Write.Update update = edit.write();
+    return isContentTypes(update.table().name())
+            && update.from() == null
+            && comparedWith(ID, update.where()) instanceof Term.Numeral id
+            && update.assignments().size() == 1
+            && update.assignments().getFirst().column().equals(MODEL)
+            && update.assignments().getFirst().value() instanceof Term.Text model
+        ? Optional.of(new Rename(update.table().name(), id, model))
+        : Optional.empty();
   }
 
   private static @Nullable Term comparedWith(String column, @Nullable Term condition) {

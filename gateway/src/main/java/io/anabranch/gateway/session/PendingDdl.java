@@ -1,5 +1,6 @@
 package io.anabranch.gateway.session;
 
+import com.google.common.collect.Lists;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
@@ -67,12 +68,13 @@ final class PendingDdl {
   private long bytes;
   private final List<Collected> statements = new ArrayList<>();
   private final NewTables newTables;
-  private final ModelRenames renames = new ModelRenames();
+  private final ModelRenames renames;
   private @Nullable Preview preview;
 
   PendingDdl(Session session) {
     this.session = session;
     this.newTables = new NewTables(session);
+    this.renames = new ModelRenames(session, () -> Lists.transform(statements, Collected::parsed));
   }
 
   NewTables newTables() {
@@ -105,7 +107,6 @@ final class PendingDdl {
     }
     statements.clear();
     newTables.clear();
-    renames.clear();
     bytes = 0;
     preview = null;
   }
@@ -134,7 +135,6 @@ final class PendingDdl {
     }
     notices.forEach(session::notice);
     statements.add(collected);
-    renames.note(collected.parsed());
     if (statements.size() == 1
         && statement.statement() instanceof Ddl.CreateTable create
         && created(create.name()).isEmpty()) {

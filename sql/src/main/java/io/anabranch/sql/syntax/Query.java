@@ -119,20 +119,24 @@ public record Query(
   }
 
   public Query withWhere(@Nullable Term condition) {
-    return changed(outputs, condition);
+    return changed(outputs, from, condition);
   }
 
   public Query withOutputs(List<Output> others) {
-    return changed(others, where);
+    return changed(others, from, where);
   }
 
-  private Query changed(List<Output> others, @Nullable Term condition) {
+  public Query withFrom(Source source) {
+    return changed(outputs, source, where);
+  }
+
+  private Query changed(List<Output> others, @Nullable Source source, @Nullable Term condition) {
     return new Query(
         with,
         distinct,
         distinctOn,
         others,
-        from,
+        source,
         condition,
         groupBy,
         having,

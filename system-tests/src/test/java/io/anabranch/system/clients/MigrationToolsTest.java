@@ -531,17 +531,23 @@ class MigrationToolsTest {
   void djangoRenamesSeveralModelsInOneMigrationAndOneAgainInTheNext() throws Exception {
     String find = "SELECT id FROM django_content_type WHERE (app_label = 'shop' AND model = '%s')";
     String rename = "UPDATE django_content_type SET model = '%s' WHERE django_content_type.id = %d";
+    String all = "SELECT model FROM django_content_type ORDER BY id";
     cluster.execute(
         PRODUCTION,
         "CREATE TABLE django_content_type (id int PRIMARY KEY, app_label text, model text, UNIQUE (app_label, model))",
         "INSERT INTO django_content_type VALUES (1, 'shop', 'invoice'), (2, 'shop', 'client')");
     try (Connection django = cluster.connect(branch("renames"))) {
       Sql.execute(django, "SET anabranch.migration = on");
-      for (String concerned : List.of("invoice", "bill")) {
-        Sql.execute(django, "BEGIN", rename.formatted("bill", 1));
-        Sql.assertFails("0A000", "after DDL", () -> Sql.execute(django, find.formatted(concerned)));
-        Sql.execute(django, "ROLLBACK");
-      }
+      Sql.execute(django, "BEGIN", rename.formatted("bill", 1), "SAVEPOINT s");
+      assertThat(Sql.query(django, find.formatted("invoice"))).isEmpty();
+      assertThat(Sql.query(django, find.formatted("bill"))).containsExactly("1");
+      Sql.execute(django, rename.formatted("invoice", 2), rename.formatted("client", 1));
+      assertThat(Sql.query(django, all)).containsExactly("client", "invoice");
+      Sql.execute(django, "ROLLBACK TO s");
+      assertThat(Sql.query(django, all)).containsExactly("bill", "client");
+      Sql.execute(django, "UPDATE django_content_type SET app_label = 'store'");
+      Sql.assertFails("0A000", "after DDL", () -> Sql.execute(django, find.formatted("client")));
+      Sql.execute(django, "ROLLBACK");
       Sql.execute(
           django,
           "BEGIN",
@@ -553,8 +559,7 @@ class MigrationToolsTest {
           rename.formatted("charge", 1));
     }
     merge("renames");
-    assertThat(cluster.query(PRODUCTION, "SELECT model FROM django_content_type ORDER BY id"))
-        .containsExactly("charge", "customer");
+    assertThat(cluster.query(PRODUCTION, all)).containsExactly("charge", "customer");
   }
 
   @Test
