@@ -35,3 +35,17 @@ Four writes took over 300 ms, all at one swap. There reads were as slow as write
 - [A run of costly rows in a branch's commit](bugs/costly-rows-of-a-load-hold-a-neighbour.md).
 
 Not tried: a cut beside slow shards, a table larger than memory, a hidden processor cap, and 25 branches after a merge.
+
+## Three fault lanes, with their rules on time
+
+`scripts/faults F large,seeds,reverts --seed 50201 --minutes 7` ran at 37ede4ee, with eight cores for each lane. Other work had the remaining eight.
+
+| Lane | Faults | Acknowledged writes | Slowest with no fault in production | Verdict |
+| --- | --- | --- | --- | --- |
+| `large` | 7 | 90,523 | 94 ms | Every rule held. Its restart held a write for 72 ms, and its lost leaders for 376 and 465 |
+| `seeds` | 7 | 88,287 | 119 ms | Every rule held |
+| `reverts` | 5 | 62,535 | 542 ms | **42 writes took over 300 ms.** Every other rule held |
+
+Three minutes of the same `reverts` on 70dcf0bd had 15 such writes, of up to 587 ms. Several came with no command under way, and no leader logged one of them as slow. So they waited for a lock or in a gateway, beside the lane's large commits. That was not traced.
+
+The run that had once failed `WORK_RESUMES` passed: `scripts/faults F large --seed 4402 --count 1 --only 'resume.*seed.*'`.
