@@ -46,6 +46,6 @@ Not tried: a cut beside slow shards, a table larger than memory, a hidden proces
 | `seeds` | 7 | 88,287 | 119 ms | Every rule held |
 | `reverts` | 5 | 62,535 | 542 ms | **42 writes took over 300 ms.** Every other rule held |
 
-Three minutes of the same `reverts` on 70dcf0bd had 15 such writes, of up to 587 ms. Several came with no command under way, and no leader logged one of them as slow. So they waited for a lock or in a gateway, beside the lane's large commits. That was not traced.
+Three minutes of the same `reverts` on 70dcf0bd had 15 such writes, of up to 587 ms. Several of the 42 came with no command under way, beside the lane's large commits. The leaders logged slow writes at those times, but we read only the lines around restarts, so they are not traced.
 
 The run that had once failed `WORK_RESUMES` passed: `scripts/faults F large --seed 4402 --count 1 --only 'resume.*seed.*'`.
