@@ -170,7 +170,12 @@ public final class SimulatedProcess implements Scheduler {
   @Override
   public Budget budget() {
     if (budget == null) {
-      budget = Budget.start(this, processors, () -> new Unused(world.random().nextDouble(), 0));
+      budget =
+          Budget.start(
+              this,
+              processors,
+              () -> new Unused(world.random().nextDouble(), 0),
+              world::countedBytes);
     }
     return budget;
   }

@@ -18,6 +18,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ public final class World {
   private long fingerprint;
   private @Nullable Throwable failure;
   @Nullable SimulatedProcess running;
+  private LongUnaryOperator countedBytes = LongUnaryOperator.identity();
 
   World(long seed, Path folder, @Nullable Consumer<String> tracer) {
     this.seed = seed;
@@ -193,5 +195,17 @@ public final class World {
 
   boolean expects(String error) {
     return expectedErrors.stream().anyMatch(error::contains);
+  }
+
+  /**
+   * Makes each piece of background work cost as much as so many bytes. A flush numbers its files in
+   * no fixed order, so a paced copy of files that differ in size is not repeatable.
+   */
+  public void priceEveryPieceAs(long bytes) {
+    countedBytes = _ -> bytes;
+  }
+
+  long countedBytes(long bytes) {
+    return countedBytes.applyAsLong(bytes);
   }
 }

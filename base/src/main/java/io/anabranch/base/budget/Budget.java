@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /**
@@ -54,6 +55,7 @@ public final class Budget {
   private final Scheduler scheduler;
   private final int processors;
   private final Supplier<Unused> unused;
+  private final LongUnaryOperator countedBytes;
   private final Shares shares;
   private final Room room;
   private final Ceiling ceiling;
@@ -74,7 +76,12 @@ public final class Budget {
   private long steppedAt;
   private long stepsWithoutWork;
 
-  private Budget(Scheduler scheduler, int processors, Supplier<Unused> unused) {
+  private Budget(
+      Scheduler scheduler,
+      int processors,
+      Supplier<Unused> unused,
+      LongUnaryOperator countedBytes) {
+    this.countedBytes = countedBytes;
     this.scheduler = scheduler;
     this.processors = processors;
     this.unused = unused;
@@ -103,7 +110,16 @@ public final class Budget {
    * @param unused gives their unused shares since it was last asked
    */
   public static Budget start(Scheduler scheduler, int processors, Supplier<Unused> unused) {
-    var budget = new Budget(scheduler, processors, unused);
+    return start(scheduler, processors, unused, LongUnaryOperator.identity());
+  }
+
+  /** For a simulation, whose clock must not depend on how RocksDB happened to lay out its files. */
+  public static Budget start(
+      Scheduler scheduler,
+      int processors,
+      Supplier<Unused> unused,
+      LongUnaryOperator countedBytes) {
+    var budget = new Budget(scheduler, processors, unused, countedBytes);
     budget.stepLater();
     return budget;
   }
@@ -118,7 +134,7 @@ public final class Budget {
 
   /** Pays for some bytes, and returns how long to wait before the next. */
   public Duration spend(Priority priority, Cost cost, long bytes) {
-    return spendTime(priority, cost.nanos(bytes));
+    return spendTime(priority, cost.nanos(countedBytes.applyAsLong(bytes)));
   }
 
   /** Pays for processor time that was used, and returns how long to rest. It takes no lock. */

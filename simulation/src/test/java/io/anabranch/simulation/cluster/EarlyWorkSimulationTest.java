@@ -39,6 +39,7 @@ class EarlyWorkSimulationTest {
   private static final class Scenario implements Consumer<World> {
     @Override
     public void accept(World world) {
+      world.priceEveryPieceAs(50_000);
       try (var cluster = new Cluster(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
         world.run(Duration.ofMinutes(20), director -> new History(world, cluster, director).play());
       }
