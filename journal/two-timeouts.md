@@ -26,3 +26,6 @@ It and `TcpTransportTest` now take ports that nothing else gets. The other candi
 | The launcher's archive of classes | It is made before any job starts, and renamed into place |
 
 A script that fails now prints the end of each node's log, and what a failed program said.
+
+**`EarlyWorkSimulationTest`** failed in a whole run of 5bb464cb, since two runs of its first seed differed. Alone, that happened 17 times in 40. RocksDB numbers the files of one flush in no fixed order, and a snapshot's copy was paced by each file's size.
+That test now prices every piece alike, so its copies are still paced, and 24 runs gave one fingerprint. The other simulations still pay by the byte. Any that paces a copy of unequal files can fail in the same way.
