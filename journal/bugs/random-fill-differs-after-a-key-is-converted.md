@@ -8,6 +8,6 @@ Found by independent model-run testing of 03e44ccd. A branch added a column with
 
 A conflict would also have kept the promise. But verdicts are symmetric, so no branch could have converted a key after any merge of a random column.
 
-**What stays.** After a rewrite with no way back, such as `lower(k)`, the old key is lost, and the values still differ from the branch's.
+**What stays.** After a rewrite with no way back, such as `lower(k)`, the old key is lost, and [the branch must be rebased](random-fill-differs-after-a-key-is-rewritten.md).
 
 **Test.** `RandomFillsTest`.

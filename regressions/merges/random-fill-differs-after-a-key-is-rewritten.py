@@ -1,9 +1,10 @@
-"""A merge gives rows other random values than its branch showed. The diff only warns of it.
+"""Promise: a merge gives each row the random value that its branch showed.
 
 Trigger: a branch fills a column with gen_random_uuid(). Another first merges lower() of a key column.
-Right: production gets the values that the branch showed, or the diff has a conflict. The control lowers another column.
+Right: production gets the values that the branch showed, at least after the rebase that a conflict asks for.
+The control lowers another column.
 
-Status: open, unchecked
+Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
 
@@ -21,9 +22,10 @@ def main():
     cluster.branch("lower", f"ALTER TABLE t ALTER {column} TYPE text USING lower({column})")
     cluster.branch("fill", "ALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()")
     cluster.merge("lower")
-    shown = cluster.sql("fill", TOKENS)
     if cluster.cli("diff", "fill")[0] == 3:
-        return
+        expect(cluster.cli("merge", "request", "fill")[0], 3, "the request's exit code")
+        cluster.must("branch", "rebase", "fill")
+    shown = cluster.sql("fill", TOKENS)
     cluster.merge("fill")
     expect(cluster.sql("production", TOKENS), shown, "production's values")
 

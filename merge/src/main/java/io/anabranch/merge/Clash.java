@@ -68,6 +68,12 @@ final class Clash extends RuntimeException {
         "On the branch, rename it, drop it, or define it as production does.");
   }
 
+  static Clash redrawn() {
+    return new Clash(
+        "Its random values derive from a key that production has rewritten with no exact way back, so production would get others than the branch shows.",
+        "Rebase the branch. It then shows the values that production will get.");
+  }
+
   static Clash restored() {
     return new Clash(
         "The branch added it anew, and a revert has brought production's old one back with its values.",

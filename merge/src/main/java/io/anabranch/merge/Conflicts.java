@@ -17,6 +17,7 @@ final class Conflicts {
   record Subject(String object, String base, String production, String branch) {}
 
   private final List<MergeResult.Conflict> found = new ArrayList<>();
+  private final List<MergeResult.Conflict> untilRebase = new ArrayList<>();
 
   List<MergeResult.Conflict> all() {
     return List.copyOf(found);
@@ -26,15 +27,26 @@ final class Conflicts {
     return found.size();
   }
 
+  List<MergeResult.Conflict> untilRebase() {
+    return List.copyOf(untilRebase);
+  }
+
   void add(Subject subject, Clash clash) {
-    found.add(
-        new MergeResult.Conflict(
-            subject.object(),
-            subject.base(),
-            subject.production(),
-            subject.branch(),
-            clash.reason(),
-            clash.advice()));
+    found.add(conflict(subject, clash));
+  }
+
+  void addUntilRebase(Subject subject, Clash clash) {
+    untilRebase.add(conflict(subject, clash));
+  }
+
+  private static MergeResult.Conflict conflict(Subject subject, Clash clash) {
+    return new MergeResult.Conflict(
+        subject.object(),
+        subject.base(),
+        subject.production(),
+        subject.branch(),
+        clash.reason(),
+        clash.advice());
   }
 
   /** Merges one object, and notes a conflict if that fails. */

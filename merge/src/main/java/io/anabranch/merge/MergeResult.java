@@ -8,6 +8,8 @@ import java.util.List;
  * changes are empty.
  *
  * @param changes the SQL that takes production to the merged schema, in the order to run it
+ * @param untilRebase what stops a merge, since production would get other values than the branch
+ *     shows. A rebase shows those, so it goes ahead
  * @param warnings values that will be destroyed, and indexes that duplicate others
  * @param forProduction from production's present schema to the merged one; after a rebase, these
  *     are the branch's edits
@@ -17,6 +19,7 @@ import java.util.List;
 public record MergeResult(
     List<Change> changes,
     List<Conflict> conflicts,
+    List<Conflict> untilRebase,
     List<String> warnings,
     SchemaChange forProduction,
     SchemaChange forBranch) {
@@ -29,5 +32,10 @@ public record MergeResult(
 
   public boolean isClean() {
     return conflicts.isEmpty();
+  }
+
+  /** Returns all that keeps a merge from beginning. */
+  public List<Conflict> obstacles() {
+    return isClean() ? untilRebase : conflicts;
   }
 }

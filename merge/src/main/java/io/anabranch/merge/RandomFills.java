@@ -1,23 +1,14 @@
 package io.anabranch.merge;
 
-import com.google.common.collect.Maps;
 import io.anabranch.model.change.Conversions;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
-import io.anabranch.model.schema.Column;
-import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.RowIds;
 import io.anabranch.model.schema.Table;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps two rows from getting the same random value. */
 public final class RandomFills {
@@ -53,42 +44,6 @@ public final class RandomFills {
     List<Expr> values =
         rows.values().stream().map(value -> distinct(value, oldKey, newKey)).toList();
     return new TableChange.Altered(before, after, new RowMapping(rows.from(), rows.to(), values));
-  }
-
-  /**
-   * Warns of the columns that get other random values than their branch shows. Those derive from a
-   * key that production has rewritten with no way back.
-   */
-  static Stream<String> aboutRedrawn(SchemaChange production, SchemaChange merge) {
-    List<String> warnings = new ArrayList<>();
-    for (TableChange table : merge.tables()) {
-      if (table instanceof TableChange.Altered(_, Table after, RowMapping rows)
-          && production.find(table.id()).orElse(null) instanceof TableChange.Altered since) {
-        Map<ColumnId, Expr> rewritten =
-            Maps.filterEntries(
-                since.rows().valuesById(),
-                column -> !Conversions.isWidening(column.getValue(), column.getKey()));
-        for (Column column : after.columns()) {
-          if (derivesFrom(rows.valuesById().get(column.id()), rewritten.keySet())) {
-            warnings.add(
-                "Column %s.%s gets other random values than the branch shows, since production has changed the key that they derive from. To see them, rebase the branch."
-                    .formatted(after.name(), column.name()));
-          }
-        }
-      }
-    }
-    return warnings.stream();
-  }
-
-  private static boolean derivesFrom(@Nullable Expr value, Set<ColumnId> columns) {
-    return switch (value) {
-      case null -> false;
-      case Expr.OnError _ -> false;
-      case Expr.Seeded seeded ->
-          seeded.key().stream()
-              .anyMatch(part -> !Collections.disjoint(Exprs.columns(part), columns));
-      default -> Exprs.children(value).stream().anyMatch(child -> derivesFrom(child, columns));
-    };
   }
 
   private static List<Expr> newKey(RowMapping rows) {

@@ -14,6 +14,7 @@ import io.anabranch.sql.bind.Retyping;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +35,7 @@ final class Replay {
   private final Map<ColumnId, Expr.ColumnRef> versions = new HashMap<>();
 
   private final Set<ColumnId> failed = new HashSet<>();
+  private final Set<ColumnId> redrawn = new LinkedHashSet<>();
 
   Replay(Side target, Side author) {
     this.target = target;
@@ -78,6 +80,11 @@ final class Replay {
             replayed.build(lineage.flattened(), merged)));
   }
 
+  /** Returns the columns whose random values may differ from those that the author shows. */
+  List<ColumnId> redrawn() {
+    return List.copyOf(redrawn);
+  }
+
   /** Returns whether the target's column is the merged one as it stands. */
   private boolean targetHas(ColumnId column) {
     return target.has(column) && author.has(column) && target.addsOrConverts(column);
@@ -104,25 +111,34 @@ final class Replay {
           Binder.assign(replayed.now(ordinary.get().reference()), column));
     }
     if (fill.value() instanceof Expr.Seeded(long seed, List<Expr> key, Expr operand)) {
-      return replayed.fill(column, seeded(seed, key, restate(operand, column)));
+      return replayed.fill(column, seeded(column.id(), seed, key, restate(operand, column)));
     }
     return replayed.fill(column, restate(fill.value(), column));
   }
 
   /** Any key that tells rows apart will do, but the author's gives the values that it showed. */
-  private Expr seeded(long seed, List<Expr> written, Expr operand) {
+  private Expr seeded(ColumnId column, long seed, List<Expr> written, Expr operand) {
     try {
       return new Expr.Seeded(seed, written.stream().map(this::rebind).toList(), operand);
     } catch (Clash _) {
       List<Expr> present = target.table().layout().keyReferences();
+      Optional<List<Expr>> before = keyBeforeConversion(written);
+      if (before.isEmpty() || !keepsKeysApart()) {
+        redrawn.add(column);
+      }
       // A row whose key has no way back takes another seed, or it could share a key with one that
       // has.
-      return keyBeforeConversion(written)
+      return before
           .<Expr>map(old ->
               new Expr.OnError(
                   new Expr.Seeded(seed, old, operand), new Expr.Seeded(~seed, present, operand)))
           .orElseGet(() -> new Expr.Seeded(seed, present, operand));
     }
+  }
+
+  private boolean keepsKeysApart() {
+    return target.base().primaryKey().columns().stream()
+        .allMatch(id -> Preimages.isOneToOne(target.value(id), id));
   }
 
   /**

@@ -99,7 +99,9 @@ final class TableMerge {
                 .toList());
     BiConsumer<ColumnId, Runnable> attempt =
         (id, work) -> conflicts.attempt(() -> subject(id), work);
-    Optional<SchemaChange> forProduction = new Replay(production, branch).to(merged, attempt);
+    var onProduction = new Replay(production, branch);
+    Optional<SchemaChange> forProduction = onProduction.to(merged, attempt);
+    onProduction.redrawn().forEach(id -> conflicts.addUntilRebase(subject(id), Clash.redrawn()));
     Optional<SchemaChange> forBranch = new Replay(branch, production).to(merged, attempt);
     return forProduction.flatMap(ours -> forBranch.map(theirs -> new Merged(ours, theirs)));
   }

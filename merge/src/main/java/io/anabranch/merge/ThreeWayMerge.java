@@ -1,6 +1,5 @@
 package io.anabranch.merge;
 
-import com.google.common.collect.Streams;
 import io.anabranch.model.change.CommentChange;
 import io.anabranch.model.change.NamespaceChange;
 import io.anabranch.model.change.SchemaChange;
@@ -102,10 +101,8 @@ public final class ThreeWayMerge {
     return new MergeResult(
         ChangeScript.of(ours, change),
         List.of(),
-        Streams.concat(
-                Warnings.about(ofTables).stream(),
-                Warnings.aboutForeignKeys(toMerged),
-                RandomFills.aboutRedrawn(production, ofTables))
+        conflicts.untilRebase(),
+        Stream.concat(Warnings.about(ofTables).stream(), Warnings.aboutForeignKeys(toMerged))
             .toList(),
         change,
         withDefinitions(
@@ -119,7 +116,7 @@ public final class ThreeWayMerge {
 
   private static MergeResult refused(Conflicts conflicts) {
     return new MergeResult(
-        List.of(), conflicts.all(), List.of(), SchemaChange.NONE, SchemaChange.NONE);
+        List.of(), conflicts.all(), List.of(), List.of(), SchemaChange.NONE, SchemaChange.NONE);
   }
 
   /** A namespace goes if either side dropped it, unless the other has put a table in it. */

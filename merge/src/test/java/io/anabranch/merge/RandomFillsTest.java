@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A random fill gives the values that its branch showed, though production converts the key. */
 class RandomFillsTest {
+  private static final String FILL = "ALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()";
+
   private final EditContext context =
       new EditContext(new AtomicLong()::incrementAndGet, Instant.EPOCH, 1);
   private final Schema base =
@@ -30,7 +32,7 @@ class RandomFillsTest {
   @CsvSource({"text, 2, x, 02", "numeric USING k * 100, 200, 250, 1e30"})
   void aConvertedKeyIsWorkedOutBackwards(
       String conversion, String converted, String other, String another) {
-    SchemaChange fill = edit(base, "ALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()");
+    SchemaChange fill = edit(base, FILL);
     MergeResult result =
         ThreeWayMerge.merge(base, edit(base, "ALTER TABLE t ALTER k TYPE " + conversion), fill);
     SchemaChange merge = result.forProduction();
@@ -44,14 +46,43 @@ class RandomFillsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"int USING abs(k), 1", "text, 0", "bigint, 0"})
-  void onlyAKeyWithNoWayBackIsToldOf(String conversion, int warnings) {
-    SchemaChange fill = edit(base, "ALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()");
-    assertThat(
-            ThreeWayMerge.merge(base, edit(base, "ALTER TABLE t ALTER k TYPE " + conversion), fill)
-                .warnings())
-        .filteredOn(line -> line.contains("t.token gets other random values"))
-        .hasSize(warnings);
+  @CsvSource({
+    "int USING abs(k), 1",
+    "int USING k / 2, 1",
+    "int USING k * 0.1, 1",
+    "real, 1",
+    "int USING k * 100 + 1, 0",
+    "numeric USING k * 100, 0",
+    "text, 0",
+    "bigint, 0"
+  })
+  void aKeyWithNoExactWayBackStopsTheMergeUntilARebase(String conversion, int obstacles) {
+    SchemaChange convert = edit(base, "ALTER TABLE t ALTER k TYPE " + conversion);
+    MergeResult result = ThreeWayMerge.merge(base, convert, edit(base, FILL));
+    assertThat(result.isClean()).isTrue();
+    assertThat(result.obstacles())
+        .hasSize(obstacles)
+        .allMatch(conflict -> conflict.object().equals("column t.token"));
+
+    MergeResult rebased =
+        ThreeWayMerge.merge(convert.applyTo(base), SchemaChange.NONE, result.forProduction());
+    assertThat(rebased.obstacles()).isEmpty();
+    assertThat(token(rebased.forProduction(), "2")).isEqualTo(token(result.forProduction(), "2"));
+  }
+
+  @Test
+  void aRewriteThatTheBranchMadeFirstIsNoObstacle() {
+    SchemaChange rewrite = edit(base, "ALTER TABLE t ALTER k TYPE int USING abs(k)");
+    SchemaChange both = rewrite.then(edit(rewrite.applyTo(base), FILL));
+    MergeResult result = ThreeWayMerge.merge(base, rewrite, both);
+    assertThat(result.obstacles()).isEmpty();
+    assertThat(token(result.forProduction(), "2")).isEqualTo(token(both, "-2"));
+  }
+
+  @Test
+  void aKeyMayBeRewrittenAfterProductionGotItsRandomValues() {
+    SchemaChange rewrite = edit(base, "ALTER TABLE t ALTER k TYPE int USING abs(k)");
+    assertThat(ThreeWayMerge.merge(base, edit(base, FILL), rewrite).obstacles()).isEmpty();
   }
 
   @Test
@@ -59,7 +90,7 @@ class RandomFillsTest {
     Schema times =
         edit(Schema.EMPTY, "CREATE TABLE t (id int, k time, PRIMARY KEY (id, k))")
             .applyTo(Schema.EMPTY);
-    SchemaChange fill = edit(times, "ALTER TABLE t ADD token uuid DEFAULT gen_random_uuid()");
+    SchemaChange fill = edit(times, FILL);
     SchemaChange merge =
         ThreeWayMerge.merge(times, edit(times, "ALTER TABLE t ALTER k TYPE text"), fill)
             .forProduction();

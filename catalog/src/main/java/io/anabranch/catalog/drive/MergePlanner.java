@@ -66,7 +66,7 @@ public final class MergePlanner {
   /** Like that, but the disks must have room for so many times what the merge needs. */
   static Plan plan(Leader leader, CatalogState state, Branch branch, int room) {
     MergeResult diff = state.diff(branch);
-    if (!diff.isClean()) {
+    if (!diff.obstacles().isEmpty()) {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
     }
     CounterRoom.require(leader, diff.forProduction());

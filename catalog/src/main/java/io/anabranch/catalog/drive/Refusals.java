@@ -19,7 +19,7 @@ public final class Refusals {
   private Refusals() {}
 
   public static List<Diff.Conflict> conflictsOf(MergeResult diff) {
-    return diff.conflicts().stream()
+    return diff.obstacles().stream()
         .map(c ->
             new Diff.Conflict(
                 c.object(), c.base(), c.production(), c.branch(), c.reason(), c.advice()))

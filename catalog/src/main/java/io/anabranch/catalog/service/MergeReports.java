@@ -189,7 +189,7 @@ final class MergeReports {
 
   /** Returns whether a merge that has yet to be applied would be refused for a conflict. */
   static boolean conflicts(CatalogState state, Merge merge) {
-    return merge.isUnderReview() && !state.diff(state.branch(merge.branch())).isClean();
+    return merge.isUnderReview() && !state.diff(state.branch(merge.branch())).obstacles().isEmpty();
   }
 
   /** Reports once the merge has settled, or after a short wait. */

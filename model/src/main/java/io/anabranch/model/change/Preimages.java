@@ -68,6 +68,20 @@ public final class Preimages {
         : Optional.empty();
   }
 
+  /** Returns whether what {@link #find} works out is sure to be the value that a row had. */
+  public static boolean isOneToOne(Expr forward, ColumnId column) {
+    return Conversions.undo(forward, column).isPresent()
+        || Exprs.walk(forward).allMatch(Preimages::isExactArithmetic);
+  }
+
+  private static boolean isExactArithmetic(Expr node) {
+    return isExact(node.type())
+        && !mayShrink(node)
+        && !(node instanceof Expr.Updated)
+        && (!(node instanceof Expr.Cast cast)
+            || Conversions.keepsMostValues(cast.operand().type(), cast.type(), cast.explicit()));
+  }
+
   /**
    * Returns a column's value before one update. Either the update passed the row by, or it made the
    * result from another value. This fails unless those leave exactly one value.
