@@ -13,7 +13,7 @@ The log's times never fall, so every later write seemed to come after the wanted
 ## Fix
 
 A write that claims to be over 10 s later than a moment which holds it has a wrong time, and counts as missed. That alone would refuse every idle spell on such a shard. So the catalog also keeps a moment at the end of each idle spell that it saw, which needs no shard's clock.
-A clock that is steadily ahead by less than the outage lasts can still hide that many seconds of writes.
+A clock that is steadily ahead by less than the outage lasts needed [another fix](steadily-fast-clock-hides-writes-from-the-past.md).
 
 ## Tests
 

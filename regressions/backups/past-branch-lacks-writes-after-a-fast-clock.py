@@ -6,48 +6,19 @@ it is given the last moment before the catalog went down. Only one node's wall c
 Status: fixed
 """
 import datetime
-import struct
-import subprocess
 import time
 
+from clocks import Clock
 from lib import CONTROL, Bug, Cluster, run
-
-CLOCK = r"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <fcntl.h>
-#include <stdlib.h>
-#include <sys/mman.h>
-#include <time.h>
-int clock_gettime(clockid_t clock, struct timespec *time) {
-  static int (*real)(clockid_t, struct timespec *);
-  static volatile long *ahead;
-  if (!ahead) ahead = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("AHEAD"), O_RDONLY), 0);
-  if (!real) real = dlsym(RTLD_NEXT, "clock_gettime");
-  int result = real(clock, time);
-  if (clock == CLOCK_REALTIME) time->tv_sec += *ahead;
-  return result;
-}
-"""
 
 
 def main():
     cluster = Cluster()
-    library, ahead = f"{cluster.dir}/clock.so", open(f"{cluster.dir}/ahead", "wb", buffering=0)
-
-    def set_ahead(hours):
-        ahead.seek(0)
-        ahead.write(struct.pack("q", hours * 3600))
-
-    set_ahead(0)
-    subprocess.run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=CLOCK, text=True, check=True)
-    cluster.kill("production-1")
-    cluster.start("production-1", env={"LD_PRELOAD": library, "AHEAD": ahead.name})
-    cluster.all_up()
+    clock = Clock(cluster, "production-1")
     cluster.sql("production", "CREATE TABLE t (id serial PRIMARY KEY, v int)")
-    set_ahead(0 if CONTROL else 1)
+    clock.set_ahead(0 if CONTROL else 3600)
     cluster.sql("production", "INSERT INTO t (v) SELECT 0 FROM generate_series(1, 20)")
-    set_ahead(0)
+    clock.set_ahead(0)
     time.sleep(3)
     cluster.kill("catalog-1")
     for second in range(1, 26):

@@ -1,8 +1,10 @@
 package io.anabranch.protocol;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One instant on all shards of production: the entries of their change logs whose stamp is at most
@@ -14,6 +16,8 @@ import java.util.Map;
  * @param positions for each shard, a position after which its log has no such entry
  * @param checksums of each log through that position, which a shard that is put back gives again
  * @param counters by id, a number above all that each counter had given out
+ * @param millisAhead by shard, how far the times of its log ran ahead of that clock; null if none
+ *     is known to have
  */
 public record Moment(
     long stamp,
@@ -22,13 +26,20 @@ public record Moment(
     List<Long> starts,
     List<Long> positions,
     List<Long> checksums,
-    Map<Long, Long> counters) {
+    Map<Long, Long> counters,
+    @Nullable List<Long> millisAhead) {
   /** Returns this moment for a later time, until which nothing was written. */
   public Moment at(Instant later) {
-    return new Moment(stamp, later, schemaVersion, starts, positions, checksums, counters);
+    return new Moment(
+        stamp, later, schemaVersion, starts, positions, checksums, counters, millisAhead);
   }
 
   public Moment withoutCounters() {
-    return new Moment(stamp, time, schemaVersion, starts, positions, checksums, Map.of());
+    return new Moment(
+        stamp, time, schemaVersion, starts, positions, checksums, Map.of(), millisAhead);
+  }
+
+  public Duration leadOf(int shard) {
+    return Duration.ofMillis(millisAhead == null ? 0 : millisAhead.get(shard));
   }
 }

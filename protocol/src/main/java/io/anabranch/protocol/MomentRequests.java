@@ -24,9 +24,15 @@ public final class MomentRequests {
    * @param stamp no change in its log has a higher one
    * @param amidSwap whether it has swapped, and not yet logged the rows that commit with the swap
    * @param checksum of its log, which ends at the position
+   * @param logMillis the time that its log would give an entry now, or null before version 6
    */
   public record Looked(
-      long stamp, long schemaVersion, boolean amidSwap, long position, long checksum) {}
+      long stamp,
+      long schemaVersion,
+      boolean amidSwap,
+      long position,
+      long checksum,
+      @Nullable Long logMillis) {}
 
   /** Gives a higher stamp to every commit that has not yet prepared. */
   public record Close(long stamp) implements Request<Done> {}

@@ -20,7 +20,14 @@ class MomentQueueTest {
     for (long second = 1; second <= 3000; second++) {
       queue.add(
           new Moment(
-              second, Instant.ofEpochSecond(second), 0, shards, shards, shards, Map.of(7L, second)),
+              second,
+              Instant.ofEpochSecond(second),
+              0,
+              shards,
+              shards,
+              shards,
+              Map.of(7L, second),
+              null),
           new BackupHost.Records(0, () -> Bytes.EMPTY));
     }
     List<MomentQueue.Entry> waiting = queue.waiting();

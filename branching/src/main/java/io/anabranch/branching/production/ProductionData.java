@@ -287,7 +287,7 @@ final class ProductionData {
     }
   }
 
-  private long timeOf(long epochMillis) {
+  long timeOf(long epochMillis) {
     return Math.max(epochMillis, tail.epochMillis());
   }
 

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.drive;
 
+import com.google.common.collect.Comparators;
 import io.anabranch.protocol.Moment;
 import io.anabranch.protocol.MomentRequests;
 import java.time.Duration;
@@ -10,7 +11,8 @@ import java.util.function.Function;
 
 /**
  * Judges whether a moment stands for a later time. The catalog's own moments say so if it saw
- * production stay idle. Otherwise only the shards' clocks tell when the next write came.
+ * production stay idle. Otherwise only the shards' clocks tell when the next write came, less what
+ * they were ahead by at the moments before and after it.
  *
  * @param kept gives the last moment at or before a time, or the oldest that matters
  */
@@ -31,7 +33,10 @@ record Lapses(Function<Instant, Moment> kept, Instant now) {
       Instant written = logs.get(shard).next();
       boolean idle =
           next.isPresent() && next.get().positions().get(shard).equals(moment.starts().get(shard));
-      if (written != null && !idle && (written.isBefore(lately) || written.isAfter(latest))) {
+      Duration lead = Comparators.max(moment.leadOf(shard), next.orElse(moment).leadOf(shard));
+      if (written != null
+          && !idle
+          && (written.minus(lead).isBefore(lately) || written.isAfter(latest))) {
         return true;
       }
     }

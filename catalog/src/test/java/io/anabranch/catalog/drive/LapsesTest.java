@@ -31,15 +31,31 @@ class LapsesTest {
     }
   }
 
+  @Test
+  void aSteadyLeadIsTakenOffIfEitherMomentSawIt() {
+    assertThat(misses(FIRST, 5 + 40, moment(60, 9, 40))).isTrue();
+    assertThat(misses(moment(0, 1, 40), 5 + 40, moment(60, 9))).isTrue();
+    assertThat(misses(moment(0, 1, 40), 5 + 40)).isTrue();
+    assertThat(misses(moment(0, 1, 8), 45 + 8, moment(60, 9, 8))).isFalse();
+  }
+
   private static boolean misses(long writtenAt, Moment... later) {
+    return misses(FIRST, writtenAt, later);
+  }
+
+  private static boolean misses(Moment first, long writtenAt, Moment... later) {
     var kept = new TreeMap<Instant, Moment>();
-    Stream.concat(Stream.of(FIRST), Stream.of(later)).forEach(one -> kept.put(one.time(), one));
+    Stream.concat(Stream.of(first), Stream.of(later)).forEach(one -> kept.put(one.time(), one));
     return new Lapses(time -> kept.floorEntry(time).getValue(), second(100))
         .missesWrites(
-            FIRST, List.of(new MomentRequests.Traced(true, second(writtenAt))), second(50));
+            first, List.of(new MomentRequests.Traced(true, second(writtenAt))), second(50));
   }
 
   private static Moment moment(long second, long position) {
+    return moment(second, position, 0);
+  }
+
+  private static Moment moment(long second, long position, long secondsAhead) {
     return new Moment(
         position,
         second(second),
@@ -47,7 +63,8 @@ class LapsesTest {
         List.of(position),
         List.of(position),
         List.of(position),
-        Map.of());
+        Map.of(),
+        List.of(1000 * secondsAhead));
   }
 
   private static Instant second(long second) {

@@ -1,5 +1,6 @@
 package io.anabranch.shard.leader;
 
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.MomentRequests;
@@ -13,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** A production leader's answers to {@link MomentRequests}. */
 record Moments(ShardTerm term, Counters counters) {
+  private static final int FIRST_WITH_CLOCKS = 6;
+
   CompletableFuture<MomentRequests.Looked> look() {
     // A shard that was put back from an older copy may lack its half of a commit.
     term.agreement().requireAll(DatabaseId.PRODUCTION);
@@ -25,7 +28,10 @@ record Moments(ShardTerm term, Counters counters) {
                 term.state().prepared().all().values().stream()
                     .anyMatch(record -> record.vote() == null && !record.awaitsSwap()),
                 term.shard().role().position(DatabaseId.PRODUCTION),
-                term.shard().role().logChecksum()));
+                term.shard().role().logChecksum(),
+                VersionGate.allows(FIRST_WITH_CLOCKS)
+                    ? term.shard().role().logMillis(term.shard().scheduler().epochMillis())
+                    : null));
   }
 
   CompletableFuture<Done> close(MomentRequests.Close request) {
