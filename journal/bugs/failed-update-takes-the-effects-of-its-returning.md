@@ -6,6 +6,6 @@
 
 **Cause.** So that `currval` shows its own row's value, every call with an effect in `RETURNING` was made before the write.
 
-**Fix.** That happens only if one of them shows earlier effects, as `currval` and `nextval` do. A lock or a `setval` beside such a call is still made before the write.
+**Fix.** That happens only if one of them shows earlier effects, as `currval` and `nextval` do. Only the calls on sequences are then made early, and a lock beside them waits for the write.
 
 **Test.** `RowLocksTest.aRefusedUpdateTakesNoLockOfItsReturning`.

@@ -6,6 +6,8 @@
 
 **Cause.** A fix had counted a row lock as an effect, which must not come for a row that is never reached. Such a write then locks its rows first, and computes their values afterwards.
 
-**Fix.** A write whose values only lock, in subqueries that run once, goes to its shards with those values, as in 0.4.0. So such a subquery locks even if the write finds no row. One in a branch that may not be taken, or that depends on the row, still comes after the row's lock.
+**Fix.** A write whose values only lock, in subqueries that run once, goes to its shards with those values, as in 0.4.0. So such a subquery locks even if the write finds no row.
 
-**Test.** `RowLocksTest.anUpdateLocksItsSubquerysRowBeforeItsOwn`.
+Any other part of `SET` that locks is computed before its row is locked, and again if what it read of that row has changed (`EarlyLocks`). Starting the statement again in that case would have been simpler, but would have given a hot row `40001`.
+
+**Test.** `RowLocksTest.anUpdateLocksItsSubquerysRowBeforeItsOwn` and `aSubqueryForEachRowLocksFirstAndSeesTheRowsNewestValues`.

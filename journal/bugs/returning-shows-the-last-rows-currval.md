@@ -10,4 +10,6 @@
 
 **Test.** `evaluation.sql`.
 
-**Not done.** If one of those calls reads the new row, or stands in a `CASE` that does, all still come after the last row. `sql.md` says so.
+**Later.** Only calls on sequences are made early, so a locking subquery beside them no longer holds them back. A `currval` in a branch is read early too, and fails only if that branch is taken.
+
+**What is left.** A `nextval` or `setval` that depends on the new row cannot be made early, and then none is. PostgreSQL promises no order there, and `sql.md` states ours.

@@ -12,4 +12,6 @@
 
 **Later.** The same holds in a later part of `OR` or `AND`, and for a subquery that only locks rows. `RandomCounts` tests the first.
 
-**What that broke.** Independent model-run testing of bfd700f3 found that an unread column with a locking subquery now took its lock, and that `id = coalesce($1, (SELECT ... FOR UPDATE))` read the whole table. Such a column is pruned again, and the gateway computes a choice that reads no column, and sends its value (`RowLocksTest.aLockingSubqueryThatIsNotNeededLocksNothing`). `id = 1 OR id = (SELECT ... FOR UPDATE)` still reads every row.
+**What that broke.** Independent model-run testing of bfd700f3 found that an unread column with a locking subquery now took its lock, and that `id = coalesce($1, (SELECT ... FOR UPDATE))` read the whole table. Such a column is pruned again, and the gateway computes a choice that reads no column, and sends its value (`RowLocksTest.aLockingSubqueryThatIsNotNeededLocksNothing`).
+
+`id = 1 OR id = (SELECT ... FOR UPDATE)` also read every row, which 0.4.0 did not. The scan now gets what such alternatives imply, if that narrows it (`Alternatives`). The subquery runs first only where it gives a key, as in PostgreSQL. `RowLocksTest.aLockingSubqueryAmongAlternativesNeedsNoFullScan` tests both.

@@ -137,4 +137,16 @@ SELECT (SELECT count(*) FROM edues), (SELECT count(*) FROM eitems)
 -- SET has its effects in the order of the columns, and RETURNING sees those of its own row
 UPDATE eclaims SET n = nextval('eonce') WHERE id < 9 RETURNING n = currval('eonce'), currval('eonce') - n
 UPDATE elines SET quantity = currval('eonce'), cents = nextval('eonce') RETURNING cents = quantity
+CREATE SEQUENCE eunused
+UPDATE eclaims SET n = nextval('eonce') WHERE id < 9 RETURNING CASE WHEN id > 1 THEN currval('eonce') - n END, CASE WHEN id > 9 THEN currval('eunused') END
+UPDATE eclaims SET n = nextval('eonce') WHERE id < 9 RETURNING currval('eonce') - n, (SELECT done FROM ejobs WHERE job = id FOR UPDATE)
 SELECT DISTINCT generate_series(1, 2) + id FROM elines ORDER BY generate_series(1, 2) + elines.id
+
+-- A cast of a constant fails only in a branch that is taken
+UPDATE ejobs SET done = coalesce(1, 99999999999::int) WHERE job = 30 RETURNING CASE WHEN 'a' ~ '^[0-9]+$' THEN 'a'::text::int END
+SELECT CASE WHEN job > 0 THEN 'a'::text::int END FROM ejobs
+
+-- A recursion reads a table again in each round only if that depends on an outer row
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT job FROM r JOIN ejobs ON job - 1 = n) SELECT count(*) FROM r
+SELECT g, (WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT job FROM r JOIN ejobs ON job - g = n) SELECT count(*) FROM r) FROM generate_series(1, 3) g
+SELECT g, (WITH RECURSIVE r (n) AS (SELECT g UNION ALL SELECT job FROM r JOIN ejobs ON job - 2 = n AND job < 9 * g) SELECT count(*) FROM r) FROM generate_series(1, 3) g

@@ -100,11 +100,13 @@ final class JoinedWrite implements Planned.Command {
                 .distinct()
                 .toList();
     this.carried = read.stream().filter(variable -> !row.variables().contains(variable)).toList();
+    var locks = new EarlyLocks(row, slots);
     List<Expr> sent =
-        Node.concat(row.key(), assignments.stream().map(Operation.Assignment::value).toList());
+        Node.concat(
+            row.key(), assignments.stream().map(set -> locks.afterLock(set.value())).toList());
     LockMode mode = assignments.isEmpty() ? LockMode.UPDATE : LockMode.NO_KEY_UPDATE;
     Node rows =
-        lockedOnce(from, row, mode)
+        lockedOnce(from, row, mode, locks)
             .projected(
                 Node.concat(
                     sent, carried.stream().map(Definition.inlining(effects.early())).toList()),
@@ -188,14 +190,14 @@ final class JoinedWrite implements Planned.Command {
    * Statements that lock in the order of the key do not deadlock. Of several matches, a row takes
    * the first.
    */
-  private static Node lockedOnce(FromClause from, StoredRow row, LockMode mode) {
+  private static Node lockedOnce(FromClause from, StoredRow row, LockMode mode, EarlyLocks locks) {
     Node sorted =
         new Node.Sort(
             from.rows(),
             row.key().stream().map(part -> new Node.SortKey(part, false, false)).toList());
     return new Node.FirstOfEach(
         from.lock(
-            sorted,
+            locks.addedTo(sorted),
             List.of(row),
             new Node.Locking(new Query.Locking(mode, Query.Locking.Patience.WAIT), false)),
         row.key());

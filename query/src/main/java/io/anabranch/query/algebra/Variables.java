@@ -3,6 +3,7 @@ package io.anabranch.query.algebra;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.run.ParameterSlots;
+import io.anabranch.query.run.ParameterSlots.Trait;
 import io.anabranch.sql.bind.Binder;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -21,7 +22,7 @@ public final class Variables {
   private final Map<Expr.Parameter, Subquery> subqueries = new LinkedHashMap<>();
   private final IdentityHashMap<Node, Set<Expr.Parameter>> free = new IdentityHashMap<>();
   private final IdentityHashMap<Node, Boolean> volatility = new IdentityHashMap<>();
-  private final IdentityHashMap<Node, Boolean> effects = new IdentityHashMap<>();
+  private final IdentityHashMap<Node, Set<Trait>> effects = new IdentityHashMap<>();
   private final IdentityHashMap<Node, Set<Expr.Parameter>> columns = new IdentityHashMap<>();
   private final IdentityHashMap<Node, Boolean> drawing = new IdentityHashMap<>();
 
@@ -42,13 +43,11 @@ public final class Variables {
           case Subquery.Any any -> List.of(any.value().value());
         };
     boolean correlated = !free(query).isEmpty();
-    Set<ParameterSlots.Trait> traits = EnumSet.noneOf(ParameterSlots.Trait.class);
+    Set<Trait> traits = EnumSet.noneOf(Trait.class);
     if (correlated && isVolatile(query)) {
-      traits.add(ParameterSlots.Trait.VOLATILE);
+      traits.add(Trait.VOLATILE);
     }
-    if (hasEffect(query)) {
-      traits.add(ParameterSlots.Trait.EFFECT);
-    }
+    traits.addAll(effectsOf(query));
     Expr.Parameter slot =
         slots.deferred(type, Node.concat(operands, List.copyOf(free(query))), traits);
     subqueries.put(slot, new Subquery(use, query, correlated));
@@ -158,20 +157,27 @@ public final class Variables {
         || (node instanceof Node.Scan scan && scan.reading() instanceof Node.Locking);
   }
 
+  public boolean hasEffect(Node node) {
+    return !effectsOf(node).isEmpty();
+  }
+
   /** The effects of a WITH query that another part has named are that part's. */
-  private boolean hasEffect(Node node) {
-    Boolean known = effects.get(node);
-    if (known == null) {
-      known =
-          locks(node)
-              || (node instanceof Node.Mention mention
-                  && !mention.common().isShared()
-                  && hasEffect(mention.common().query()))
-              || node.expressions().stream().anyMatch(slots::hasEffect)
-              || node.inputs().stream().anyMatch(this::hasEffect);
-      effects.put(node, known);
+  private Set<Trait> effectsOf(Node node) {
+    Set<Trait> known = effects.get(node);
+    if (known != null) {
+      return known;
     }
-    return known;
+    Set<Trait> found = locks(node) ? EnumSet.of(Trait.EFFECT) : EnumSet.noneOf(Trait.class);
+    if (node instanceof Node.Mention mention && !mention.common().isShared()) {
+      found.addAll(effectsOf(mention.common().query()));
+    }
+    List<? extends Expr> expressions = node.expressions();
+    Stream.of(Trait.EFFECT, Trait.READS_SEQUENCE, Trait.MOVES_SEQUENCE)
+        .filter(trait -> expressions.stream().anyMatch(each -> slots.has(each, trait)))
+        .forEach(found::add);
+    node.inputs().forEach(input -> found.addAll(effectsOf(input)));
+    effects.put(node, found);
+    return found;
   }
 
   /**

@@ -8,11 +8,12 @@ import io.anabranch.model.expr.Typing;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.run.Formula;
 import io.anabranch.query.run.ParameterSlots;
+import io.anabranch.query.run.ParameterSlots.Trait;
 import io.anabranch.sql.bind.Binder;
-import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.TypeName;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,12 @@ import org.jspecify.annotations.Nullable;
  * the system catalogs.
  */
 final class GatewayTerms {
-  private static final Set<String> SHOWING_EFFECTS = Set.of("nextval", "currval", "lastval");
+  private static final Map<String, Set<Trait>> SEQUENCE_FUNCTIONS =
+      Map.of(
+          "nextval", Set.of(Trait.READS_SEQUENCE, Trait.MOVES_SEQUENCE),
+          "setval", Set.of(Trait.MOVES_SEQUENCE),
+          "currval", Set.of(Trait.READS_SEQUENCE),
+          "lastval", Set.of(Trait.READS_SEQUENCE));
 
   private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regtype", "regnamespace");
 
@@ -58,9 +64,8 @@ final class GatewayTerms {
           binder.bind(new Term.Form(kind, operands.stream().map(GatewayTerms::asOid).toList()));
       case Term.Subquery subquery -> new Subqueries(names).value(subquery);
       case Term.Quantified quantified
-          when quantified.array() instanceof Term.Subquery(Term.Subquery.Use use, Query query)
-              && use == Term.Subquery.Use.ARRAY ->
-          new Subqueries(names).quantified(quantified, query, binder);
+          when quantified.array() instanceof Term.Subquery rows && rows.isList() ->
+          new Subqueries(names).quantified(quantified, rows, binder);
       case Term.Quantified quantified -> names.binding().arrays().bind(quantified, binder);
       case Term.Subscript(Term.Name column, Term index)
           when names.binding().readsCatalogs() && binder.bind(column).type().equals(Type.NAME) ->
@@ -160,11 +165,9 @@ final class GatewayTerms {
     List<Formula> arguments = Formula.all(bound);
     ParameterSlots.Computation body =
         execution -> function.body().apply(execution, Formula.evaluate(arguments, execution));
-    if (SHOWING_EFFECTS.contains(call.name())) {
-      return slots.showingEffects(function.result(), arguments, body);
-    }
-    return function.hasEffect()
-        ? slots.withEffect(function.result(), arguments, body)
+    Set<Trait> traits = SEQUENCE_FUNCTIONS.getOrDefault(call.name(), Set.of());
+    return function.hasEffect() || !traits.isEmpty()
+        ? slots.withEffect(function.result(), arguments, traits, body)
         : slots.computed(function.result(), arguments, body);
   }
 

@@ -295,6 +295,11 @@ final class Grouping implements Scope {
   }
 
   @Override
+  public boolean isRunAtOnce() {
+    return names.isRunAtOnce();
+  }
+
+  @Override
   public boolean isVolatile(Expr value) {
     return names.isVolatile(value);
   }

@@ -232,6 +232,11 @@ public final class Names implements Scope {
   }
 
   @Override
+  public boolean isRunAtOnce() {
+    return !(binding().database() instanceof SchemaOnly);
+  }
+
+  @Override
   public boolean isVolatile(Expr value) {
     return slots().isVolatile(value);
   }

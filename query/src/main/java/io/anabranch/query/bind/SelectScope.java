@@ -115,6 +115,11 @@ final class SelectScope implements Scope {
   }
 
   @Override
+  public boolean isRunAtOnce() {
+    return rows.isRunAtOnce();
+  }
+
+  @Override
   public boolean isVolatile(Expr value) {
     return rows.isVolatile(value);
   }

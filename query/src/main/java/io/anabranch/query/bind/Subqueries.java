@@ -12,6 +12,7 @@ import io.anabranch.query.algebra.Definition;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.Subquery;
 import io.anabranch.query.algebra.Variables;
+import io.anabranch.query.run.Paging;
 import io.anabranch.sql.bind.Binder;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.Term;
@@ -38,14 +39,18 @@ record Subqueries(Names outer) {
   }
 
   /** Binds {@code value op ANY (query)}. ALL holds where the opposite holds for none. */
-  Expr quantified(Term.Quantified term, Query text, Binder binder) {
+  Expr quantified(Term.Quantified term, Term.Subquery list, Binder binder) {
     Binding binding = outer.binding();
     List<Expr> values =
         (term.value() instanceof Term.Form row && row.kind() == Term.Form.Kind.ROW
                 ? row.operands()
                 : List.of(term.value()))
             .stream().map(binder::bindOpen).toList();
-    Node query = bind(text, values.size()).node();
+    Node query = bind(list.query(), values.size()).node();
+    if (list.use() == Term.Subquery.Use.ARRAY && binding.variables().hasEffect(query)) {
+      // An array is made whole: no outer condition passes the limit, and the sort reads every row.
+      query = new Node.Sort(new Node.Limit(query, Paging.NONE), List.of());
+    }
     Expr any;
     if (term.symbol().equals(term.all() ? "<>" : "=")) {
       List<Expr.Compare> tests =

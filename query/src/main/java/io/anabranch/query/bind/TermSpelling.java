@@ -45,9 +45,8 @@ record TermSpelling(ViewText out, Schema schema, QuerySpelling queries, Names na
       case Term.Quantified test -> {
         operand(test.value());
         out.add(" " + test.symbol() + (test.all() ? " ALL (" : " ANY ("));
-        if (test.array() instanceof Term.Subquery(var use, Query rows)
-            && use == Term.Subquery.Use.ARRAY) {
-          queries.query(rows, names, false);
+        if (test.array() instanceof Term.Subquery rows && rows.isList()) {
+          queries.query(rows.query(), names, false);
         } else {
           write(test.array());
         }

@@ -48,6 +48,9 @@ public final class Placer {
   private final Fragments fragments;
   private final Map<CommonQuery, Step> commons = new HashMap<>();
 
+  /** How many recursive steps lie around the node at hand. */
+  private int recursions;
+
   public Placer(Variables variables, Shards shards) {
     this.variables = variables;
     this.slots = variables.slots();
@@ -165,7 +168,9 @@ public final class Placer {
       case Node.Recursive(Node start, Node next, Expr.Parameter working, boolean all, _) -> {
         shards.readsAgainOrLate();
         Step first = place(start);
+        recursions++;
         Step step = place(next);
+        recursions--;
         var input = new Input(step, next.columns());
         yield new Step(
             "Recursive Union",
@@ -334,7 +339,24 @@ public final class Placer {
             name + ", by batches of keys",
             execution -> joiner.lookingUp(execution, probe.batch()),
             sides)
-        : new Step(name + ", keeping the second side", joiner::kept, sides);
+        : new Step(
+            name + ", keeping the second side",
+            recursions > 0 && isSameInEachRun(join.right(), rightKeys)
+                ? joiner::keptForAllRuns
+                : joiner::kept,
+            sides);
+  }
+
+  private boolean isSameInEachRun(Node side, List<Expr> keys) {
+    return variables.free(side).isEmpty()
+        && side.columns().containsAll(slots.reads(keys))
+        && !variables.isVolatile(side)
+        && !isProbed(side);
+  }
+
+  private static boolean isProbed(Node node) {
+    return (node instanceof Node.Scan scan && scan.reading() instanceof Node.Probed)
+        || node.inputs().stream().anyMatch(Placer::isProbed);
   }
 
   /**

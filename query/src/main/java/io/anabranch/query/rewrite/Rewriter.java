@@ -93,12 +93,13 @@ public final class Rewriter {
                 scan.reading() == Node.Plain.AHEAD
                     ? slots.readsOnlyParameters(scan.row().stored(condition))
                     : slots.isPortable(condition, scan.columns()));
-    return new Node.Scan(
+    var read =
+        new Node.Scan(
             scan.row(),
             scan.columns(),
             Node.concat(scan.conditions(), split.taken()),
-            scan.reading())
-        .filtered(split.left());
+            scan.reading());
+    return new Alternatives(slots).narrow(read, split.left()).filtered(split.left());
   }
 
   private Node filter(Node.Filter filter, List<Expr> fromAbove) {

@@ -36,7 +36,12 @@ public record Joiner(
 
   /** Reads the right side once, and keeps it. */
   public RowSource kept(Execution execution) {
-    return new Probing(execution).join(left.rows().open(execution));
+    return new Probing(execution, false).join(left.rows().open(execution));
+  }
+
+  /** Keeps it until the statement ends, for a join that runs in each round of a recursion. */
+  public RowSource keptForAllRuns(Execution execution) {
+    return new Probing(execution, true).join(left.rows().open(execution));
   }
 
   /** Runs the right side for each batch of left rows, whose keys it finds in a register. */
@@ -56,7 +61,7 @@ public record Joiner(
             }
           }
           execution.load(List.of(keysOfBatch), List.of(new Probe.Keys(keys)));
-          return new Probing(execution).join(RowSource.of(batch)).onClose(room::close);
+          return new Probing(execution, false).join(RowSource.of(batch)).onClose(room::close);
         });
   }
 
@@ -122,10 +127,12 @@ public record Joiner(
   /** One run of the right side, which begins when its first row is needed. */
   private final class Probing {
     private final Execution execution;
+    private final boolean shared;
     private final BitSet matched = new BitSet();
     private @Nullable KeyedRows rows;
 
-    Probing(Execution execution) {
+    Probing(Execution execution, boolean shared) {
+      this.shared = shared;
       this.execution = execution;
     }
 
@@ -135,7 +142,7 @@ public record Joiner(
               ? joined.feeding(RowSource.concat(List.of(() -> joined, this::unmatched)))
               : joined)
           .onClose(() -> {
-            if (rows != null) {
+            if (rows != null && !shared) {
               rows.close();
             }
           });
@@ -143,16 +150,19 @@ public record Joiner(
 
     private KeyedRows rows() {
       if (rows == null) {
-        rows =
-            new KeyedRows(
-                execution,
-                right
-                    .loading(execution)
-                    .map(row -> RowLists.concat(Formula.evaluate(rightKeys, execution), row)),
-                Stream.concat(keyTypes().stream(), right.types().stream()).toList(),
-                rightKeys.size());
+        rows = shared ? execution.once(right, KeyedRows.class, this::read) : read();
       }
       return rows;
+    }
+
+    private KeyedRows read() {
+      return new KeyedRows(
+          execution,
+          right
+              .loading(execution)
+              .map(row -> RowLists.concat(Formula.evaluate(rightKeys, execution), row)),
+          Stream.concat(keyTypes().stream(), right.types().stream()).toList(),
+          rightKeys.size());
     }
 
     private RowSource matches(List<Object> row) {

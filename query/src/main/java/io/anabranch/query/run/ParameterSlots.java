@@ -37,8 +37,9 @@ public final class ParameterSlots {
   public enum Trait {
     /** Reading it changes something, as taking a lock does. */
     EFFECT,
-    /** Its value shows earlier effects, as a sequence's does. */
-    SHOWS_EFFECTS,
+    /** Its value shows what has been done to a sequence. */
+    READS_SEQUENCE,
+    MOVES_SEQUENCE,
     /** It may have another value each time. */
     VOLATILE,
     /** It cannot be computed once and sent to a shard with a request. */
@@ -76,21 +77,13 @@ public final class ParameterSlots {
     return derived(type, Lists.transform(inputs, Formula::expr), Set.of(), computation);
   }
 
-  /** Adds such a value, whose computation changes something and shows earlier changes. */
-  public Expr.Parameter showingEffects(Type type, List<Formula> inputs, Computation computation) {
-    return derived(
-        type,
-        Lists.transform(inputs, Formula::expr),
-        Set.of(Trait.EFFECT, Trait.VOLATILE, Trait.SHOWS_EFFECTS),
-        computation);
-  }
-
   /** Adds such a value, whose computation changes something. */
-  public Expr.Parameter withEffect(Type type, List<Formula> inputs, Computation computation) {
+  public Expr.Parameter withEffect(
+      Type type, List<Formula> inputs, Set<Trait> traits, Computation computation) {
     return derived(
         type,
         Lists.transform(inputs, Formula::expr),
-        Set.of(Trait.EFFECT, Trait.VOLATILE),
+        Sets.union(traits, Set.of(Trait.EFFECT, Trait.VOLATILE)),
         computation);
   }
 
@@ -145,8 +138,8 @@ public final class ParameterSlots {
     return computations.get(slot.index()) != null;
   }
 
-  public boolean showsEffects(Expr expr) {
-    return has(expr, Trait.SHOWS_EFFECTS);
+  public boolean usesSequence(Expr expr) {
+    return has(expr, Trait.READS_SEQUENCE) || has(expr, Trait.MOVES_SEQUENCE);
   }
 
   public boolean hasEffect(Expr expr) {
@@ -239,7 +232,7 @@ public final class ParameterSlots {
     }
   }
 
-  private boolean has(Expr expr, Trait trait) {
+  public boolean has(Expr expr, Trait trait) {
     return !recipes.isEmpty()
         && (expr instanceof Expr.Parameter slot
             ? recipes.containsKey(slot) && recipes.get(slot).traits().contains(trait)

@@ -64,6 +64,9 @@ public final class Binder {
   /** By identity, the terms that the form at hand mentions several times. */
   private final @Nullable IdentityHashMap<Term, Repeated> repeated;
 
+  /** Whether the term at hand may never be computed, as a branch of CASE. */
+  private final boolean inBranch;
+
   private record Repeated(Expr value, int terms) {}
 
   /** Finds the schema's enums and domains by name. */
@@ -80,7 +83,7 @@ public final class Binder {
   }
 
   public Binder(Scope scope, Parameters parameters, Enums enums) {
-    this(scope, parameters, enums, new AtomicInteger(), null);
+    this(scope, parameters, enums, new AtomicInteger(), null, false);
   }
 
   private Binder(
@@ -88,8 +91,10 @@ public final class Binder {
       Parameters parameters,
       Enums enums,
       AtomicInteger termsBound,
-      @Nullable IdentityHashMap<Term, Repeated> repeated) {
+      @Nullable IdentityHashMap<Term, Repeated> repeated,
+      boolean inBranch) {
     this.repeated = repeated;
+    this.inBranch = inBranch;
     this.enums = enums;
     this.scope = scope;
     this.parameters = parameters;
@@ -110,7 +115,11 @@ public final class Binder {
 
   /** Returns a binder for another scope of the same statement. */
   public Binder in(Scope other) {
-    return new Binder(other, parameters, enums, termsBound, null);
+    return new Binder(other, parameters, enums, termsBound, null, inBranch);
+  }
+
+  private Binder forBranches() {
+    return new Binder(scope, parameters, enums, termsBound, repeated, scope.isRunAtOnce());
   }
 
   /** Binds a term whose place gives it no type. A bare string or parameter becomes text. */
@@ -247,7 +256,7 @@ public final class Binder {
           castToArray(array, type(name, enums));
       case Term.Cast cast -> {
         Type type = isPlainLetter(cast) ? Type.named("char", List.of()) : type(cast.type(), enums);
-        yield apply(cast.children(), operands -> Typing.cast(operands.getFirst(), type));
+        yield apply(cast.children(), operands -> cast(operands.getFirst(), type));
       }
       case Term.Collate collate -> {
         Term.Collate.requireByteOrder(collate.collation());
@@ -283,6 +292,18 @@ public final class Binder {
                 elements.stream()
                     .map(element -> Typing.cast(requireScalar(element), type.scalar()))
                     .toList()));
+  }
+
+  /** As in PostgreSQL, a bare string is read at once, and a typed constant only if it is needed. */
+  private Expr cast(Expr value, Type type) {
+    try {
+      return Typing.cast(value, type);
+    } catch (SqlException e) {
+      if (inBranch && e.state().blamesValues() && !value.type().equals(Type.UNKNOWN)) {
+        return new Expr.Cast(type, value, true);
+      }
+      throw e;
+    }
   }
 
   private static Expr requireScalar(Expr element) {
@@ -323,7 +344,7 @@ public final class Binder {
           Expansions.isRow(terms.getFirst())
               ? bindOpen(Expansions.rowMembership(terms))
               : apply(terms, operands -> in(terms, operands));
-      case CASE -> apply(terms, Retyping::caseOf);
+      case CASE -> forBranches().apply(terms, Retyping::caseOf);
       case CASE_OF ->
           repeating(
               terms.size() > 4 ? Expansions.fields(terms.getFirst()) : List.of(),
@@ -453,7 +474,7 @@ public final class Binder {
     if (repeated != null) {
       bound.putAll(repeated);
     }
-    var binder = new Binder(scope, parameters, enums, termsBound, bound);
+    var binder = new Binder(scope, parameters, enums, termsBound, bound, inBranch);
     return held.isEmpty()
         ? form.apply(binder)
         : scope.holding(
@@ -488,8 +509,9 @@ public final class Binder {
           null,
           "A column's default can call nextval, with a constant name.");
     }
+    Binder binder = name.equals("coalesce") ? forBranches() : this;
     Expr result =
-        apply(
+        binder.apply(
             call.arguments(),
             arguments ->
                 CASTS_AS_FUNCTIONS.contains(name) && arguments.size() == 1

@@ -60,6 +60,11 @@ public interface Scope {
     return new SqlException(SqlState.UNDEFINED_COLUMN, "column " + shown + " does not exist");
   }
 
+  /** Returns whether what is bound here belongs to a statement, and is not kept in a schema. */
+  default boolean isRunAtOnce() {
+    return false;
+  }
+
   /** Returns whether a value that was bound here may differ each time that it is read. */
   default boolean isVolatile(Expr value) {
     return Exprs.volatility(value) == Volatility.VOLATILE;

@@ -185,12 +185,12 @@ final class TermParser {
   /** A query after IN or ANY gives its rows, however many parentheses are around it. */
   private static Term asRows(Term term) {
     return isScalarQuery(term)
-        ? new Term.Subquery(Term.Subquery.Use.ARRAY, ((Term.Subquery) term).query())
+        ? new Term.Subquery(Term.Subquery.Use.ROWS, ((Term.Subquery) term).query())
         : term;
   }
 
   private Term rowsOfQuery() {
-    return new Term.Subquery(Term.Subquery.Use.ARRAY, new QueryParser(in).query());
+    return new Term.Subquery(Term.Subquery.Use.ROWS, new QueryParser(in).query());
   }
 
   private Term chain(Kind kind, String keyword, Level level, Term first) {

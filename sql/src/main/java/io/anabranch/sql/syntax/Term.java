@@ -165,7 +165,14 @@ public sealed interface Term {
     public enum Use {
       SCALAR,
       EXISTS,
-      ARRAY
+      ARRAY,
+      /** The rows after IN, ANY or ALL, which need not all be read. */
+      ROWS
+    }
+
+    /** Returns whether it gives many values, as ANY and ALL need. */
+    public boolean isList() {
+      return use == Use.ARRAY || use == Use.ROWS;
     }
   }
 

@@ -156,11 +156,64 @@ class RowLocksTest {
   }
 
   @Test
-  void aRefusedUpdateTakesNoLockOfItsReturning() throws SQLException {
+  void aSubqueryForEachRowLocksFirstAndSeesTheRowsNewestValues() throws Exception {
+    run(first, "BEGIN", "UPDATE @ SET v = 7 WHERE id = 1");
+    Future<String> writer =
+        start(
+            second,
+            "UPDATE @ a SET v = (SELECT v + a.v FROM @ WHERE id = a.id - 1 FOR SHARE) WHERE id = 2");
+    assertStillWaits(writer);
+    run(first, "UPDATE @ SET v = 1 WHERE id = 2", "COMMIT");
+
+    assertThat(writer.get(1, MINUTES)).isEqualTo("done");
+    assertThat(Sql.query(first, "SELECT v FROM " + table + " WHERE id = 2")).containsExactly("8");
+  }
+
+  @Test
+  void aRecursionReadsTheSecondSideOfItsJoinOnce() throws SQLException {
+    String query =
+        "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT id FROM r JOIN %s ON u - 1 = n) SELECT n FROM r";
+
+    assertThat(Sql.query(first, "EXPLAIN ANALYZE " + query.formatted(table)))
+        .filteredOn(line -> line.contains("Full Scan"))
+        .singleElement()
+        .asString()
+        .contains("runs=1 ");
+  }
+
+  @Test
+  void anArrayLocksAllItsRows() throws SQLException {
+    run(
+        first,
+        "BEGIN",
+        "SELECT 1 FROM @ WHERE id = 2 AND id = ANY(ARRAY(SELECT id FROM @ WHERE id < 6 FOR UPDATE))");
+
+    assertThat(Sql.query(prober, "SELECT id FROM " + table + " FOR UPDATE SKIP LOCKED")).hasSize(7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"id = %s, 10", "id = 99 AND v = %s, 11"})
+  void aLockingSubqueryAmongAlternativesNeedsNoFullScan(String alternative, int free)
+      throws SQLException {
+    String update =
+        "UPDATE @ SET v = 1 WHERE id = 1 OR "
+            + alternative.formatted("(SELECT u FROM @ WHERE id = 5 FOR UPDATE)");
+    run(first, "BEGIN", update);
+
+    assertThat(Sql.query(prober, "SELECT id FROM " + table + " FOR UPDATE SKIP LOCKED"))
+        .hasSize(free);
+    assertThat(Sql.query(prober, "EXPLAIN " + update.replace("@", table)))
+        .noneMatch(line -> line.contains("Full Scan"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", lastval()"})
+  void aRefusedUpdateTakesNoLockOfItsReturning(String beside) throws SQLException {
     run(first, "CREATE SEQUENCE @_turns");
     String update = "UPDATE @ SET id = 2, v = nextval('@_turns') WHERE id = 1";
 
-    assertThat(outcome(first, update + " RETURNING pg_advisory_lock(77)")).isEqualTo("23505");
+    assertThat(outcome(first, update + " RETURNING pg_advisory_lock(77)" + beside))
+        .isEqualTo("23505");
     assertThat(Sql.query(second, "SELECT pg_try_advisory_xact_lock(77)")).containsExactly("t");
   }
 
