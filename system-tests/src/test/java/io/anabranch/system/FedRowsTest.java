@@ -165,6 +165,41 @@ class FedRowsTest {
         .containsExactly("1|2", "2|1", "3|1");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void anInsertThatIsDeletedAgainHidesNothingWhileItsTransactionIsOpen(int rows) throws Exception {
+    String t = "undone" + rows;
+    create(t, false);
+    cluster.execute(t, "CREATE INDEX ON %s (code)".formatted(t));
+    String many = "INSERT INTO %s SELECT %d, n, 0, 0 FROM generate_series(1, %d) n";
+    try (Connection holder =
+        open(t, "INSERT INTO %s SELECT 1, n, 0, 0 FROM generate_series(5, 9) n".formatted(t))) {
+      execute(
+          holder,
+          "DELETE FROM %s WHERE a = 1 AND id IN (5, 6)".formatted(t),
+          many.formatted(t, 2, rows),
+          "DELETE FROM %s WHERE a = 1 AND id > 6".formatted(t));
+      cluster.execute(
+          PRODUCTION,
+          "INSERT INTO %s SELECT 1, n, 50, 0 FROM generate_series(5, 9) n".formatted(t));
+      cluster.ok("branch", "wait", t);
+      for (String path : List.of("code = 50", "a = 1 AND id > 4", "a = 1 AND id IN (5, 6, 7, 8, 9)")) {
+        assertThat(idsIn(holder, "SELECT id FROM %s WHERE %s".formatted(t, path)))
+            .containsExactly(5, 6, 7, 8, 9);
+      }
+      execute(
+          holder,
+          "UPDATE %s SET paid = 1 WHERE a = 1 AND id IN (5, 7)".formatted(t),
+          "DELETE FROM %s WHERE a = 1 AND id IN (6, 8)".formatted(t));
+      var update =
+          waiting(t, "UPDATE %s SET paid = 2 WHERE a = 1 AND id = 9 RETURNING id".formatted(t));
+      holder.commit();
+      assertThat(update.get()).containsExactly(9);
+    }
+    assertThat(cluster.query(t, "SELECT id, paid FROM %s WHERE code = 50 ORDER BY id".formatted(t)))
+        .containsExactly("5|1", "7|1", "9|2");
+  }
+
   /** Makes a table, and a branch of the same name. */
   private static void create(String t, boolean ownKey) throws SQLException {
     cluster.execute(
@@ -193,9 +228,7 @@ class FedRowsTest {
   private static Connection open(String branch, String sql) throws SQLException {
     Connection connection = cluster.connect(branch);
     connection.setAutoCommit(false);
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
-    }
+    execute(connection, sql);
     return connection;
   }
 
@@ -210,8 +243,21 @@ class FedRowsTest {
   }
 
   private static List<Integer> ids(Connection connection, String sql) throws SQLException {
-    try (connection;
-        Statement statement = connection.createStatement();
+    try (connection) {
+      return idsIn(connection, sql);
+    }
+  }
+
+  private static void execute(Connection connection, String... statements) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      for (String sql : statements) {
+        statement.execute(sql);
+      }
+    }
+  }
+
+  private static List<Integer> idsIn(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery(sql)) {
       var ids = new ArrayList<Integer>();
       while (rows.next()) {

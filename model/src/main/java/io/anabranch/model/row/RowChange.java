@@ -28,6 +28,14 @@ public record RowChange(
     return before != null || after != null || (source != null && source.length() > 0);
   }
 
+  /**
+   * Returns whether a branch's transaction has inserted the row and deleted it again. That hides
+   * nothing which the feed has brought since.
+   */
+  public boolean isUndoneInsert() {
+    return source != null && !hasEffect();
+  }
+
   /** Returns whether its transaction found a row under the key. */
   public boolean foundRow() {
     return source == null ? before != null : source.length() > 0;

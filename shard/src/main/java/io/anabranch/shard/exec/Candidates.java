@@ -59,7 +59,9 @@ final class Candidates implements AutoCloseable {
     requireHistorySince(found.index());
     Fate fate = fed == null ? Fate.UNTOUCHED : fed.fate(key);
     if (fate == Fate.UNTOUCHED || wasOwn(key, rows)) {
-      return followCommits(key, rows);
+      Bytes now = followCommits(key, rows);
+      // What a commit took from under a row that is still production's was its own insert.
+      return !key.equals(now) && !wasOwn(key, rows) && rows.isFed(key) ? key : now;
     }
     // An own row there may be this one, if its writer had it locked when the feed took it away.
     if (fate == Fate.UNKNOWN

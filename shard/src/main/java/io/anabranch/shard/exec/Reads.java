@@ -35,6 +35,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -146,6 +147,7 @@ public final class Reads {
                         : ownRows(
                             transaction.writes().of(table),
                             List.of(),
+                            _ -> null,
                             link.read(),
                             statement.arguments())));
           }
@@ -190,16 +192,27 @@ public final class Reads {
           concluded.stream().filter(change -> own.write(table, change.key()) == null).toList();
     }
     TableReader rows = database.table(table, store);
+    Function<Bytes, @Nullable RowChange> uncovered =
+        key ->
+            own == null || own.write(table, key) == null
+                ? null
+                : new RowChange(table, key, null, view.database().table(table, store).get(key));
     return new Scan(
         compiled.plan(),
         statement.arguments(),
         rows,
-        ownRows(writes, concluded, compiled, statement.arguments()));
+        ownRows(writes, concluded, uncovered, compiled, statement.arguments()));
   }
 
+  /**
+   * Copies the writes that a scan may meet.
+   *
+   * @param uncovered gives the committed row in place of a staged insert that was deleted again
+   */
   private static OwnRows ownRows(
       NavigableMap<Bytes, WriteSet.Write> writes,
       List<RowChange> concluded,
+      Function<Bytes, @Nullable RowChange> uncovered,
       Compiler.OnTable compiled,
       Arguments arguments) {
     if (writes.isEmpty() && concluded.isEmpty()) {
@@ -214,12 +227,16 @@ public final class Reads {
                 arguments.ranges().stream()
                     .flatMap(range -> OwnRows.within(writes, range).values().stream()));
     var own = new OwnRows(new HashSet<>(), new TreeMap<>());
-    Stream.concat(met.map(WriteSet.Write::change), concluded.stream())
+    Stream<RowChange> written =
+        met.map(WriteSet.Write::change)
+            .map(change -> change.isUndoneInsert() ? uncovered.apply(change.key()) : change)
+            .filter(Objects::nonNull);
+    Stream.concat(written, concluded.stream())
         .forEach(change -> {
           Bytes row = change.after();
           if (own.written().add(change.key()) && row != null) {
             Bytes place =
-                index == null ? change.key() : compiled.rules().entry(index, change.key(), row);
+                index == null ? change.key() : compiled.rules().placeIn(index, change.key(), row);
             if (place != null) {
               own.rows().put(place, row);
             }

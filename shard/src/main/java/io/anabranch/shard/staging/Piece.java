@@ -55,8 +55,9 @@ public final class Piece {
     RowVersion present = versions.get(storedKey);
     present = present == null ? stored.latest(section, key) : present;
     RowVersion first = present != null && earlier.isWrite(present) ? present : null;
-    Bytes before = first == null ? change.before() : first.before();
-    Bytes source = first == null ? change.source() : first.source();
+    boolean anew = first == null || first.isUndoneInsert();
+    Bytes before = anew ? change.before() : first.before();
+    Bytes source = anew || first.source() == null ? change.source() : first.source();
     Bytes after = change.after();
     if (after != null && first != null && first.isDelete()) {
       // The delete stood for this lock, and stands for it again if this step is undone.

@@ -2,6 +2,7 @@ package io.anabranch.shard.staging;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
+import io.anabranch.model.row.RowChange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,11 @@ public record RowVersion(
 
   boolean isDelete() {
     return written && after == null;
+  }
+
+  /** Does for a write what {@link RowChange#isUndoneInsert} does. */
+  public boolean isUndoneInsert() {
+    return isDelete() && before == null && Bytes.EMPTY.equals(source);
   }
 
   Bytes encode() {

@@ -32,7 +32,7 @@ public final class StagedTable implements TableReader {
 
   @Override
   public @Nullable Bytes get(Bytes key) {
-    RowVersion write = staged.write(table, key);
+    RowVersion write = covering(staged.write(table, key));
     return write == null ? below.get(key) : write.after();
   }
 
@@ -47,7 +47,7 @@ public final class StagedTable implements TableReader {
         both,
         _ -> {
           Bytes stored = both.left();
-          RowVersion write = stored == null ? null : staged.write(table, both.key(), stored);
+          RowVersion write = stored == null ? null : covering(staged.write(table, both.key(), stored));
           return write == null ? both.right() : write.after();
         });
   }
@@ -59,7 +59,7 @@ public final class StagedTable implements TableReader {
             below.scanIndex(index, range, reverse),
             entry -> {
               Bytes row = entry.value();
-              return staged.write(table, rules.get().key(row)) == null ? row : null;
+              return covering(staged.write(table, rules.get().key(row))) == null ? row : null;
             });
     RowCursor own = staged.scan(Section.entries(index), range, reverse);
     return own == null
@@ -74,7 +74,11 @@ public final class StagedTable implements TableReader {
 
   @Override
   public boolean isFed(Bytes key) {
-    return staged.write(table, key) == null && below.isFed(key);
+    return covering(staged.write(table, key)) == null && below.isFed(key);
+  }
+
+  private static @Nullable RowVersion covering(@Nullable RowVersion write) {
+    return write == null || write.isUndoneInsert() ? null : write;
   }
 
   /** An entry may be that of a version which was replaced or undone. */

@@ -20,7 +20,7 @@ import java.util.Objects;
  */
 record FirstUpdater(Transactions transactions, ShardTerm term, DatabaseId database, long stamp) {
   void require(TableAccess rows, Bytes key) {
-    if (!rows.writtenAfter(-1, key) && isChanged(rows, key)) {
+    if (!rows.isWritten(key) && isChanged(rows, key)) {
       throw new SqlException(
           SqlState.SERIALIZATION_FAILURE,
           "could not serialize access due to concurrent "

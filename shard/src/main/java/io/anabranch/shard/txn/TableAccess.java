@@ -115,13 +115,13 @@ public final class TableAccess {
   /** Returns the row that a write to the key would replace. */
   public @Nullable Bytes current(Bytes key) {
     WriteSet.Write own = transaction.writes().find(table, key);
-    if (own != null) {
+    if (own != null && !own.change().isUndoneInsert()) {
       if (transaction.isAhead()) {
         transaction.sawUnapplied();
       }
       return own.change().after();
     }
-    RowVersion earlier = staged == null ? null : staged.write(table, key);
+    RowVersion earlier = own == null ? stagedWrite(key) : null;
     if (earlier != null) {
       return earlier.after();
     }
@@ -132,6 +132,18 @@ public final class TableAccess {
       return unapplied.after();
     }
     return committed.get(key);
+  }
+
+  /** Returns the staged write of a key, unless that is an insert which was deleted again. */
+  private @Nullable RowVersion stagedWrite(Bytes key) {
+    RowVersion write = staged == null ? null : staged.write(table, key);
+    return write == null || write.isUndoneInsert() ? null : write;
+  }
+
+  /** Returns whether a write of the transaction's takes the place of the committed row. */
+  boolean isWritten(Bytes key) {
+    WriteSet.Write own = transaction.writes().find(table, key);
+    return own == null ? stagedWrite(key) != null : !own.change().isUndoneInsert();
   }
 
   public boolean writtenInThisStep(Bytes key) {
@@ -153,13 +165,17 @@ public final class TableAccess {
     while (own != null && own.step() >= step) {
       own = own.previous();
     }
-    return own != null || (staged != null && staged.writeThrough(table, key, step - 1) != null);
+    if (own != null) {
+      return !own.change().isUndoneInsert();
+    }
+    RowVersion earlier = staged == null ? null : staged.writeThrough(table, key, step - 1);
+    return earlier != null && !earlier.isUndoneInsert();
   }
 
   /** Returns whether the {@link #current} row of a key, if it has one, is the feed's. */
   public boolean isFed(Bytes key) {
     return !transaction.database().equals(DatabaseId.PRODUCTION)
-        && !writtenAfter(-1, key)
+        && !isWritten(key)
         && transactions.unapplied().find(LockKey.row(transaction.database(), table, key)) == null
         && committed.table().isFed(key);
   }
@@ -340,9 +356,20 @@ public final class TableAccess {
             : rules.nanosOfEntries(key, before) + rules.nanosOfEntries(key, after);
     int computing = (int) Math.min(nanos / StagingLimits.NANOS_PER_UNIT, Short.MAX_VALUE);
     transaction.staging().computing().add(computing);
-    transaction
-        .writes()
-        .put(step, new RowChange(table, key, before, after, known), trees + computing);
+    var change = new RowChange(table, key, before, after, known);
+    transaction.writes().put(step, known == null ? change : sinceStaged(change), trees + computing);
+  }
+
+  /** Only a row's first write tells whether a delete on a branch hides anything. */
+  private RowChange sinceStaged(RowChange change) {
+    Bytes key = change.key();
+    RowVersion first =
+        staged != null && transaction.writes().find(table, key) == null ? stagedWrite(key) : null;
+    if (first == null) {
+      return change;
+    }
+    Bytes source = first.source() != null ? first.source() : committed.table().sourceOf(false);
+    return new RowChange(table, key, first.before(), change.after(), source);
   }
 
   /**

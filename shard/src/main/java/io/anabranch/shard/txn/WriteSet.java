@@ -108,7 +108,7 @@ public final class WriteSet {
   void put(int step, RowChange written, int trees) {
     Write previous = find(written.table(), written.key());
     RowChange change =
-        previous == null
+        previous == null || previous.change().isUndoneInsert()
             ? written
             : new RowChange(
                 written.table(),

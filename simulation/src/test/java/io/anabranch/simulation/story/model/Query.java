@@ -41,7 +41,7 @@ public record Query(Connection connection, Dml dml) implements Statement {
     Table table = table(state);
     return transaction(state)
         .work()
-        .writes()
+        .net()
         .over(table, seen(state).committed(connection.database(), table.id()));
   }
 

@@ -80,6 +80,15 @@ final class Write {
     }
   }
 
+  /** A row that is found where the transaction has undone its insert is production's. */
+  private List<Key> usedByOthers(Transaction.Work work) {
+    return effect.found().stream()
+        .map(table::keyOf)
+        .filter(key -> writes.byKey().containsKey(key) && !work.net().byKey().containsKey(key))
+        .map(Key::unused)
+        .toList();
+  }
+
   private Set<Key> claims(List<Row> rows, int index) {
     return new LinkedHashSet<>(index < rows.size() ? table.claims(rows.get(index)) : List.of());
   }
@@ -173,7 +182,7 @@ final class Write {
             .having(
                 new Transaction.Work(
                     work.writes().plus(writes),
-                    work.locks().plusAll(locks).plusAll(marks).plus(Key.writerOf(table.id()))))
+                    work.locks().minusAll(usedByOthers(work)).plusAll(locks).plusAll(marks).plus(Key.writerOf(table.id()))))
             .reading(null, cursor)
             .atLeast(
                 !misled
