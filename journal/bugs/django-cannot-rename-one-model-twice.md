@@ -4,8 +4,10 @@ Found by an independent model-run reading of [the fix for two models](django-can
 
 **Cause.** The update of a content type waits for the commit, and no read saw it. `ModelRenames` therefore refused a lookup of a name that a waiting rename had given or taken.
 
-**Fix.** A query of `django_content_type` alone now reads a subquery, in which a `CASE` gives each renamed id its newest name. The renames are taken from the transaction's waiting statements, so they follow a rollback to a savepoint. The set of old and new names is gone.
+**Fix.** Wherever a query reads `django_content_type`, the binder gives `model` a `CASE` with each renamed id's newest name. The renames are taken from the transaction's waiting statements, so they follow a rollback to a savepoint. The set of old and new names is gone.
 
-**What stays.** After a rename, the same transaction gets `0A000` if it joins the table or locks its rows. A rename to a name that is taken fails at the commit, where PostgreSQL fails the update and Django goes on.
+**A first fix** rewrote only a query of that table alone, into one of a subquery. Joins, subqueries, `FOR UPDATE` and `GROUP BY id` then failed, which 0.4.0 ran.
+
+**What stays.** A rename to a name that is taken fails at the commit, where PostgreSQL fails the update and Django goes on.
 
 **Tests.** The script of this name, which now also merges the swap, and `MigrationToolsTest.djangoRenamesSeveralModelsInOneMigrationAndOneAgainInTheNext`. That test had expected the refusal, and now expects the rows.

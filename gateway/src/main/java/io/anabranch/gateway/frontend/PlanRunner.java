@@ -60,27 +60,15 @@ final class PlanRunner {
       session.isolation().statementStarts(alone);
     }
     session.advisoryLocks().statementStarts();
-    return work.modelRenames()
-        .start(
-            statement.statement(),
-            renamed ->
-                IndexWait.around(
-                    session, () -> tryToStart(portal, statement, renamed, alone, startNanos)));
+    return IndexWait.around(session, () -> tryToStart(portal, statement, alone, startNanos));
   }
 
   private Portal.Started tryToStart(
-      Portal portal,
-      SharedStatement statement,
-      @Nullable Query renamed,
-      boolean alone,
-      long startNanos) {
+      Portal portal, SharedStatement statement, boolean alone, long startNanos) {
     int movedRows = 0;
     int otherFailures = 0;
     while (true) {
       SharedStatement typed = portal.typedStatement(session);
-      if (renamed != null) {
-        typed = typed.part(renamed);
-      }
       Planned plan = typed.plan(session);
       if (!plan.arrayParameters().isEmpty()) {
         plan = typed.planFor(portal.parameters.arrayLengths(plan), session);

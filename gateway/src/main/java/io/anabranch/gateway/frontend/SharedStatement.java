@@ -248,6 +248,7 @@ final class SharedStatement {
                 arrayCapacities,
                 edits ? session.work().visibleSchema() : session.work().withOwnTypes(schema),
                 newTables,
+                session.work().hasDdl() && !edits ? session.work()::pendingValues : _ -> Map.of(),
                 session.work().hasDdl()
                     ? session.work()::view
                     : name -> ViewSource.find(schema, name),

@@ -22,6 +22,7 @@ import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.SessionStatement;
 import io.anabranch.sql.syntax.Statement;
+import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
 import java.util.List;
 import java.util.Map;
@@ -48,10 +49,11 @@ public final class Planner {
       Map<Integer, Integer> arrayCapacities,
       Schema schema,
       Function<RelationName, Optional<Table>> newTables,
+      Function<Table, Map<String, Term>> pendingValues,
       Function<RelationName, Optional<ViewSource>> views,
       int shardCount) {
     Planning planning =
-        new Planning(schema, newTables, views, shardCount, declaredParameters, arrayCapacities);
+        new Planning(schema, newTables, pendingValues, views, shardCount, declaredParameters, arrayCapacities);
     return switch (statement) {
       case Query query -> query(query, planning);
       case Write write -> writing(write, planning);

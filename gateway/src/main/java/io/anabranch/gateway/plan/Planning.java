@@ -29,6 +29,7 @@ import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.Statement;
+import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -55,6 +56,7 @@ final class Planning implements Database {
   /** Finds the tables that the transaction creates, which come before the schema's. */
   private final Function<RelationName, Optional<Table>> newTables;
 
+  private final Function<Table, Map<String, Term>> pendingValues;
   private final Function<RelationName, Optional<ViewSource>> views;
   private final int shardCount;
   private final Binding binding;
@@ -79,12 +81,14 @@ final class Planning implements Database {
   Planning(
       Schema schema,
       Function<RelationName, Optional<Table>> newTables,
+      Function<Table, Map<String, Term>> pendingValues,
       Function<RelationName, Optional<ViewSource>> views,
       int shardCount,
       List<@Nullable Type> declaredParameters,
       Map<Integer, Integer> arrayCapacities) {
     this.schema = schema;
     this.newTables = newTables;
+    this.pendingValues = pendingValues;
     this.views = views;
     this.shardCount = shardCount;
     this.binding = new Binding(this, declaredParameters, arrayCapacities);
@@ -139,6 +143,11 @@ final class Planning implements Database {
   public Table table(RelationName name) {
     usesTables = true;
     return Planner.table(schema, name);
+  }
+
+  @Override
+  public Map<String, Term> pendingValues(Table table) {
+    return pendingValues.apply(table);
   }
 
   @Override

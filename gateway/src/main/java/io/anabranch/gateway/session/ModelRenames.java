@@ -1,78 +1,37 @@
 package io.anabranch.gateway.session;
 
 import io.anabranch.base.MigrationTables;
-import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Table;
 import io.anabranch.sql.syntax.Ddl;
-import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
-import io.anabranch.sql.syntax.Statement;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The renames of Django's content types that wait for their transaction's commit, as all edits do.
- * No shard has them yet, so a query of that table alone is rewritten to show them.
+ * No shard has them yet, so queries compute the new names.
  */
-public final class ModelRenames {
+final class ModelRenames {
   private static final String ID = "id";
   private static final String MODEL = "model";
 
   private record Rename(RelationName table, Term id, Term model) {}
 
-  private final Session session;
-  private final Supplier<List<Ddl>> waiting;
-  private boolean reading;
+  private ModelRenames() {}
 
-  ModelRenames(Session session, Supplier<List<Ddl>> waiting) {
-    this.session = session;
-    this.waiting = waiting;
-  }
-
-  /** Starts a statement, and hands it the query to run in its place if renames concern it. */
-  public <T> T start(Statement statement, Function<@Nullable Query, T> start) {
-    Query renamed = statement instanceof Query query ? showingRenames(query) : null;
-    boolean outer = reading;
-    reading = renamed != null;
-    try {
-      return start.apply(renamed);
-    } finally {
-      reading = outer;
+  /**
+   * Returns what a table's columns hold after the statements, if renames are all that they do to it.
+   */
+  static Map<String, Term> valuesAfter(List<Ddl> statements, Table table) {
+    if (!isContentTypes(RelationName.of(table))
+        || statements.stream().anyMatch(ModelRenames::isOtherEdit)) {
+      return Map.of();
     }
-  }
-
-  boolean allowsRead() {
-    return reading;
-  }
-
-  private @Nullable Query showingRenames(Query query) {
-    if (!(query.from() instanceof Query.FromTable(RelationName name, String alias))
-        || !isContentTypes(name)
-        || !query.with().isEmpty()
-        || !query.unions().isEmpty()
-        || query.hasSubquery()) {
-      return null;
-    }
-    List<Ddl> statements = waiting.get();
-    if (statements.isEmpty() || statements.stream().anyMatch(ModelRenames::isOtherEdit)) {
-      return null;
-    }
-    return session.schema().tables().stream()
-        .filter(name::standsFor)
-        .findAny()
-        .flatMap(table -> rowsAfter(statements, table))
-        .map(rows -> query.withFrom(new Query.FromQuery(rows, false, alias, List.of())))
-        .orElse(null);
-  }
-
-  /** Returns a query for the table's rows as its renames leave them, if it has any. */
-  private static Optional<Query> rowsAfter(List<Ddl> statements, Table table) {
     List<Term> cases = new ArrayList<>();
     for (Ddl statement : statements.reversed()) {
       rename(statement)
@@ -83,18 +42,10 @@ public final class ModelRenames {
           });
     }
     if (cases.isEmpty()) {
-      return Optional.empty();
+      return Map.of();
     }
     cases.add(new Term.Name(null, MODEL));
-    var model = new Term.Form(Term.Form.Kind.CASE, List.copyOf(cases));
-    List<Query.Output> outputs =
-        table.columns().stream()
-            .map(Column::name)
-            .map(name ->
-                new Query.Output(name.equals(MODEL) ? model : new Term.Name(null, name), name))
-            .toList();
-    return Optional.of(
-        Query.of(outputs, new Query.FromTable(RelationName.of(table), table.name())));
+    return Map.of(MODEL, new Term.Form(Term.Form.Kind.CASE, List.copyOf(cases)));
   }
 
   private static boolean isOtherEdit(Ddl statement) {

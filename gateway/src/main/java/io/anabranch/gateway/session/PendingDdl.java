@@ -24,6 +24,7 @@ import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
 import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.TableAction;
+import io.anabranch.sql.syntax.Term;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,21 +69,19 @@ final class PendingDdl {
   private long bytes;
   private final List<Collected> statements = new ArrayList<>();
   private final NewTables newTables;
-  private final ModelRenames renames;
   private @Nullable Preview preview;
 
   PendingDdl(Session session) {
     this.session = session;
     this.newTables = new NewTables(session);
-    this.renames = new ModelRenames(session, () -> Lists.transform(statements, Collected::parsed));
   }
 
   NewTables newTables() {
     return newTables;
   }
 
-  ModelRenames renames() {
-    return renames;
+  Map<String, Term> pendingValues(Table table) {
+    return ModelRenames.valuesAfter(Lists.transform(statements, Collected::parsed), table);
   }
 
   boolean isEmpty() {

@@ -17,7 +17,9 @@ import io.anabranch.protocol.client.Transaction;
 import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.Deferral;
+import io.anabranch.protocol.sql.Operation;
 import io.anabranch.protocol.sql.Plan;
+import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.Parsed;
@@ -196,7 +198,7 @@ public final class Work {
   /** Runs a plan in the transaction if one has begun, and otherwise commits it by itself. */
   public Result execute(Plan plan, Map<Integer, Arguments> arguments, @Nullable ReadPoint point) {
     TableId table = plan.operation().table();
-    requireUnchanged(table);
+    requireUnchanged(plan.operation());
     // Outside the transaction, a snapshot can be read whatever has been merged since.
     boolean onlySnapshot =
         session.isolation().transactionPoint() != null
@@ -210,7 +212,7 @@ public final class Work {
   /** Runs a query outside the transaction, whose schema a swap may have changed since the point. */
   public Result queryCommitted(
       Plan plan, Map<Integer, Arguments> arguments, @Nullable ReadPoint point) {
-    requireUnchanged(plan.operation().table());
+    requireUnchanged(plan.operation());
     return shards.execute(plan, arguments, point);
   }
 
@@ -302,8 +304,23 @@ public final class Work {
 
   /** Refuses a statement on a table that the waiting DDL changes. */
   public void requireUnchanged(@Nullable TableId table) {
-    if (table != null && ddl.changes(table) && !ddl.renames().allowsRead()) {
+    if (table != null && ddl.changes(table)) {
       throw afterDdl();
+    }
+  }
+
+  /** Lets a query pass if it was planned with the table's {@link #pendingValues}. */
+  private void requireUnchanged(Operation operation) {
+    TableId table = operation.table();
+    boolean isShown =
+        hasDdl()
+            && (operation instanceof Operation.Select || operation instanceof Operation.Summarize)
+            && Optional.ofNullable(table)
+                .flatMap(session.schema()::findTable)
+                .filter(found -> !pendingValues(found).isEmpty())
+                .isPresent();
+    if (!isShown) {
+      requireUnchanged(table);
     }
   }
 
@@ -357,8 +374,9 @@ public final class Work {
     notices.forEach(session::notice);
   }
 
-  public ModelRenames modelRenames() {
-    return ddl.renames();
+  /** Returns what waiting DDL will put in a table's columns, if a query can compute that. */
+  public Map<String, Term> pendingValues(Table table) {
+    return ddl.pendingValues(table);
   }
 
   /** Returns whether DDL waits for the commit, so that names may mean more here than elsewhere. */

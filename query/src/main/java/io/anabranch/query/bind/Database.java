@@ -10,8 +10,10 @@ import io.anabranch.model.type.Type;
 import io.anabranch.query.run.Execution;
 import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -39,6 +41,11 @@ public interface Database {
 
   /** Returns a table that the shards hold, or fails as PostgreSQL does. */
   Table table(RelationName name);
+
+  /** Returns, by column, what the open transaction's edits make of a table's stored row. */
+  default Map<String, Term> pendingValues(Table table) {
+    return Map.of();
+  }
 
   Optional<ViewSource> view(RelationName name);
 

@@ -7,6 +7,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
+import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
@@ -84,6 +85,9 @@ public final class FromClause {
     this.names = names;
     this.binding = names.binding();
     this.slots = binding.slots();
+    if (!binding.database().pendingValues(target).isEmpty()) {
+      throw SqlException.unsupported("writing a table after DDL on it in the same transaction");
+    }
     List<Item> all =
         others == null
             ? List.of(stored(target, alias))
@@ -285,7 +289,26 @@ public final class FromClause {
                 }))
         .or(() -> database.newTable(name).map(created -> created(created, alias)))
         .or(() -> database.view(name).map(view -> view(view, alias)))
-        .orElseGet(() -> stored(database.table(name), alias));
+        .orElseGet(() -> withPendingValues(database.table(name), alias));
+  }
+
+  private Item withPendingValues(Table table, String alias) {
+    Item stored = stored(table, alias);
+    Map<String, Term> pending = binding.database().pendingValues(table);
+    if (pending.isEmpty()) {
+      return stored;
+    }
+    Binder binder = new Names(binding).add(stored.ranges(), stored.visible()).binder();
+    var rows = new Extension(stored.node(), slots);
+    List<Expr.Parameter> variables = new ArrayList<>(stored.node().columns());
+    for (Column column : table.columns()) {
+      Term value = pending.get(column.name());
+      if (value != null) {
+        variables.set(table.position(column.id()), rows.variableFor(binder.assign(value, column)));
+      }
+    }
+    Names.Range range = range(new StoredRow(table, variables), alias, items - 1);
+    return new Item(rows.node(), List.of(range), range.attributes());
   }
 
   /** Under a star a view's columns are known by their ids, as a table's are. */

@@ -4,7 +4,6 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Streams;
 import io.anabranch.model.row.LockMode;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,58 +84,26 @@ public record Query(
         windows.stream().flatMap(named -> named.window().terms()));
   }
 
-  /** Returns the terms of all its clauses, and of the queries that it takes rows from. */
-  Stream<Term> terms() {
-    return Streams.concat(
-        with.stream()
-            .flatMap(
-                common -> common.body() instanceof Query query ? query.terms() : Stream.empty()),
-        resultTerms(),
-        Stream.ofNullable(from).flatMap(Query::termsOf),
-        Stream.of(where, having, limit, offset).filter(Objects::nonNull),
-        groupBy.stream().flatMap(List::stream),
-        unions.stream().flatMap(union -> union.query().terms()));
-  }
-
-  public boolean hasSubquery() {
-    return terms().anyMatch(term -> term.contains(Term.Subquery.class::isInstance));
-  }
-
-  private static Stream<Term> termsOf(Source source) {
-    return switch (source) {
-      case FromTable _ -> Stream.empty();
-      case FromFunction function -> Stream.of(function.call());
-      case FromQuery inner -> inner.query().terms();
-      case FromValues values -> values.rows().stream().flatMap(List::stream);
-      case Join join ->
-          Streams.concat(termsOf(join.left()), termsOf(join.right()), Stream.ofNullable(join.on()));
-    };
-  }
-
   @Override
   public boolean writes() {
     return with.stream().anyMatch(common -> common.body().writes());
   }
 
   public Query withWhere(@Nullable Term condition) {
-    return changed(outputs, from, condition);
+    return changed(outputs, condition);
   }
 
   public Query withOutputs(List<Output> others) {
-    return changed(others, from, where);
+    return changed(others, where);
   }
 
-  public Query withFrom(Source source) {
-    return changed(outputs, source, where);
-  }
-
-  private Query changed(List<Output> others, @Nullable Source source, @Nullable Term condition) {
+  private Query changed(List<Output> others, @Nullable Term condition) {
     return new Query(
         with,
         distinct,
         distinctOn,
         others,
-        source,
+        from,
         condition,
         groupBy,
         having,
