@@ -4,10 +4,10 @@ Found by independent model-run testing of 70dcf0bd. `record-migrations` was kill
 
 **Cause.** The catalog heard of a recording only after its commit.
 
-**Fix.** From version 6 it is also told beforehand, and again if a statement fails. If production later lacks what was announced, that either never committed or was rolled back. It counts as the first while production's schema is as it was, and otherwise the command exits 3.
+**Fix.** From version 6 it is also told just before the commit, once the statements have run, and again if the commit is rolled back. If production later lacks what was announced, the command exits 3 and lists the statements.
 
-**Not chosen.** Refusing in both cases would fail every repeat of a command that died early. Only a table in production could tell them apart for sure, and every user would get it.
+**A first fix** announced before the statements, which may wait for locks, and took missing rows for an early death while production's schema was unchanged. So a rollback that changed no schema went unnoticed.
 
-**What stays.** After such a death, a rollback that changes no schema goes unnoticed.
+**Cost.** A command that dies in the one round trip between the note and its commit cannot be repeated: its statements are run by hand. Only a table in production could tell the two cases apart, and every user would get it.
 
 **Tests.** `MigrationToolsTest.aRecordingThatDiedIsRepeatedUnlessItMayHaveBeenRolledBack`, and the script of this name.

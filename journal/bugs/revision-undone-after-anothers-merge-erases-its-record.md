@@ -6,6 +6,6 @@ Found by independent model-run testing of 70dcf0bd. Between the merge of Alembic
 
 **Fix.** Until it is recorded, each recording and each merge's start adds the older branches that have been edited since. These are judged by their own edits, since an equal one no longer shows in their diff.
 
-**What stays.** A branch that is also rebased in that time looks like one that was stacked.
+At first a branch that was also rebased in that time still looked like a stacked one, since its base then has the merge. So a rebase now judges its branch too, just before it moves the base.
 
 **Tests.** `MigrationToolsTest.aRevisionThatIsUndoneBetweenAnothersMergeAndItsRecordingStays`, and the script of this name.

@@ -8,6 +8,7 @@ import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Problem;
 import io.anabranch.api.Recordings;
+import io.anabranch.base.Failpoints;
 import io.anabranch.cli.migrations.HistoryCopy;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -101,24 +103,33 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
     };
   }
 
-  /** The catalog hears of it beforehand too, since this command may die just after its commit. */
+  /**
+   * The catalog also hears of it just before the commit, since this command may die just after.
+   * That is as late as can be, because whatever it has heard of is never run a second time.
+   */
   private void runAndNote(
       ApiClient client, long merge, boolean announces, HistoryCopy copy, HistoryCopy.Plan plan)
       throws SQLException {
     boolean begins = announces && !plan.marks().isEmpty();
+    copy.write(plan);
     if (begins) {
       client.recorded(branch, Recordings.Done.of(merge, plan.marks(), true));
     }
     try {
-      copy.write(plan);
+      copy.commit();
     } catch (SQLException e) {
-      if (begins) {
+      if (begins && isRolledBack(e)) {
         client.recorded(branch, Recordings.Done.of(merge, List.of(), true));
       }
       throw e;
     }
-    copy.commit();
+    Failpoints.reach("recording.committed");
     client.recorded(branch, Recordings.Done.of(merge, plan.marks(), false));
+  }
+
+  private static boolean isRolledBack(SQLException ofCommit) {
+    String state = Objects.requireNonNullElse(ofCommit.getSQLState(), "");
+    return state.matches("(22|23|25|53|54|55)...|40001|40P01");
   }
 
   private Diff requireMerged(ApiClient client) {
@@ -190,7 +201,7 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
     }
     if (!Collections.disjoint(past.marks(), plan.marks())) {
       throw unsure(
-          "the history of %s was recorded before, and production has undone some of that since"
+          "the history of %s was recorded before, and production has undone some of that since, unless that command died at its commit"
               .formatted(branch),
           plan);
     }

@@ -183,7 +183,8 @@ class FedRowsTest {
           PRODUCTION,
           "INSERT INTO %s SELECT 1, n, 50, 0 FROM generate_series(5, 9) n".formatted(t));
       cluster.ok("branch", "wait", t);
-      for (String path : List.of("code = 50", "a = 1 AND id > 4", "a = 1 AND id IN (5, 6, 7, 8, 9)")) {
+      for (String path :
+          List.of("code = 50", "a = 1 AND id > 4", "a = 1 AND id IN (5, 6, 7, 8, 9)")) {
         assertThat(idsIn(holder, "SELECT id FROM %s WHERE %s".formatted(t, path)))
             .containsExactly(5, 6, 7, 8, 9);
       }

@@ -507,6 +507,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
       if (task.command() instanceof Task.Follow) {
         branch = noteFollowed(draft, branch);
       }
+      MigrationHistory.rebasing(draft, database);
       draft.put(branch.with(branch.definition().rebased(anchor)));
     }
     draft

@@ -90,14 +90,14 @@ final class RecordingCommands {
             throw new ApiException(
                 Kind.NOT_FOUND, "branch %s has no merge %d".formatted(name, done.id()));
           }
-          long version = draft.state().production().current().version();
           if (Boolean.TRUE.equals(done.begins())) {
-            begin(draft, merge, marks, version);
+            begin(draft, merge, marks);
             return merge.id();
           }
           MigrationHistory.noteApart(draft);
           MigrationHistory.recorded(draft, merge, marks);
           draft.audit(caller.name(), "merge.recorded", name, "merge " + merge.id());
+          long version = draft.state().production().current().version();
           for (Branch other : List.copyOf(draft.state().branches().values())) {
             if (!other.id().equals(branch.id()) && other.definition().baseVersion() == version) {
               RankDriver.enqueue(draft, other);
@@ -108,18 +108,11 @@ final class RecordingCommands {
     return Messages.Empty.EMPTY;
   }
 
-  private static void begin(Draft draft, Merge merge, List<Recordings.Mark> marks, long version) {
+  private static void begin(Draft draft, Merge merge, List<Recordings.Mark> marks) {
     if (!VersionGate.allows(6)) {
       throw Guards.refused("a recording cannot be announced yet; run: anabranch upgrade finish");
     }
     List<Recordings.Mark> kept = Recordings.Done.of(merge.id(), marks, true).marks();
-    draft.put(
-        merge.with(
-            merge
-                .migrations()
-                .withBegun(
-                    marks.isEmpty()
-                        ? null
-                        : new Merge.Begun(Objects.requireNonNull(kept), version))));
+    draft.put(merge.with(merge.migrations().withBegun(marks.isEmpty() ? null : kept)));
   }
 }

@@ -130,7 +130,7 @@ public record Merge(
       @Nullable Instant recordedAt,
       @Nullable List<DatabaseId> apart,
       @Nullable List<String> lost,
-      @Nullable Begun begun) {
+      @Nullable List<Recordings.Mark> begun) {
     Migrations withRecorded(@Nullable List<Recordings.Mark> marks, Instant now) {
       return new Migrations(marks, under, recordedAt == null ? now : recordedAt, apart, lost, null);
     }
@@ -148,7 +148,7 @@ public record Merge(
       return new Migrations(recorded, under, recordedAt, apart, tables, begun);
     }
 
-    public Migrations withBegun(@Nullable Begun next) {
+    public Migrations withBegun(@Nullable List<Recordings.Mark> next) {
       return new Migrations(recorded, under, recordedAt, apart, lost, next);
     }
 
@@ -160,9 +160,6 @@ public record Merge(
       return lost == null ? List.of() : lost;
     }
   }
-
-  /** What a recording was about to do, and the version of production's schema then. */
-  public record Begun(List<Recordings.Mark> marks, long version) {}
 
   public Migrations migrations() {
     return migrated == null ? new Migrations(null, List.of(), null, null, null, null) : migrated;

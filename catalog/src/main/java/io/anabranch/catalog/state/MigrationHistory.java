@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +76,7 @@ public final class MigrationHistory {
             .filter(merge -> merge.isOpen() || ended(merge).isAfter(branch.created().time()))
             .toList();
     return new Recordings(
-        Stream.concat(marksIn(own).stream(), mayBeUndone(state, own)).toList(),
+        Stream.concat(marksIn(own).stream(), begunIn(own)).toList(),
         rowsIn(others.stream()),
         state.merges().sequencedValues().reversed().stream()
             .filter(
@@ -93,14 +94,13 @@ public final class MigrationHistory {
   }
 
   /**
-   * If production lacks what a recording began, that either never committed or was rolled back. It
-   * is taken for the first while production's schema has stayed as it was.
+   * If production lacks what a recording was about to commit, nothing tells whether it never did or
+   * was rolled back. So it counts as recorded.
    */
-  private static Stream<Mark> mayBeUndone(CatalogState state, List<Merge> own) {
+  private static Stream<Mark> begunIn(List<Merge> own) {
     return own.stream()
         .flatMap(merge -> Stream.ofNullable(merge.migrations().begun()))
-        .filter(begun -> begun.version() != state.production().current().version())
-        .flatMap(begun -> begun.marks().stream());
+        .flatMap(List::stream);
   }
 
   /** Production was at each of these versions, so it has rolled back any that is above its own. */
@@ -151,6 +151,15 @@ public final class MigrationHistory {
    * and share none of its edits.
    */
   public static void noteApart(Draft draft) {
+    noteApart(draft, _ -> true);
+  }
+
+  /** Does so for a branch that is about to be rebased, and will then look like a stacked one. */
+  public static void rebasing(Draft draft, DatabaseId branch) {
+    noteApart(draft, branch::equals);
+  }
+
+  private static void noteApart(Draft draft, Predicate<DatabaseId> judged) {
     CatalogState state = draft.state();
     Map<DatabaseId, Divergence> known = new HashMap<>();
     for (Merge merge : state.merges().values()) {
@@ -165,7 +174,8 @@ public final class MigrationHistory {
           state.branches().values().stream()
               .filter(branch ->
                   merge.migrations().isApart(branch.id())
-                      || (!branch.definition().editors().isEmpty()
+                      || (judged.test(branch.id())
+                          && !branch.definition().editors().isEmpty()
                           && known
                               .computeIfAbsent(branch.id(), _ -> Divergence.of(state, branch))
                               .leavesToProduction(objects)))
@@ -208,9 +218,7 @@ public final class MigrationHistory {
     List<Merge> own = mergesOf(draft.state(), merge.branch());
     Set<Long> rows = marks.stream().map(Mark::row).collect(Collectors.toSet());
     List<Mark> all = new ArrayList<>(marksIn(own));
-    own.stream()
-        .flatMap(each -> Stream.ofNullable(each.migrations().begun()))
-        .forEach(begun -> all.addAll(begun.marks()));
+    begunIn(own).forEach(all::add);
     all.removeIf(mark -> rows.contains(mark.row()));
     all.addAll(marks);
     all.subList(0, Math.max(0, all.size() - Recordings.MOST_MARKS)).clear();

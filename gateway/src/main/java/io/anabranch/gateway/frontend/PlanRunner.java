@@ -19,12 +19,10 @@ import io.anabranch.query.run.RowOrder;
 import io.anabranch.query.run.RowSource;
 import io.anabranch.query.run.Sorter;
 import io.anabranch.sql.syntax.Copy;
-import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.SessionStatement;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Starts a planned statement, and starts it again where the client need never know: on a newer

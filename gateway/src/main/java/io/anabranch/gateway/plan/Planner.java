@@ -53,7 +53,14 @@ public final class Planner {
       Function<RelationName, Optional<ViewSource>> views,
       int shardCount) {
     Planning planning =
-        new Planning(schema, newTables, pendingValues, views, shardCount, declaredParameters, arrayCapacities);
+        new Planning(
+            schema,
+            newTables,
+            pendingValues,
+            views,
+            shardCount,
+            declaredParameters,
+            arrayCapacities);
     return switch (statement) {
       case Query query -> query(query, planning);
       case Write write -> writing(write, planning);

@@ -25,7 +25,8 @@ final class ModelRenames {
   private ModelRenames() {}
 
   /**
-   * Returns what a table's columns hold after the statements, if renames are all that they do to it.
+   * Returns what a table's columns hold after the statements, if renames are all that they do to
+   * it.
    */
   static Map<String, Term> valuesAfter(List<Ddl> statements, Table table) {
     if (!isContentTypes(RelationName.of(table))

@@ -47,7 +47,8 @@ public final class StagedTable implements TableReader {
         both,
         _ -> {
           Bytes stored = both.left();
-          RowVersion write = stored == null ? null : covering(staged.write(table, both.key(), stored));
+          RowVersion write =
+              stored == null ? null : covering(staged.write(table, both.key(), stored));
           return write == null ? both.right() : write.after();
         });
   }

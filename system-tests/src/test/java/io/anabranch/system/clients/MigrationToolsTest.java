@@ -431,8 +431,8 @@ class MigrationToolsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aRevisionThatIsUndoneBetweenAnothersMergeAndItsRecordingStays(boolean mergesFirst)
+  @ValueSource(strings = {"recording", "merge", "rebase"})
+  void aRevisionThatIsUndoneBetweenAnothersMergeAndItsRecordingStays(String first)
       throws Exception {
     cluster.execute(
         PRODUCTION,
@@ -448,11 +448,14 @@ class MigrationToolsTest {
     revise("tried", "ADD memo int", "memo");
     revise("stacked", "ADD tax int", "tax");
     revise("stacked", "ADD due int", "due");
-    if (mergesFirst) {
+    if (first.equals("merge")) {
       merge("tried");
+    } else if (first.equals("rebase")) {
+      api.await(api.rebaseBranch("tried"), _ -> {});
+      api.await(api.rebaseBranch("stacked"), _ -> {});
     }
     cluster.ok("record-migrations", "tax");
-    if (!mergesFirst) {
+    if (!first.equals("merge")) {
       merge("tried");
     }
     assertRefused("tried", "another branch has recorded");
@@ -463,33 +466,35 @@ class MigrationToolsTest {
   void aRecordingThatDiedIsRepeatedUnlessItMayHaveBeenRolledBack() throws Exception {
     String listed = "SELECT name FROM sequelizemeta";
     cluster.execute(PRODUCTION, INVOICES, "CREATE TABLE sequelizemeta (name text PRIMARY KEY)");
-    for (String column : List.of("memo", "tax")) {
-      String insert = "INSERT INTO sequelizemeta VALUES ('" + column + "')";
-      cluster.execute(branch(column), "ALTER TABLE invoices ADD " + column + " int", insert);
-      merge(column);
-      try (Connection holder = cluster.connect(PRODUCTION)) {
-        Sql.execute(holder, "BEGIN", insert);
-        Process command =
-            CommandLine.prepare(cluster.environment(), List.of("record-migrations", column))
-                .start();
-        try {
-          await()
-              .atMost(Duration.ofMinutes(2))
-              .until(() ->
-                  !cluster
-                      .query(
-                          PRODUCTION,
-                          "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'")
-                      .isEmpty());
-        } finally {
-          command.destroyForcibly().waitFor();
-        }
-      }
-      if (column.equals("memo")) {
-        cluster.ok("record-migrations", column);
+    String insert = "INSERT INTO sequelizemeta VALUES ('%s')";
+    cluster.execute(branch("memo"), "ALTER TABLE invoices ADD memo int", insert.formatted("memo"));
+    merge("memo");
+    try (Connection holder = cluster.connect(PRODUCTION)) {
+      Sql.execute(holder, "BEGIN", insert.formatted("memo"));
+      Process command =
+          CommandLine.prepare(cluster.environment(), List.of("record-migrations", "memo")).start();
+      try {
+        await()
+            .atMost(Duration.ofMinutes(2))
+            .until(() ->
+                !cluster
+                    .query(
+                        PRODUCTION, "SELECT 1 FROM pg_stat_activity WHERE wait_event_type = 'Lock'")
+                    .isEmpty());
+      } finally {
+        command.destroyForcibly().waitFor();
       }
     }
-    // Production is now as after a commit of the second, and its rollback.
+    cluster.execute(branch("tax"), "ALTER TABLE invoices ADD tax int", insert.formatted("tax"));
+    merge("tax");
+    cluster.ok("record-migrations", "memo");
+
+    try (var _ = cluster.crashAt("recording.committed")) {
+      assertThat(cluster.run("record-migrations", "tax").exitCode()).isEqualTo(137);
+    }
+    assertThat(cluster.query(PRODUCTION, listed)).containsExactlyInAnyOrder("memo", "tax");
+    cluster.execute(PRODUCTION, "DELETE FROM sequelizemeta WHERE name = 'tax'");
+    assertRefused("tax", "recorded before");
     cluster.execute(PRODUCTION, "ALTER TABLE invoices DROP tax");
     assertRefused("tax", "recorded before");
     assertThat(cluster.query(PRODUCTION, listed)).containsExactly("memo");
@@ -544,7 +549,15 @@ class MigrationToolsTest {
       Sql.execute(django, rename.formatted("invoice", 2), rename.formatted("client", 1));
       assertThat(Sql.query(django, all)).containsExactly("client", "invoice");
       Sql.execute(django, "ROLLBACK TO s");
-      assertThat(Sql.query(django, all)).containsExactly("bill", "client");
+      for (String query :
+          List.of(
+              all,
+              all + " FOR UPDATE",
+              "SELECT model FROM django_content_type GROUP BY id ORDER BY id",
+              "SELECT b.model FROM django_content_type a JOIN django_content_type b USING (model) ORDER BY a.id",
+              "SELECT (SELECT model FROM django_content_type WHERE id = n) FROM generate_series(1, 2) n")) {
+        assertThat(Sql.query(django, query)).as(query).containsExactly("bill", "client");
+      }
       Sql.execute(django, "UPDATE django_content_type SET app_label = 'store'");
       Sql.assertFails("0A000", "after DDL", () -> Sql.execute(django, find.formatted("client")));
       Sql.execute(django, "ROLLBACK");
@@ -552,7 +565,7 @@ class MigrationToolsTest {
           django,
           "BEGIN",
           rename.formatted("bill", 1),
-          find.formatted("client"),
+          find.formatted("client") + " FOR UPDATE",
           rename.formatted("customer", 2),
           "COMMIT",
           find.formatted("bill"),

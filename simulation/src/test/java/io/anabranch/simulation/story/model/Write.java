@@ -182,7 +182,11 @@ final class Write {
             .having(
                 new Transaction.Work(
                     work.writes().plus(writes),
-                    work.locks().minusAll(usedByOthers(work)).plusAll(locks).plusAll(marks).plus(Key.writerOf(table.id()))))
+                    work.locks()
+                        .minusAll(usedByOthers(work))
+                        .plusAll(locks)
+                        .plusAll(marks)
+                        .plus(Key.writerOf(table.id()))))
             .reading(null, cursor)
             .atLeast(
                 !misled
