@@ -112,6 +112,17 @@ record ShardService(
   }
 
   @Override
+  public Optional<String> bystander() {
+    return held.servers().stream()
+        .filter(server -> !counts(server.raft()) && server.missesARead())
+        .map(server ->
+            "shard %d: is being moved, and has no vote here; it waits for a transaction that began before its copy, which pg_stat_activity shows"
+                .formatted(server.shard()))
+        .findFirst()
+        .or(Service.super::bystander);
+  }
+
+  @Override
   public boolean warming() {
     return warmUp.underWay();
   }

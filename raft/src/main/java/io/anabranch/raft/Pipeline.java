@@ -102,7 +102,11 @@ final class Pipeline {
         && fitness() == Fitness.READY
         && match >= index
         && applied >= replica.applier.appliedIndex() - Applier.SMALL_BACKLOG
-        && condition.unfinishedWork() <= replica.health.condition().unfinishedWork();
+        && hasNoMoreWork();
+  }
+
+  boolean hasNoMoreWork() {
+    return condition.unfinishedWork() <= replica.health.condition().unfinishedWork();
   }
 
   /** A short backlog says little, since one entry may need a whole copy or build. */

@@ -122,7 +122,7 @@ final class Reconfiguration {
     } else if (ticksCaughtUp > Ticks.ALIVE
         && leadership.pipeline(joining.getFirst()).caughtUpWith(committedAtLastTick)
         && canCarryOn(concat(staying, joining), now.voters().size() + 1)
-        && (staying.isEmpty() || !handsOver(staying))) {
+        && (staying.isEmpty() || (hasHeirIn(staying) && !handsOver(staying)))) {
       Failpoints.reach("move.promoting");
       issue(wanted.order, concat(now.voters(), joining), List.of());
     }
@@ -135,6 +135,12 @@ final class Reconfiguration {
   private boolean canCarryOn(List<NodeId> staying, int votersBefore) {
     return staying.stream().filter(this::isSound).count()
         >= Math.min(votersBefore / 2 + 1, staying.size());
+  }
+
+  /** Returns whether one that stays lacks nothing that the leader has, such as an open snapshot. */
+  private boolean hasHeirIn(List<NodeId> staying) {
+    return staying.contains(self)
+        || staying.stream().anyMatch(node -> leadership.pipeline(node).hasNoMoreWork());
   }
 
   /** A leader never removes itself. Its successor is asked to. */

@@ -235,7 +235,7 @@ final class Replica implements ShardHost, LocalShard {
 
   private void expireVersions() {
     versions.tick(disks.isShort());
-    versions.arrival().tick(isVoter());
+    versions.arrival().tick(isVoter(), voters().size());
     loop.schedule(Versions.TICK, this::expireVersions);
   }
 

@@ -111,6 +111,11 @@ public final class ShardServer implements AutoCloseable {
     return replica.storeBytes();
   }
 
+  /** Returns whether a move may be waiting for a read that is older than this replica. */
+  public boolean missesARead() {
+    return replica.versions().arrival().missesARead();
+  }
+
   public RaftGroup<?> raft() {
     return replica.raft();
   }

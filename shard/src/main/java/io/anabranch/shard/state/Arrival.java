@@ -3,7 +3,8 @@ package io.anabranch.shard.state;
 /**
  * A replica that a move has filled by a snapshot lacks the {@link Versions} from before it. While a
  * gateway still reads one, that counts as unfinished work, so the replica gets no lead. It gets no
- * vote either, but only for a while, or one idle client could hold up a drain. For the loop.
+ * vote either: for a while if other voters keep that version, and otherwise until the read ends.
+ * For the loop.
  */
 public final class Arrival {
   /** Gateways name their stamps once in each tick. */
@@ -15,6 +16,7 @@ public final class Arrival {
   private int quietTicks = QUIET_TICKS;
   private int ticksWithoutAVote;
   private volatile boolean lacksVersions;
+  private volatile boolean missesARead;
 
   /** Notes that a snapshot with this stamp has filled the replica before it had a vote. */
   public void filledAt(long stamp) {
@@ -26,14 +28,24 @@ public final class Arrival {
   void stillRead(long stamp) {
     if (stamp < firstStamp) {
       quietTicks = 0;
+      missesARead = true;
     }
   }
 
   /** Takes one {@link Versions#TICK}. */
-  public void tick(boolean votes) {
+  public void tick(boolean votes, int voters) {
     quietTicks = Math.min(quietTicks + 1, QUIET_TICKS);
     boolean read = quietTicks < QUIET_TICKS;
-    lacksVersions = read && (votes || ++ticksWithoutAVote <= MOST_TICKS_WITHOUT_A_VOTE);
+    lacksVersions =
+        read && (votes || voters == 1 || ++ticksWithoutAVote <= MOST_TICKS_WITHOUT_A_VOTE);
+    if (!read) {
+      missesARead = false;
+    }
+  }
+
+  /** Returns whether a gateway reads from before its snapshot. Any thread. */
+  public boolean missesARead() {
+    return missesARead;
   }
 
   /** Any thread. */

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 class ArrivalTest {
   private final Versions versions = new Versions();
   private final Arrival arrival = versions.arrival();
+  private int voters = 3;
 
   @Test
   void itWaitsOnlyForReadsFromBeforeItsSnapshot() {
@@ -24,10 +25,21 @@ class ArrivalTest {
     assertThat(unfinishedAfter(1000, 9, true)).isOne();
   }
 
+  @Test
+  void itReplacesAnOnlyReplicaOnceTheReadHasEnded() {
+    voters = 1;
+    arrival.filledAt(10);
+
+    assertThat(unfinishedAfter(1000, 9, false)).isOne();
+    assertThat(arrival.missesARead()).isTrue();
+    assertThat(unfinishedAfter(3, 10, false)).isZero();
+    assertThat(arrival.missesARead()).isFalse();
+  }
+
   private int unfinishedAfter(int ticks, long stampInUse, boolean votes) {
     for (int tick = 0; tick < ticks; tick++) {
       versions.keep(stampInUse);
-      arrival.tick(votes);
+      arrival.tick(votes, voters);
     }
     return arrival.unfinishedWork();
   }

@@ -80,6 +80,28 @@ class AbsenceSimulationTest {
   }
 
   @Test
+  void theLastVoterThatLacksNothingStaysUntilAnotherDoes() {
+    Group.runWithSpares(
+        3,
+        1,
+        group -> {
+          group.members.forEach(member -> member.process.stallWithChance(0));
+          Member last = group.members.getFirst();
+          List<Member> lacking = group.members.subList(1, 3);
+          lacking.forEach(member -> member.unfinishedWork = 1);
+          group.director.sleep(Duration.ofSeconds(3));
+          group.until("the one that lacks nothing leads", last::leads);
+          List<NodeId> others = group.members.stream().skip(1).map(member -> member.id).toList();
+          keepAsking(group, others);
+          group.director.sleep(Duration.ofSeconds(5));
+          group.world.check(last.leads(), "it keeps the lead");
+
+          lacking.getFirst().unfinishedWork = 0;
+          moveTo(group, others);
+        });
+  }
+
+  @Test
   void aNewLeadersStampOnTheSameVotersKeepsAStopToken() {
     Group.runWithSpares(
         3,
