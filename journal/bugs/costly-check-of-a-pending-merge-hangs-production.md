@@ -6,8 +6,8 @@ Found in the project's own records. From a build to its swap, every replica comp
 
 **What was weighed.** Refusing the write would enforce a rule that production does not have yet. A tighter bound in the expression would make misfits of rows that fit.
 
-**Cost.** While such a switch is pending, the leader computes those expressions twice.
+**Cost.** While such a switch is pending, the leader computes cheap ones of those expressions twice.
 
-**What stays.** A commit can still be held for 2 s, which is [a known issue](../../docs/known-issues.md#writes-that-wait): a bound of 300 ms would refuse merges that convert a few large documents. So the list of cheap operations stays for head starts. A large transaction is counted for only 3 s. One that was prepared before the switch began is not counted.
+**What stayed.** A commit could still [hold its shard for 2 s](pending-merge-holds-a-commit-within-its-bound.md).
 
 **Tests.** `CostlyShadowsTest`, and the script.

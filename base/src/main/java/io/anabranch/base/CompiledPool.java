@@ -1,5 +1,6 @@
 package io.anabranch.base;
 
+import java.util.function.Predicate;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -57,6 +58,18 @@ public final class CompiledPool {
           drop(weights.firstEntry().getKey());
         }
       }
+    }
+
+    public boolean isEmpty() {
+      return values.isEmpty();
+    }
+
+    public void removeIf(Predicate<V> gone) {
+      values.forEach((key, value) -> {
+        if (gone.test(value)) {
+          remove(key);
+        }
+      });
     }
 
     public void remove(K key) {

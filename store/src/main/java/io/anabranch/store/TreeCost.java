@@ -1,5 +1,6 @@
 package io.anabranch.store;
 
+import io.anabranch.store.tree.Foresight;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.change.RowMapping;
@@ -30,6 +31,7 @@ public final class TreeCost {
 
   private static final long PER_EVALUATION = 100;
   private static final long PER_TERM = 10;
+  private static final long WORTH_KEEPING = 10_000;
 
   private static final class PastTheLimit extends RuntimeException {
     PastTheLimit() {
@@ -37,9 +39,11 @@ public final class TreeCost {
     }
   }
 
-  private record Rate(long perRow, long perStep) {
-    static Rate of(List<Expr> expressions) {
-      return new Rate(
+  private record Work(Foresight.Subject subject, long perRow, long perStep) {
+    static Work of(TreeDef.Derived tree, Layout source) {
+      List<Expr> expressions = tree.expressions();
+      return new Work(
+          new Foresight.Subject(tree, source),
           PER_EVALUATION + PER_TERM * expressions.stream().flatMap(Exprs::walk).count(),
           CostlyExpressions.nanosPerStep(expressions));
     }
@@ -56,11 +60,17 @@ public final class TreeCost {
   private long writing;
   private long perStep;
   private boolean metBound;
+  private @Nullable Foresight foresight;
 
   /** Counts for those of the trees that follow the source, directly or through each other. */
   public TreeCost(TreeId source, Layout layout, Map<TreeId, TreeDef.Derived> trees, long limit) {
     this.limit = limit;
     this.trees = compile(source, layout, trees);
+  }
+
+  /** Keeps the costly results from now on, for the trees themselves. */
+  public void keepIn(@Nullable Foresight results) {
+    foresight = results;
   }
 
   /** Counts a change of the source, and returns false once the limit is passed. */
@@ -98,39 +108,50 @@ public final class TreeCost {
     List<Tree> children = new ArrayList<>();
     all.forEach((id, definition) -> {
       if (definition.source().equals(source)) {
-        Rate rate = Rate.of(definition.expressions());
+        Work work = Work.of(definition, layout);
         children.add(
             switch (definition) {
               case TreeDef.Rows rows ->
-                  rows(rate, rows.mapping(), compile(id, rows.mapping().to(), all));
-              case TreeDef.Entries entries -> entries(rate, entries, layout);
-              case TreeDef.Rule rule -> rule(rate, rule, layout);
+                  rows(work, rows.mapping(), compile(id, rows.mapping().to(), all));
+              case TreeDef.Entries entries -> entries(work, entries, layout);
+              case TreeDef.Rule rule -> rule(work, rule, layout);
             });
       }
     });
     return children;
   }
 
-  private Tree rows(Rate rate, RowMapping mapping, List<Tree> children) {
+  private Tree rows(Work work, RowMapping mapping, List<Tree> children) {
     Translator translator = new Translator(mapping).counting(steps);
 
-    Function<Bytes, @Nullable Bytes> translate = row -> translator.translate(row).row();
     return (key, before, after) -> {
-      Bytes old = compute(rate, before, translate);
-      Bytes next = compute(rate, after, translate);
-      if (!Objects.equals(old, next)) {
-        writing += ofWrite(old, next);
-        children.forEach(child -> child.follow(key, old, next));
+      Translator.Translated old = compute(work, key, before, translator::translate);
+      Translator.Translated next = compute(work, key, after, translator::translate);
+      if (Objects.equals(old, next)) {
+        return;
+      }
+      Bytes oldRow = old == null ? null : old.row();
+      Bytes nextRow = next == null ? null : next.row();
+      writing += ofWrite(oldRow, nextRow);
+      Bytes oldKey = Objects.requireNonNullElse(old, next).key();
+      Bytes nextKey = Objects.requireNonNullElse(next, old).key();
+      for (Tree child : children) {
+        if (oldKey.equals(nextKey)) {
+          child.follow(nextKey, oldRow, nextRow);
+        } else {
+          child.follow(oldKey, oldRow, null);
+          child.follow(nextKey, null, nextRow);
+        }
       }
     };
   }
 
-  private Tree entries(Rate rate, TreeDef.Entries index, Layout layout) {
+  private Tree entries(Work work, TreeDef.Entries index, Layout layout) {
     var encoder = new EntryEncoder(layout, index.parts(), index.predicate()).counting(steps);
 
     return (key, before, after) -> {
-      EntryEncoder.Entry old = compute(rate, before, row -> encoder.encode(key, row));
-      EntryEncoder.Entry next = compute(rate, after, row -> encoder.encode(key, row));
+      EntryEncoder.Entry old = compute(work, key, before, row -> encoder.encode(key, row));
+      EntryEncoder.Entry next = compute(work, key, after, row -> encoder.encode(key, row));
       if (!Objects.equals(old, next)) {
         // A unique value is also looked up.
         writing += ofEntry(old) + (index.unique() ? 2 : 1) * ofEntry(next);
@@ -138,10 +159,10 @@ public final class TreeCost {
     };
   }
 
-  private Tree rule(Rate rate, TreeDef.Rule rule, Layout layout) {
+  private Tree rule(Work work, TreeDef.Rule rule, Layout layout) {
     RuleTest test = new RuleTest(rule, layout).counting(steps);
 
-    return (_, _, after) -> compute(rate, after, row -> test.misfit(Span.of(row)));
+    return (key, _, after) -> compute(work, key, after, row -> test.misfit(Span.of(row)));
   }
 
   /** Returns what it takes to store one changed row. */
@@ -156,23 +177,35 @@ public final class TreeCost {
 
   /** Returns null for a row that is absent or does not fit. */
   private <T> @Nullable T compute(
-      Rate rate, @Nullable Bytes row, Function<Bytes, @Nullable T> function) {
+      Work work, Bytes key, @Nullable Bytes row, Function<Bytes, @Nullable T> function) {
     if (row == null) {
       return null;
     }
     if (total() > limit) {
       throw new PastTheLimit();
     }
-    perStep = rate.perStep();
+    perStep = work.perStep();
+    T result = null;
+    SqlException failure = null;
     try {
-      return function.apply(row);
-    } catch (SqlException _) {
+      result = function.apply(row);
+    } catch (SqlException e) {
       writing += 2 * PER_WRITE;
-      return null;
+      failure = e;
     } finally {
       metBound |= steps.metBound();
-      computing += rate.perRow() + rate.perStep() * steps.taken();
+      computing += work.perRow() + work.perStep() * steps.taken();
     }
+    // A limit of the count's own must not pass for the row's fault.
+    boolean exact = total() <= limit && !steps.metBound();
+    if (foresight != null && exact && work.perStep() * steps.taken() >= WORTH_KEEPING) {
+      if (failure == null) {
+        foresight.keep(work.subject(), key, row, result);
+      } else {
+        foresight.keepFailure(work.subject(), key, row, failure);
+      }
+    }
+    return result;
   }
 
   private void check() {

@@ -1,5 +1,6 @@
 package io.anabranch.shard.switching;
 
+import io.anabranch.store.tree.Foresight;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -35,8 +36,11 @@ final class CostlyShadows {
   private final Map<TableId, Source> sources;
   private final Map<TableId, TreeCost> compiled = new HashMap<>();
 
-  private CostlyShadows(Map<TableId, Source> sources) {
+  private final @Nullable Foresight foresight;
+
+  private CostlyShadows(Map<TableId, Source> sources, @Nullable Foresight foresight) {
     this.sources = sources;
+    this.foresight = foresight;
   }
 
   static CostlyShadows of(SchemaChange change, Set<TreeId> shadows, Forest forest) {
@@ -66,12 +70,12 @@ final class CostlyShadows {
         sources.put(table.id(), byLayout.get(altered.before().layout()));
       }
     }
-    return new CostlyShadows(sources);
+    return new CostlyShadows(sources, null);
   }
 
-  /** Returns one for another thread. */
-  CostlyShadows copy() {
-    return new CostlyShadows(sources);
+  /** Returns one for another thread, whose results spare the loop the same work. */
+  CostlyShadows keepingIn(Foresight results) {
+    return new CostlyShadows(sources, results);
   }
 
   boolean includes(TableId table) {
@@ -88,9 +92,9 @@ final class CostlyShadows {
     return nanos;
   }
 
-  /** Returns whether no slice of a large transaction passes the limit, as far as there is time. */
-  boolean allowsEachSlice(StagedRows staged, long limit, BooleanSupplier hasTime) {
-    for (Bytes next = Bytes.EMPTY; next != null && hasTime.getAsBoolean(); ) {
+  /** Returns whether no slice of a large transaction passes the limit, as far as that is wanted. */
+  boolean allowsEachSlice(StagedRows staged, long limit, BooleanSupplier isWanted) {
+    for (Bytes next = Bytes.EMPTY; next != null && isWanted.getAsBoolean(); ) {
       StagedRows.Slice slice = staged.slice(next, ROWS_OF_A_SLICE, BYTES_OF_A_SLICE, false);
       long nanos = 0;
       for (StagedRows.History row : slice.rows()) {
@@ -115,6 +119,7 @@ final class CostlyShadows {
         compiled.computeIfAbsent(
             table, _ -> new TreeCost(source.root(), source.layout(), source.trees(), limit));
     cost.restart(limit);
+    cost.keepIn(foresight);
     if (cost.add(key, before, after)) {
       return cost.computing();
     }

@@ -1,5 +1,14 @@
 package io.anabranch.shard.switching;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.LinkedHashSet;
+import io.anabranch.base.version.VersionGate;
+import java.util.function.Supplier;
+import java.util.Objects;
+import java.util.LinkedHashMap;
+import io.anabranch.model.schema.TableId;
+import io.anabranch.store.TreeId;
+import io.anabranch.store.tree.Foresight;
 import io.anabranch.base.Scheduler;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
@@ -25,8 +34,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Charges production's pending switches for the expressions that their shadows add to a commit,
- * before that is logged. No write may be refused for a rule that production does not have yet, and
- * no replica can stop in the middle of an entry. So a switch that cannot pay is given up.
+ * before that is logged. Costly ones are computed off the loop, and the leader applies the commit
+ * with those results, so other writes do not wait.
+ *
+ * <p>Followers still compute them in the entry, and none can stop in the middle. No write may be
+ * refused for a rule that production does not have yet. So a switch that cannot pay is given up.
  */
 final class ShadowCharges {
   /** A switch may save up so much work, and earns half of the time that passes. */
@@ -35,14 +47,15 @@ final class ShadowCharges {
   /** More than this is counted off the loop. */
   private static final long ON_THE_LOOP_NANOS = Duration.ofMillis(1).toNanos();
 
-  /** A large transaction's commit waits no longer for the count of its slices. */
-  private static final long FOR_STAGED_ROWS_NANOS = Duration.ofSeconds(3).toNanos();
+  /** A large transaction's commit waits no longer. The count then goes on ahead of its drain. */
+  private static final Duration FOR_STAGED_ROWS = Duration.ofSeconds(3);
 
   private static final String TOO_COSTLY =
       "its checks, indexes or conversions would have held production's writes for seconds, on rows that were being written. Make them cheaper, or merge while no such rows are written";
 
   private final class Account {
     final CostlyShadows shadows;
+    final Foresight results = new Foresight();
 
     /** Those that were counted off the loop, and ask again. */
     final Set<ShardTransaction> paid = Collections.newSetFromMap(new WeakHashMap<>());
@@ -70,6 +83,7 @@ final class ShadowCharges {
   ShadowCharges(ShardTerm term, Function<DatabaseId, @Nullable Attempt> attempts) {
     this.term = term;
     this.attempts = attempts;
+    term.whenEnded(() -> forget(_ -> true));
   }
 
   /** Returns what a commit must wait for, or null if every switch has paid for it. */
@@ -87,6 +101,11 @@ final class ShadowCharges {
         return obstacle;
       }
     }
+    accounts.forEach((key, account) -> {
+      if (account.results.isOpen() && !term.state().switchOf(id, key.id()).active()) {
+        account.results.close();
+      }
+    });
     return null;
   }
 
@@ -98,7 +117,11 @@ final class ShadowCharges {
   }
 
   void forget(Predicate<SwitchKey> gone) {
-    accounts.keySet().removeIf(gone);
+    for (SwitchKey key : List.copyOf(accounts.keySet())) {
+      if (gone.test(key)) {
+        Objects.requireNonNull(accounts.remove(key)).results.close();
+      }
+    }
   }
 
   private Account open(SwitchRecord record) {
@@ -119,11 +142,8 @@ final class ShadowCharges {
     if (!account.overdrawn && !account.paid.contains(transaction)) {
       long nanos = large ? Long.MAX_VALUE : account.shadows.nanosOf(changes, ON_THE_LOOP_NANOS);
       if (nanos > ON_THE_LOOP_NANOS) {
-        return countOffTheLoop(account, changes, staged)
-            .thenAccept(counted -> {
-              account.paid.add(transaction);
-              account.pay(counted);
-            });
+        return chargeOffTheLoop(key, account, transaction, changes)
+            .thenRun(() -> account.paid.add(transaction));
       }
       account.pay(nanos);
     }
@@ -131,24 +151,42 @@ final class ShadowCharges {
   }
 
   /** A drain spreads a large transaction over time, so only each of its slices has a bound. */
-  private CompletableFuture<Long> countOffTheLoop(
-      Account account, List<RowChange> changes, @Nullable StagedWrites staged) {
-    CostlyShadows shadows = account.shadows.copy();
-    Snapshot snapshot = term.shard().store().snapshot();
+  private CompletableFuture<Void> chargeOffTheLoop(
+      SwitchKey key, Account account, ShardTransaction transaction, List<RowChange> changes) {
+    CostlyShadows shadows = account.shadows.keepingIn(account.results);
+    StagedWrites staged = transaction.staging().writes();
     Scheduler scheduler = term.shard().scheduler();
-    long deadline = scheduler.nanos() + FOR_STAGED_ROWS_NANOS;
-    return term.onLoop(
-        scheduler.offload(() -> {
-          try (snapshot) {
-            return staged == null
-                    || shadows.allowsEachSlice(
-                        new StagedRows(staged, snapshot),
-                        MOST_NANOS,
-                        () -> scheduler.nanos() - deadline < 0)
-                ? shadows.nanosOf(changes, MOST_NANOS)
-                : MOST_NANOS + 1;
-          }
-        }));
+    if (staged == null) {
+      return term.onLoop(scheduler.offload(() -> shadows.nanosOf(changes, MOST_NANOS)))
+          .thenAccept(account::pay);
+    }
+    Snapshot snapshot = term.shard().store().snapshot();
+    var aborted = new AtomicBoolean();
+    transaction.ended().thenRun(() -> aborted.set(!hasCommitted(transaction)));
+    CompletableFuture<Void> counted =
+        term.onLoop(
+                scheduler.offload(() -> {
+                  try (snapshot) {
+                    return shadows.allowsEachSlice(
+                            new StagedRows(staged, snapshot),
+                            MOST_NANOS,
+                            () -> !aborted.get() && account.results.isOpen())
+                        ? shadows.nanosOf(changes, MOST_NANOS)
+                        : MOST_NANOS + 1;
+                  }
+                }))
+            .thenAccept(nanos -> {
+              account.pay(nanos);
+              if (account.overdrawn && account.paid.contains(transaction) && account.results.isOpen()) {
+                var _ = giveUp(key);
+              }
+            });
+    return counted.acceptEither(term.after(FOR_STAGED_ROWS), _ -> {});
+  }
+
+  private boolean hasCommitted(ShardTransaction large) {
+    StagedWrites logged = term.state().staged().get(large.id());
+    return logged != null && logged.committed();
   }
 
   /** A shard that is armed may yet be told to swap, so it must first hear the decision. */

@@ -240,6 +240,10 @@ public final class ShardTerm {
     return ended.isDone();
   }
 
+  public void whenEnded(Runnable cleanUp) {
+    ended.thenRun(cleanUp);
+  }
+
   public void end() {
     ended.complete(null);
   }

@@ -52,9 +52,14 @@ interface Follower {
       case TreeDef.Entries entries -> new IndexFollower(entries, source, spaces);
       case TreeDef.Rule rule -> {
         RuleTest test = new RuleTest(rule, source);
-        yield (writer, key, _, after) ->
-            writer.replace(
-                spaces.misfits(), key, after == null ? null : test.misfit(Span.of(after)));
+        var subject = new Foresight.Subject(rule, source);
+        yield (writer, key, _, after) -> {
+          Attempt<Bytes> known = Foresight.find(subject, key, after, Bytes.class);
+          writer.replace(
+              spaces.misfits(),
+              key,
+              known != null ? known.result() : after == null ? null : test.misfit(Span.of(after)));
+        };
       }
     };
   }

@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class IndexFollower implements Follower {
   private final EntryEncoder encoder;
+  private final Foresight.Subject subject;
   private final boolean unique;
   private final Spaces spaces;
 
   IndexFollower(TreeDef.Entries definition, Layout source, Spaces spaces) {
     encoder = new EntryEncoder(source, definition.parts(), definition.predicate());
+    subject = new Foresight.Subject(definition, source);
     unique = definition.unique();
     this.spaces = spaces;
   }
@@ -53,6 +55,10 @@ final class IndexFollower implements Follower {
 
   /** This runs for every row, so it makes no lambda for {@link Attempt#of}. */
   private Attempt<EntryEncoder.Entry> attempt(Bytes key, @Nullable Bytes row) {
+    Attempt<EntryEncoder.Entry> known = Foresight.find(subject, key, row, EntryEncoder.Entry.class);
+    if (known != null) {
+      return known;
+    }
     try {
       return new Attempt<>(row == null ? null : encoder.encode(key, row), null);
     } catch (SqlException e) {

@@ -15,19 +15,21 @@ final class RekeyedRowsFollower implements Follower {
   private static final Bytes SHOWS = Bytes.EMPTY;
 
   private final Translator translator;
+  private final Foresight.Subject subject;
   private final Spaces spaces;
   private final Follower children;
 
   RekeyedRowsFollower(TreeDef.Rows definition, Spaces spaces, Follower children) {
     translator = new Translator(definition.mapping());
+    subject = new Foresight.Subject(definition, definition.mapping().from());
     this.spaces = spaces;
     this.children = children;
   }
 
   @Override
   public void follow(Writer writer, Bytes source, @Nullable Bytes before, @Nullable Bytes after) {
-    Translator.Translated old = Attempt.of(before, translator::translate).result();
-    Attempt<Translator.Translated> attempt = Attempt.of(after, translator::translate);
+    Translator.Translated old = attempt(source, before).result();
+    Attempt<Translator.Translated> attempt = attempt(source, after);
     Translator.Translated next = attempt.result();
     if (old != null && next != null && old.key().equals(next.key())) {
       update(writer, source, next);
@@ -40,6 +42,12 @@ final class RekeyedRowsFollower implements Follower {
     if (next != null) {
       claim(writer, source, next);
     }
+  }
+
+  private Attempt<Translator.Translated> attempt(Bytes key, @Nullable Bytes row) {
+    Attempt<Translator.Translated> known =
+        Foresight.find(subject, key, row, Translator.Translated.class);
+    return known != null ? known : Attempt.of(row, translator::translate);
   }
 
   private void update(Writer writer, Bytes source, Translator.Translated row) {
