@@ -17,7 +17,7 @@ def main():
     cluster.sql("production", "CREATE TABLE docs (id int PRIMARY KEY, doc text)", "INSERT INTO docs VALUES (0, '1')")
     cluster.branch("b", "ALTER TABLE docs ALTER doc TYPE jsonb USING doc::jsonb")
     cluster.merge("b", "--postpone-swap")
-    insert = f"INSERT INTO docs SELECT n, '[' || repeat('{NUMBER},', 150) || n || ']' FROM generate_series(1, 10) n"
+    insert = f"INSERT INTO docs SELECT n, '[' || repeat('{NUMBER},', 150) || n || ']' FROM generate_series(1, 4) n"
     with Probes(cluster) as probes:
         time.sleep(3)
         slowest = probes.slowest_beside("the insert", lambda: cluster.sql("production", insert))

@@ -1,5 +1,6 @@
 package io.anabranch.catalog;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.api.AuditLog;
@@ -70,6 +71,20 @@ class RevertWindowTest extends CatalogFixture {
     assertProblem(Kind.REFUSED, "would end at 1000", () -> admin.requestMerge("low"));
     merge("wide", "ALTER TABLE u ALTER n TYPE bigint", null);
     assertProblem(Kind.REFUSED, "would end at 32767", () -> revert("wide"));
+  }
+
+  @Test
+  void noIdentityIsAddedToAColumnWhoseCountHasPassedItsType() {
+    catalog.production.rowsPerTable = 0;
+    String add = "ALTER TABLE u ALTER n TYPE smallint, ALTER n ADD GENERATED ALWAYS AS IDENTITY";
+    catalog.ddl(
+        "production",
+        "CREATE TABLE u (id int PRIMARY KEY, n bigint GENERATED ALWAYS AS IDENTITY)",
+        "ALTER TABLE u ALTER n DROP IDENTITY");
+    assertThatThrownBy(() -> catalog.ddl("production", add)).hasMessageContaining("would end at");
+    approve("b", add);
+    admin.applyMerge("b", false, null);
+    assertThat(admin.awaitMerge("b", _ -> {}).problem().message()).contains("would end at");
   }
 
   @Test

@@ -34,11 +34,7 @@ final class CounterRoom {
         for (Column column : after.columns()) {
           Column.Identity identity = column.identity();
           if (identity != null
-              && before
-                  .findColumn(column.id())
-                  .filter(
-                      old -> old.identity() != null && old.largestCount() > column.largestCount())
-                  .isPresent()
+              && before.findColumn(column.id()).filter(old -> mayEnd(old, column, change)).isPresent()
               && identity.scale().valueAt(position(leader, column.id().value()))
                   > column.largestCount()) {
             throw passed(
@@ -48,6 +44,12 @@ final class CounterRoom {
         }
       }
     }
+  }
+
+  /** A column keeps its count while it has no identity, and may have been narrowed meanwhile. */
+  private static boolean mayEnd(Column old, Column next, SchemaChange change) {
+    return old.largestCount() > next.largestCount()
+        || (old.identity() == null && change.reversal() == null);
   }
 
   private static long position(Leader leader, long counter) {

@@ -431,6 +431,9 @@ final class SchemaDriver implements SwitchDriver.Owner {
       }
       throw new Stopped(failure);
     }
+    if (database.equals(DatabaseId.PRODUCTION)) {
+      CounterRoom.requireAtSwap(leader, term.state().switchOf(task).plan().change());
+    }
     if (task.command() instanceof Task.RunDdl ddl && Boolean.TRUE.equals(ddl.rides())) {
       awaitRider();
     }
