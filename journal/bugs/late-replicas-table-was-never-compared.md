@@ -13,4 +13,4 @@ table that differed was put to use.
 
 **Later.** A peer that had installed a snapshot since had no note, and the late replica asked for only a minute. From version 6 the leader logs the digest that a majority has, so the late replica needs no peer: `aLateReplicaIsJudgedByTheLogIfItsPeersHaveNoNotes`. That costs one entry for each swap. If the lead changes in the moment after a swap, only the questions remain.
 
-The rows that catching up writes are still read back from the write buffer only. They take the path of every later write, whose files have checksums, so that was left as it is.
+The rows that catching up writes have [a story of their own](caught-up-rows-were-not-read-from-the-disk.md).

@@ -1,7 +1,7 @@
 package io.anabranch.catalog;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.api.AuditLog;
 import io.anabranch.api.MergeHistory;

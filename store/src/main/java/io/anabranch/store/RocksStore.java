@@ -419,7 +419,11 @@ final class RocksStore implements Store, Ledger.Listener {
             .flatMap(each -> each.all().stream())
             .toList();
     return new SpaceCheck(
-        rocks, spaces, donors.resolve("check-" + donorCount.incrementAndGet()), wanted);
+        rocks,
+        spaces,
+        donors.resolve("check-" + donorCount.incrementAndGet()),
+        this::flush,
+        wanted);
   }
 
   @Override

@@ -15,14 +15,23 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 
-/** Checks the files of some spaces, through links in a folder of its own. */
-record SpaceCheck(Rocks rocks, List<Space> spaces, Path folder, BooleanSupplier wanted)
+/**
+ * Checks the files of some spaces, through links in a folder of its own. If they have any, the
+ * store is flushed first, so that what was written after those files is read from the disk too.
+ */
+record SpaceCheck(
+    Rocks rocks, List<Space> spaces, Path folder, Runnable flush, BooleanSupplier wanted)
     implements Runnable {
   @Override
   public void run() {
     Folders.create(folder);
     try {
       List<TableFile> links = link();
+      if (!links.isEmpty()) {
+        links.forEach(link -> Folders.delete(folder.resolve(link.name())));
+        flush.run();
+        links = link();
+      }
       Caching caching =
           rocks.cachingFor(
               links.stream()

@@ -1,6 +1,5 @@
 package io.anabranch.store;
 
-import io.anabranch.store.tree.Foresight;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.change.RowMapping;
@@ -12,6 +11,7 @@ import io.anabranch.model.expr.Steps;
 import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.store.rocks.Span;
+import io.anabranch.store.tree.Foresight;
 import io.anabranch.store.tree.RuleTest;
 import java.util.ArrayList;
 import java.util.List;

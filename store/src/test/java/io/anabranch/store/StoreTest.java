@@ -458,6 +458,23 @@ class StoreTest {
         .hasMessageContaining("checksum");
   }
 
+  @Test
+  void theCheckReadsRowsThatCameAfterTheBuildFromTheDisk() throws Exception {
+    load(3000);
+    replica.reshape(Map.of(ROOT, Tables.ROOT, SHADOW, SHADOW_ROWS));
+    replica.await(Set.of(SHADOW));
+    replica.store.flush();
+    Bytes late = Tables.row(1000, 1, 1L, "late");
+    replica.apply(batch -> batch.write(ROOT, Tables.CODEC.key(late), null, late));
+    List<Path> older = tables(replica.folder);
+    Runnable check = replica.ask(store -> store.fileCheck(Set.of(SHADOW), () -> true));
+    check.run();
+    tables(replica.folder).stream()
+        .filter(file -> !older.contains(file))
+        .forEach(StoreTest::damage);
+    assertThatThrownBy(check::run).isInstanceOf(StoreException.class);
+  }
+
   private Path crashAfterTheUpgrade(String step) throws InterruptedException {
     new VersionGate(Release.VERSIONS, VersionGate.Level.of(Release.VERSIONS.newest()), _ -> {})
         .install();

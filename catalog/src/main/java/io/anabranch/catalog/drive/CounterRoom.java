@@ -34,7 +34,10 @@ final class CounterRoom {
         for (Column column : after.columns()) {
           Column.Identity identity = column.identity();
           if (identity != null
-              && before.findColumn(column.id()).filter(old -> mayEnd(old, column, change)).isPresent()
+              && before
+                  .findColumn(column.id())
+                  .filter(old -> mayEnd(old, column, change))
+                  .isPresent()
               && identity.scale().valueAt(position(leader, column.id().value()))
                   > column.largestCount()) {
             throw passed(

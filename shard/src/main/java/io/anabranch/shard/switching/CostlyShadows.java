@@ -1,6 +1,5 @@
 package io.anabranch.shard.switching;
 
-import io.anabranch.store.tree.Foresight;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -14,6 +13,7 @@ import io.anabranch.store.Forest;
 import io.anabranch.store.TreeCost;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
+import io.anabranch.store.tree.Foresight;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

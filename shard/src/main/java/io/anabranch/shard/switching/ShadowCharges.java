@@ -1,14 +1,5 @@
 package io.anabranch.shard.switching;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.LinkedHashSet;
-import io.anabranch.base.version.VersionGate;
-import java.util.function.Supplier;
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import io.anabranch.model.schema.TableId;
-import io.anabranch.store.TreeId;
-import io.anabranch.store.tree.Foresight;
 import io.anabranch.base.Scheduler;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
@@ -19,15 +10,18 @@ import io.anabranch.shard.state.SwitchRecord;
 import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.store.Snapshot;
+import io.anabranch.store.tree.Foresight;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -177,7 +171,9 @@ final class ShadowCharges {
                 }))
             .thenAccept(nanos -> {
               account.pay(nanos);
-              if (account.overdrawn && account.paid.contains(transaction) && account.results.isOpen()) {
+              if (account.overdrawn
+                  && account.paid.contains(transaction)
+                  && account.results.isOpen()) {
                 var _ = giveUp(key);
               }
             });

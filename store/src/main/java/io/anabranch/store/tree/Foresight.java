@@ -1,11 +1,11 @@
 package io.anabranch.store.tree;
 
-import io.anabranch.model.schema.Layout;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.CompiledPool;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.change.Translator;
 import io.anabranch.model.row.EntryEncoder;
+import io.anabranch.model.schema.Layout;
 import io.anabranch.store.TreeDef;
 import org.jspecify.annotations.Nullable;
 
