@@ -17,12 +17,12 @@ def pin(cores):
 class Probes:
     """While it is open, each client updates a row of its own, with a pause after each write. An error ends the script."""
 
-    def __init__(self, cluster, clients=1, pause=0.005, database="production"):
-        self.cluster, self.pause, self.writes = cluster, pause, []
+    def __init__(self, cluster, clients=1, pause=0.005, database="production", table="probe"):
+        self.cluster, self.pause, self.table, self.writes = cluster, pause, table, []
         cluster.sql(
             database,
-            "CREATE TABLE probe (id int PRIMARY KEY, n int)",
-            f"INSERT INTO probe SELECT generate_series(1, {clients}), 0",
+            f"CREATE TABLE IF NOT EXISTS {table} (id int PRIMARY KEY, n int)",
+            f"INSERT INTO {table} SELECT generate_series(1, {clients}), 0 ON CONFLICT DO NOTHING",
         )
         self.connections = [cluster.connect(database) for _ in range(clients)]
         self.begun = [0] * clients
@@ -42,7 +42,7 @@ class Probes:
     def write(self, row, connection):
         while not self.stop.is_set():
             start = self.begun[row - 1] = time.time()
-            rows(connection, f"UPDATE probe SET n = n + 1 WHERE id = {row}")
+            rows(connection, f"UPDATE {self.table} SET n = n + 1 WHERE id = {row}")
             self.writes.append((start, time.time()))
             time.sleep(self.pause)
 

@@ -14,4 +14,4 @@
 
 **What failed.** The first version kept one result for a table's rules. An upsert completes two rows, so each try pushed out the other's result, and it never ended.
 
-**Not cured.** A commit's index entries are computed on every replica's loop, and a unique index's several times on the leader's. So a new value may take a slow index only 100 million steps, about 2 s (`TableRulesTest`). A row that is older than its index can still take ten times that.
+**Missed.** [Index entries](slow-index-holds-its-shard.md) and [reads by key](costly-read-by-key-holds-its-shard.md) were still computed on the loop.

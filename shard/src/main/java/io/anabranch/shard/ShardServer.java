@@ -1,5 +1,6 @@
 package io.anabranch.shard;
 
+import io.anabranch.model.expr.SlowValues;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.CallException;
@@ -240,6 +241,9 @@ public final class ShardServer implements AutoCloseable {
             PeerRequests.Discard.class,
             peers,
             (_, discard) -> replica.discard(discard.reason())));
+    registrations.add(
+        transport.receive(
+            group, PeerRequests.SlowValue.class, peers, (_, slow) -> SlowValues.add(slow.known())));
     registrations.add(
         transport.receive(
             group,

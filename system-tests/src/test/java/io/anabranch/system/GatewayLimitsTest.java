@@ -3,6 +3,8 @@ package io.anabranch.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.io.StringReader;
@@ -174,6 +176,24 @@ class GatewayLimitsTest {
                 "UPDATE t SET n = " + costly + " - 6000000 - id WHERE id < 12 RETURNING n"))
         .hasSize(11)
         .containsOnly("0");
+  }
+
+  @Test
+  void aCostlyReadByKeyLeavesItsShardToOthers() throws Exception {
+    String cut = "length(regexp_replace(repeat('a', 200000 + id), '(a*b|a)', 'xy', 'g'))";
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor();
+        Connection connection = cluster.connect(PRODUCTION);
+        Statement costly = connection.createStatement()) {
+      Future<?> reading = threads.submit(() -> costly.execute("SELECT " + cut + " FROM t WHERE id = 1"));
+      for (int i = 0; i < 10; i++) {
+        Thread.sleep(50);
+        assertThat(outcome("SELECT id FROM t WHERE id = 1")).containsExactly("1");
+      }
+      boolean ended = reading.isDone();
+      costly.cancel();
+
+      assertThat(ended).as("the others were served only after the costly read").isFalse();
+    }
   }
 
   @Test

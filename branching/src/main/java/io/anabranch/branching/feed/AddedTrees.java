@@ -1,5 +1,7 @@
 package io.anabranch.branching.feed;
 
+import io.anabranch.model.expr.CostlyExpressions;
+import java.util.Optional;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.anabranch.branching.branch.Branch;
@@ -32,6 +34,7 @@ final class AddedTrees {
   private final ProductionTables mirror;
   private final Forest forest;
   private final Map<DatabaseId, Branch> branches = new LinkedHashMap<>();
+  private final Map<TableId, Optional<Group>> slowIndexes = new HashMap<>();
   private final Supplier<Map<TreeId, Map<Group, List<DatabaseId>>>> byRoot =
       Suppliers.memoize(this::group);
 
@@ -57,6 +60,24 @@ final class AddedTrees {
   /** Returns a table's groups, each with the branches that use it. */
   Map<Group, List<DatabaseId>> of(TableId table) {
     return byRoot.get().getOrDefault(placement(table).rows(), Map.of());
+  }
+
+  /** Returns the mirror's own indexes of a table whose entries may be slow to compute. */
+  Optional<Group> slowIndexes(TableId table) {
+    return slowIndexes.computeIfAbsent(table, _ -> findSlowIndexes(placement(table)));
+  }
+
+  private Optional<Group> findSlowIndexes(Placement table) {
+    Map<TreeId, TreeDef.Derived> slow = new TreeMap<>(ForestDraft.BY_ID);
+    for (TreeId tree : table.indexes().values()) {
+      if (forest.trees().get(tree) instanceof TreeDef.Entries index
+          && index.expressions().stream().anyMatch(CostlyExpressions::mayBeSlow)) {
+        slow.put(tree, index);
+      }
+    }
+    return !slow.isEmpty() && forest.trees().get(table.rows()) instanceof TreeDef.Root root
+        ? Optional.of(new Group(table.rows(), root.layout(), slow))
+        : Optional.empty();
   }
 
   /** Returns whether a group of an earlier state could still read this table's rows. */

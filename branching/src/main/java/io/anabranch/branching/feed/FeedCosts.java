@@ -73,6 +73,8 @@ final class FeedCosts {
     Map<DatabaseId, MirrorCommand.Shed> verdicts = new LinkedHashMap<>();
     Multimaps.asMap(Multimaps.index(changes, RowChange::table))
         .forEach((table, rows) -> {
+          // Nobody pays for these. What is slow in them is then at hand for the loop.
+          var _ = added.slowIndexes(table).flatMap(group -> costOf(group, rows, Long.MAX_VALUE));
           Map<AddedTrees.Group, List<DatabaseId>> absent = new LinkedHashMap<>();
           shedFor.forEach((id, group) -> {
             if (isShed(added, id) && added.fits(group, table)) {

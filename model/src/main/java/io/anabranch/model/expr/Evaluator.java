@@ -26,6 +26,14 @@ public final class Evaluator {
     return new Evaluator(layout, new ContainedNode(new NodeCompiler(layout).compile(expr)));
   }
 
+  /** Compiles an index's part or predicate, which also keeps its {@link SlowValues}. */
+  public static Evaluator ofIndex(Expr expr, Layout layout) {
+    Evaluator stored = ofStored(expr, layout);
+    return CostlyExpressions.mayBeSlow(expr) && Exprs.volatility(expr) == Volatility.IMMUTABLE
+        ? new Evaluator(layout, SlowValues.keeping(expr, layout, stored.root))
+        : stored;
+  }
+
   /**
    * Compiles a WHERE, to be {@link #test}ed. A condition that is NULL rules the row out, so those
    * after it, which it may guard, are not tried.

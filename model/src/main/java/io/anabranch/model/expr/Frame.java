@@ -81,6 +81,10 @@ public final class Frame {
     return wasNull;
   }
 
+  @Nullable Steps steps() {
+    return steps;
+  }
+
   void take(long count) {
     if (steps != null) {
       steps.take(count);

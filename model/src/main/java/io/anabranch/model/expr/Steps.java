@@ -1,5 +1,6 @@
 package io.anabranch.model.expr;
 
+import java.util.function.Consumer;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.LargeWork;
 import io.anabranch.base.SqlException;
@@ -40,6 +41,7 @@ public final class Steps {
   private long held;
   private long reserved;
   private long rowRoom;
+  private Consumer<SlowValues.Known> slowValues = _ -> {};
 
   private Steps(long most, Runnable check, LongConsumer room) {
     this.most = most;
@@ -77,6 +79,16 @@ public final class Steps {
   /** Returns the steps of the present row, with those that no limit counts. */
   public long effort() {
     return taken + unbounded;
+  }
+
+  /** Has each slow value that is computed or found reported. */
+  public Steps reporting(Consumer<SlowValues.Known> listener) {
+    slowValues = listener;
+    return this;
+  }
+
+  void note(SlowValues.Known value) {
+    slowValues.accept(value);
   }
 
   public boolean metBound() {

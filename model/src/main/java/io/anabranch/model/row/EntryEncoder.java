@@ -64,10 +64,10 @@ public final class EntryEncoder {
     if (isBounded(parts)) {
       frame.counting(Steps.boundedForEachRow());
     }
-    this.predicate = predicate == null ? null : Evaluator.ofStored(predicate, layout);
+    this.predicate = predicate == null ? null : Evaluator.ofIndex(predicate, layout);
     values =
         parts.stream()
-            .map(part -> Evaluator.ofStored(part.value(), layout))
+            .map(part -> Evaluator.ofIndex(part.value(), layout))
             .toArray(Evaluator[]::new);
     fields = parts.stream().mapToInt(part -> RowCodec.storedField(layout, part.value())).toArray();
     fieldsRead =

@@ -1,9 +1,14 @@
 package io.anabranch.shard.exec;
 
+import io.anabranch.shard.query.TableRules;
+import io.anabranch.base.Bytes;
+import io.anabranch.model.expr.SlowValues;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Consumer;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Steps;
-import io.anabranch.net.Done;
 import io.anabranch.shard.query.MemoryAccount;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,16 +29,18 @@ final class CostlyRows {
 
   /** Is thrown before the row is written. Its work is for another thread. */
   static final class TooCostly extends RuntimeException {
-    private final transient Runnable work;
+    private final transient Consumer<Consumer<SlowValues.Known>> work;
 
-    private TooCostly(Runnable work) {
+    private TooCostly(Consumer<Consumer<SlowValues.Known>> work) {
       super(null, null, false, false);
       this.work = work;
     }
 
-    Done compute() {
-      work.run();
-      return Done.DONE;
+    /** Returns the slow values of indexes that the row needs. */
+    Set<SlowValues.Known> compute() {
+      Set<SlowValues.Known> slow = new LinkedHashSet<>();
+      work.accept(slow::add);
+      return slow;
     }
   }
 
@@ -63,7 +70,7 @@ final class CostlyRows {
         latest = known;
         return known.value();
       }
-      elsewhere = () -> compute(input);
+      elsewhere = slow -> compute(input, slow);
       try {
         T value = onLoop.apply(input);
         latest = new Computed<>(input, value);
@@ -84,14 +91,14 @@ final class CostlyRows {
       }
     }
 
-    private void compute(K input) {
+    private void compute(K input, Consumer<SlowValues.Known> slow) {
       requireWanted();
       try (var memory = new MemoryAccount()) {
         kept =
             new Computed<>(
                 input,
                 offLoop.apply(
-                    Steps.boundedForEachRow(CostlyRows.this::requireWanted, memory::add), input));
+                    Steps.boundedForEachRow(CostlyRows.this::requireWanted, memory::add).reporting(slow), input));
       }
     }
   }
@@ -100,7 +107,15 @@ final class CostlyRows {
 
   private final Steps steps;
 
-  private @Nullable Runnable elsewhere;
+  private record Stored(TableRules rules, Bytes row) {}
+
+  private final Part<Stored, Long> entries =
+      part(
+          stored -> stored.rules().findEntries(stored.row(), this::noteSteps),
+          (counter, stored) ->
+              stored.rules().countingBy(counter).findEntries(stored.row(), _ -> {}));
+
+  private @Nullable Consumer<Consumer<SlowValues.Known>> elsewhere;
   private volatile boolean cancelled;
 
   CostlyRows(MemoryAccount memory) {
@@ -125,6 +140,13 @@ final class CostlyRows {
       throw costly;
     } finally {
       parts.forEach(part -> part.latest = null);
+    }
+  }
+
+  /** Has a stored row's index entries at hand for the loop, or throws {@link TooCostly}. */
+  void findEntries(TableRules rules, Bytes row) {
+    if (rules.hasSlowIndex()) {
+      var _ = entries.of(new Stored(rules, row));
     }
   }
 

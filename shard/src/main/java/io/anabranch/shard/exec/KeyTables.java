@@ -37,6 +37,7 @@ final class KeyTables {
   private final Map<Long, Optional<Link>> links = new HashMap<>();
   private final Set<TableId> written = new LinkedHashSet<>();
 
+  private final CostlyRows costly;
   private final CostlyRows.Part<Child, Bytes> changedChild;
 
   private record Child(TableRules rules, ForeignKey key, Duty.Vacated duty, Bytes row) {}
@@ -46,6 +47,7 @@ final class KeyTables {
         costly.part(
             child -> changed(child.rules(), child, costly::noteSteps),
             (steps, child) -> changed(child.rules().countingBy(steps), child, _ -> {}));
+    this.costly = costly;
     this.step = step;
     this.transaction = step.transaction;
   }
@@ -104,6 +106,7 @@ final class KeyTables {
   void act(Link link, Duty.Vacated duty, Bytes key, Bytes row) {
     TableAccess children = access(link.child());
     children.requireAsInSnapshot(key);
+    costly.findEntries(children.rules(), row);
     written.add(link.child());
     if (duty.isDelete() && duty.action() == ForeignKey.Action.CASCADE) {
       children.lockRow(key, LockMode.UPDATE);

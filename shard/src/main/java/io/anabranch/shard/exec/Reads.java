@@ -1,5 +1,9 @@
 package io.anabranch.shard.exec;
 
+import io.anabranch.base.version.VersionGate;
+import io.anabranch.shard.term.PeerRequests;
+import io.anabranch.shard.term.LocalShard;
+import io.anabranch.model.expr.SlowValues;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.row.RowView;
@@ -168,8 +172,7 @@ public final class Reads {
       return null;
     }
     try (Scan scan = scanOf(view, store, statement, compiled, transaction)) {
-      Scan.Slice slice = MemoryAccount.LARGE_ROWS.runIfSmall(() -> scan.next(term::nanos));
-      return slice == null || slice.more() ? null : slice;
+      return scan.allIfQuick(term::nanos);
     }
   }
 
@@ -247,6 +250,21 @@ public final class Reads {
 
   /** Computes an expression off the loop, in turn with the database's scans. */
   CompletableFuture<Done> compute(DatabaseId database, CostlyRows.TooCostly row) {
-    return scans.run(database, ScanQueue.Kind.COSTLY_ROW, _ -> row.compute());
+    return scans.run(
+        database,
+        ScanQueue.Kind.COSTLY_ROW,
+        _ -> {
+          row.compute().forEach(this::share);
+          return Done.DONE;
+        });
+  }
+
+  /** A follower applies one row at a time, so it could not keep up with several such threads. */
+  private void share(SlowValues.Known value) {
+    LocalShard shard = term.shard();
+    if (VersionGate.allows(6)) {
+      var message = new PeerRequests.SlowValue(value);
+      shard.peers().forEach(peer -> shard.transport().send(peer, shard.shard(), message));
+    }
   }
 }

@@ -211,7 +211,13 @@ final class RowWork {
       return true;
     }
     Bytes row = table.current(key);
-    if (row == null || table.writtenInThisStep(key) || !inIndexRanges(key, row)) {
+    if (row == null || table.writtenInThisStep(key)) {
+      return false;
+    }
+    if (!(plan.operation() instanceof Operation.Select) || plan.source().index() != null) {
+      expressions.findEntries(rules, row);
+    }
+    if (!inIndexRanges(key, row)) {
       return false;
     }
     if (plan.hasVolatileCondition() || changedWhileTested(key, row)) {
@@ -244,6 +250,7 @@ final class RowWork {
   /** Returns the updated row, unless the update passes it by, fails, or needs any other lock. */
   private @Nullable Bytes updatedInPlace(Bytes key, Bytes row) {
     try {
+      expressions.findEntries(rules, row);
       if (!condition.of(row) || !inIndexRanges(key, row)) {
         return null;
       }
@@ -307,6 +314,7 @@ final class RowWork {
           "Ensure that no rows proposed for insertion within the same command have duplicate constrained values.");
     }
     Bytes existing = Objects.requireNonNull(table.current(inTheWay));
+    expressions.findEntries(rules, existing);
     Optional<Bytes> updated = resolution.of(new Replacement(row, existing));
     updated.ifPresent(assigned -> replace(inTheWay, existing, assigned));
     return updated.isPresent();

@@ -1,5 +1,6 @@
 package io.anabranch.shard.query;
 
+import org.jspecify.annotations.Nullable;
 import io.anabranch.base.Heap;
 import io.anabranch.base.LargeWork;
 import io.anabranch.base.SqlException;
@@ -44,6 +45,12 @@ public final class Scan implements Pass {
     }
   }
 
+  private static final class CostlyRow extends RuntimeException {
+    CostlyRow() {
+      super(null, null, false, false);
+    }
+  }
+
   private final CompiledPlan plan;
   private final Frame frame;
   private final VisibleRows rows;
@@ -51,6 +58,7 @@ public final class Scan implements Pass {
   private final Sink sink;
   private final boolean filters;
   private Predicate<RowView> wanted = _ -> true;
+  private boolean mustBeQuick;
   private boolean ended;
   private boolean planCounted;
   private long heldPageBytes;
@@ -63,7 +71,7 @@ public final class Scan implements Pass {
    */
   public Scan(CompiledPlan plan, Arguments arguments, TableReader table, OwnRows own) {
     this.plan = plan;
-    this.frame = plan.frame(arguments, Steps.boundedForEachRow(this::requireWanted, memory::add));
+    this.frame = plan.frame(arguments, Steps.boundedForEachRow(this::onCostlyRow, memory::add));
     this.rows = new VisibleRows(table, plan, arguments, own);
     this.sink = sink(plan, arguments, memory);
     this.filters = !(arguments.begun() instanceof Begun.ByQuery);
@@ -78,6 +86,17 @@ public final class Scan implements Pass {
   @Override
   public Slice next(LongSupplier nanos) {
     return next(nanos, SLICE_BYTES, SLICE_NANOS);
+  }
+
+  /** Returns all its results, or null if they are many or a row is costly. It is then of no use. */
+  public @Nullable Slice allIfQuick(LongSupplier nanos) {
+    mustBeQuick = true;
+    try {
+      Slice slice = MemoryAccount.LARGE_ROWS.runIfSmall(() -> next(nanos));
+      return slice == null || slice.more() ? null : slice;
+    } catch (CostlyRow _) {
+      return null;
+    }
   }
 
   Slice next(LongSupplier nanos, int mostBytes, long mostNanos) {
@@ -103,6 +122,13 @@ public final class Scan implements Pass {
   @Override
   public void cancel() {
     cancelled = true;
+  }
+
+  private void onCostlyRow() {
+    requireWanted();
+    if (mustBeQuick) {
+      throw new CostlyRow();
+    }
   }
 
   private void requireWanted() {

@@ -1,5 +1,6 @@
 package io.anabranch.shard.query;
 
+import java.util.function.Supplier;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -29,7 +30,6 @@ import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Table;
 import io.anabranch.shard.keys.Links;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -54,19 +54,13 @@ public final class TableRules {
   /** No value's form in a key is more than so many times as long as its stored form. */
   private static final int KEY_BYTES_PER_BYTE = 16;
 
-  /**
-   * Every replica computes a row's entries while it applies the commit, which nothing can
-   * interrupt. This is by the count of steps.
-   */
-  private static final long MOST_NANOS_FOR_AN_ENTRY = Duration.ofSeconds(2).toNanos();
-
   private record Condition(Check rule, Evaluator holds) {}
 
   /**
    * An index's encoders. They differ for one from before 0.3.0, which has no bound on its work and
    * must give stored rows their entries for ever. New rows are tried with the bound.
    */
-  private record Encoder(Index index, EntryEncoder entries, EntryEncoder bounded, long mostSteps) {}
+  private record Encoder(Index index, EntryEncoder entries, EntryEncoder bounded) {}
 
   private final Table table;
   private final Links links;
@@ -143,12 +137,10 @@ public final class TableRules {
 
   private Encoder compile(Index index) {
     var bounded = new EntryEncoder(layout, index.parts(), index.predicate()).counting(steps);
-    long mostSteps =
-        MOST_NANOS_FOR_AN_ENTRY / CostlyExpressions.nanosPerStep(expressionsOf(index).toList());
     return EntryEncoder.isBounded(index.parts()) || !hasExpressions(index)
-        ? new Encoder(index, bounded, bounded, mostSteps)
+        ? new Encoder(index, bounded, bounded)
         : new Encoder(
-            index, new EntryEncoder(layout, index.parts(), index.predicate()), bounded, mostSteps);
+            index, new EntryEncoder(layout, index.parts(), index.predicate()), bounded);
   }
 
   private static Stream<Expr> expressionsOf(Index index) {
@@ -171,6 +163,7 @@ public final class TableRules {
     long earlier = countedNanos();
     for (int i = 0; row != null && i < slow.size(); i++) {
       var _ = entryIfAny(slow.get(i).bounded(), key, row);
+      watch.run();
     }
     return countedNanos() - earlier;
   }
@@ -208,7 +201,7 @@ public final class TableRules {
       Bytes row = hidden == null ? given : hidden.addTo(given);
       Bytes completed = generated == null ? row : generated.applyTo(frame.row(row));
       requireSize(completed, replaced);
-      check(completed, true, replaced);
+      check(completed, true);
       requireSizeOfKeys(completed, replaced);
       return completed;
     } finally {
@@ -218,10 +211,24 @@ public final class TableRules {
 
   /** Does the same, and now and then reports the steps so far to a watcher, which may throw. */
   public Bytes complete(Bytes given, @Nullable Bytes replaced, LongConsumer watcher) {
+    return watched(watcher, () -> complete(given, replaced));
+  }
+
+  /** Returns whether a row's index entries can take far more work than its length. */
+  public boolean hasSlowIndex() {
+    return !slow.isEmpty();
+  }
+
+  /** Computes a stored row's slow entries, under such a watcher, so that they are at hand. */
+  public long findEntries(Bytes row, LongConsumer watcher) {
+    return watched(watcher, () -> nanosOfEntries(Bytes.EMPTY, row));
+  }
+
+  private <T> T watched(LongConsumer watcher, Supplier<T> work) {
     long earlier = steps.total();
     watch = () -> watcher.accept(Math.max(steps.total() - earlier, steps.effort()));
     try {
-      return complete(given, replaced);
+      return work.get();
     } finally {
       watch = Runnables.doNothing();
     }
@@ -286,13 +293,13 @@ public final class TableRules {
    */
   public void validate(Bytes row) {
     try {
-      check(row, false, null);
+      check(row, false);
     } finally {
       letGo();
     }
   }
 
-  private void check(Bytes row, boolean isNew, @Nullable Bytes replaced) {
+  private void check(Bytes row, boolean isNew) {
     List<Column> columns = table.columns();
     view.wrap(row);
     for (int field = 0; field < columns.size(); field++) {
@@ -311,26 +318,8 @@ public final class TableRules {
     Bytes key = tried.isEmpty() ? Bytes.EMPTY : key(row);
     for (Encoder encoder : tried) {
       encoder.bounded().encode(key, row);
-      if (isNew
-          && steps.taken() > encoder.mostSteps()
-          && !keepsInputs(encoder.index(), row, replaced)) {
-        throw new SqlException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "the expressions of index \"%s\" take too many steps on this row"
-                .formatted(encoder.index().name()),
-            null,
-            "Compute the value in a generated column, and index that.");
-      }
       watch.run();
     }
-  }
-
-  private boolean keepsInputs(Index index, Bytes row, @Nullable Bytes replaced) {
-    return replaced != null
-        && expressionsOf(index)
-            .flatMap(expr -> Exprs.columns(expr).stream())
-            .map(this::field)
-            .allMatch(field -> Objects.equals(codec.get(row, field), codec.get(replaced, field)));
   }
 
   /** Returns the row's values in the unique indexes. A value with a NULL is like no other. */
@@ -346,6 +335,13 @@ public final class TableRules {
       }
     }
     return values;
+  }
+
+  /** Returns whether a row has a unique value, and computes none of its others. */
+  public boolean has(@Nullable Bytes row, UniqueValue value) {
+    EntryEncoder.Entry entry =
+        row == null ? null : entryIfAny(encoder(value.index()).entries(), Bytes.EMPTY, row);
+    return entry != null && !entry.hasNull() && entry.bytes().equals(value.value());
   }
 
   /**

@@ -45,7 +45,7 @@ public final class Violations {
             .collect(Collectors.joining(", "));
     String values =
         parts.stream()
-            .map(part -> text(part.type(), Evaluator.compile(part, rules.layout()).evaluate(row)))
+            .map(part -> text(part.type(), Evaluator.ofIndex(part, rules.layout()).evaluate(row)))
             .collect(Collectors.joining(", "));
     String name = primary ? table.primaryKey().name() : rules.index(index).name();
     return new SqlException(

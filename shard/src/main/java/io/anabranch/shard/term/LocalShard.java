@@ -49,7 +49,7 @@ public interface LocalShard {
   /** Returns the way to the other shards of this cluster. */
   Router router();
 
-  /** Returns the other replicas of this shard. */
+  /** Returns the other replicas of this shard. Any thread. */
   List<NodeId> peers();
 
   Transport transport();

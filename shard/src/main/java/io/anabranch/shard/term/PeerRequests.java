@@ -1,5 +1,6 @@
 package io.anabranch.shard.term;
 
+import io.anabranch.model.expr.SlowValues;
 import io.anabranch.base.WireTag;
 import io.anabranch.base.budget.Commits;
 import io.anabranch.net.Done;
@@ -119,6 +120,9 @@ public final class PeerRequests {
 
   /** Tells a replica that its trees differ from those of a majority. */
   public record Discard(String reason) implements Message {}
+
+  /** Spares a follower the work on a value that a coming commit may need. It may be lost. */
+  public record SlowValue(SlowValues.Known known) implements Message {}
 
   /** Tells the other replicas, for as long as it is so, that the sender is short of disk. */
   public record ShortOfDisk() implements Message {}

@@ -265,7 +265,7 @@ public final class TableAccess {
             : new StagedTable(committed.table(), table, staged, () -> rules);
     candidates.addAll(keysIn(rows, value));
     return candidates.stream()
-        .filter(key -> rules.uniqueValues(current(key)).contains(value))
+        .filter(key -> rules.has(current(key), value))
         .findFirst()
         .orElse(null);
   }

@@ -3,6 +3,9 @@ package io.anabranch.shard.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.anabranch.model.expr.Evaluator;
+import io.anabranch.model.row.KeyCodec;
+import java.util.ArrayList;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.CompiledPool;
 import io.anabranch.model.expr.Expr;
@@ -79,7 +82,7 @@ class TableRulesTest {
   }
 
   @Test
-  void aNewValueMayNotMakeAnIndexTooCostlyForACommit() {
+  void aSlowEntryIsComputedOnceAndCountsAlikeWhenItIsFound() {
     Expr cut =
         Typing.function(
             "md5",
@@ -114,8 +117,20 @@ class TableRulesTest {
                 null));
     Bytes row = rules.codec().encode(List.of("a".repeat(16_000)));
 
-    assertThatThrownBy(() -> rules.complete(row))
-        .hasMessageContaining("too many steps on this row");
-    assertThat(rules.complete(row, row)).isEqualTo(row);
+    List<Long> computing = new ArrayList<>();
+    List<Long> finding = new ArrayList<>();
+
+    assertThat(rules.complete(row, null, computing::add)).isEqualTo(row);
+    rules.findEntries(row, finding::add);
+
+    assertThat(computing.getLast()).isGreaterThan(100_000_000).isEqualTo(finding.getLast());
+    assertThat(computing).hasSizeGreaterThan(50);
+    assertThat(finding).hasSizeLessThan(3);
+    assertThat(rules.entry(index.id(), Bytes.EMPTY, row))
+        .isEqualTo(
+            KeyCodec.forIndex(index.parts())
+                .encode(List.of(Evaluator.compile(cut, rules.layout()).evaluate(row))));
+    assertThat(rules.entry(index.id(), Bytes.EMPTY, rules.codec().encode(List.of("a"))))
+        .isNotEqualTo(rules.entry(index.id(), Bytes.EMPTY, row));
   }
 }
