@@ -28,6 +28,14 @@ public interface Scheduler {
   /** Runs code that waits by {@link #await} and {@link #sleep}, on a thread of its own. */
   <T> CompletableFuture<T> spawn(String name, Supplier<T> task);
 
+  /**
+   * Does as {@link #spawn} for a task that the node needs for as long as it runs, and whose end
+   * nobody watches. An {@link Error} in it stops the process.
+   */
+  default <T> CompletableFuture<T> spawnVital(String name, Supplier<T> task) {
+    return spawn(name, task);
+  }
+
   /** Does as {@link #spawn} on a virtual thread, for tasks of which there may be thousands. */
   default <T> CompletableFuture<T> spawnVirtual(String name, Supplier<T> task) {
     return spawn(name, task);

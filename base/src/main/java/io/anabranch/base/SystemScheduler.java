@@ -11,11 +11,15 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The machine's own clock, chance and threads. Its threads never keep a process alive. */
 public final class SystemScheduler implements Scheduler {
+  private static final Logger LOG = LoggerFactory.getLogger(SystemScheduler.class);
 
   /** Most offloaded work waits for the disk, so the pool is not sized by the processors. */
   private static final int OFFLOAD_THREADS = 48;
@@ -41,7 +45,14 @@ public final class SystemScheduler implements Scheduler {
               Runtime.getRuntime().availableProcessors(),
               new IdleProcessors(Path.of("/proc"))));
 
+  private final BiConsumer<String, Throwable> halt;
+
   public SystemScheduler() {
+    this(Halt::after);
+  }
+
+  SystemScheduler(BiConsumer<String, Throwable> halt) {
+    this.halt = halt;
     pool.allowCoreThreadTimeOut(true);
   }
 
@@ -82,17 +93,47 @@ public final class SystemScheduler implements Scheduler {
    */
   @Override
   public <T> CompletableFuture<T> spawn(String name, Supplier<T> task) {
-    return CompletableFuture.supplyAsync(task, Thread.ofPlatform().daemon().name(name)::start);
+    return CompletableFuture.supplyAsync(
+        loggingErrors(task), Thread.ofPlatform().daemon().name(name)::start);
   }
 
   @Override
   public <T> CompletableFuture<T> spawnVirtual(String name, Supplier<T> task) {
-    return CompletableFuture.supplyAsync(task, Thread.ofVirtual().name(name)::start);
+    return CompletableFuture.supplyAsync(loggingErrors(task), Thread.ofVirtual().name(name)::start);
   }
 
   @Override
   public <T> CompletableFuture<T> offload(Supplier<T> task) {
-    return CompletableFuture.supplyAsync(task, pool);
+    return CompletableFuture.supplyAsync(loggingErrors(task), pool);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> spawnVital(String name, Supplier<T> task) {
+    return spawn(
+        name,
+        () -> {
+          try {
+            return task.get();
+          } catch (RuntimeException e) {
+            LOG.error("{} has ended", name, e);
+            throw e;
+          } catch (Error e) {
+            halt.accept(name, e);
+            throw e;
+          }
+        });
+  }
+
+  /** A future would keep an error from the log, and its owner may look only for exceptions. */
+  private static <T> Supplier<T> loggingErrors(Supplier<T> task) {
+    return () -> {
+      try {
+        return task.get();
+      } catch (Error e) {
+        LOG.error("A task of {} failed", Thread.currentThread().getName(), e);
+        throw e;
+      }
+    };
   }
 
   @Override

@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ThreadLoop implements Loop {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadLoop.class);
-  private static final int BROKEN_INVARIANT_EXIT_CODE = 70;
   private static final Duration CLOSING_TIME = Duration.ofSeconds(10);
 
   /** A starved thread still gets more of the processor than one part in so many. */
@@ -204,11 +203,7 @@ final class ThreadLoop implements Loop {
     try {
       task.run();
     } catch (Throwable failure) {
-      try {
-        LOG.error("Stopping: a task of {} failed", name, failure);
-      } finally {
-        Runtime.getRuntime().halt(BROKEN_INVARIANT_EXIT_CODE);
-      }
+      Halt.after(name, failure);
     }
     runner = null;
   }

@@ -1,10 +1,14 @@
 package io.anabranch.base;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +20,24 @@ class SystemSchedulerTest {
   private static final class Awaited {
     static final boolean MET =
         Uninterruptibles.awaitUninterruptibly(ARRIVED, Duration.ofMinutes(1));
+  }
+
+  @Test
+  void onlyAnErrorInAVitalTaskStopsTheProcess() {
+    List<String> halted = new CopyOnWriteArrayList<>();
+    var scheduler = new SystemScheduler((name, _) -> halted.add(name));
+    Supplier<Boolean> broken =
+        () -> {
+          throw new NoClassDefFoundError("of a test");
+        };
+
+    for (var task :
+        List.of(scheduler.spawn("query", broken), scheduler.spawnVital("feed", broken))) {
+      assertThatThrownBy(() -> scheduler.await(task)).isInstanceOf(NoClassDefFoundError.class);
+    }
+
+    assertThat(halted).containsExactly("feed");
+    scheduler.shutDown();
   }
 
   @Test

@@ -86,7 +86,7 @@ public final class HeldReplicas implements AutoCloseable {
         LayoutRequests.ReadRoom.class,
         Set.of(NodeKind.CATALOG),
         (_, _) -> scheduler.offload(this::room));
-    following = scheduler.spawn("follow-layout", this::follow);
+    following = scheduler.spawnVital("follow-layout", this::follow);
   }
 
   public static String folderName(int shard) {

@@ -1,8 +1,8 @@
 package io.anabranch.shard;
 
-import io.anabranch.model.expr.SlowValues;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
+import io.anabranch.model.expr.SlowValues;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Mark;
 import io.anabranch.net.NodeKind;

@@ -3,8 +3,6 @@ package io.anabranch.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.IOException;
 import java.io.StringReader;
@@ -14,6 +12,8 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -184,7 +184,8 @@ class GatewayLimitsTest {
     try (var threads = Executors.newVirtualThreadPerTaskExecutor();
         Connection connection = cluster.connect(PRODUCTION);
         Statement costly = connection.createStatement()) {
-      Future<?> reading = threads.submit(() -> costly.execute("SELECT " + cut + " FROM t WHERE id = 1"));
+      Future<?> reading =
+          threads.submit(() -> costly.execute("SELECT " + cut + " FROM t WHERE id = 1"));
       for (int i = 0; i < 10; i++) {
         Thread.sleep(50);
         assertThat(outcome("SELECT id FROM t WHERE id = 1")).containsExactly("1");

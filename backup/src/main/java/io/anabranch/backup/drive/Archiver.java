@@ -159,13 +159,13 @@ public final class Archiver {
   }
 
   private void repeat(String name, Runnable step) {
-    scheduler.spawn(
+    scheduler.spawnVital(
         name,
         () -> {
           while (host.isWanted()) {
             try {
               step.run();
-            } catch (RuntimeException unexpected) {
+            } catch (RuntimeException | StackOverflowError unexpected) {
               if (host.isWanted()) {
                 LOG.error("The backup failed, and goes on", unexpected);
                 failure = "internal error; see the catalog leader's log";

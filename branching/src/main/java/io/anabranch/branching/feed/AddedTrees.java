@@ -1,7 +1,5 @@
 package io.anabranch.branching.feed;
 
-import io.anabranch.model.expr.CostlyExpressions;
-import java.util.Optional;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.anabranch.branching.branch.Branch;
@@ -10,6 +8,7 @@ import io.anabranch.branching.mirror.MirrorData;
 import io.anabranch.branching.placement.ForestDraft;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.ProductionTables;
+import io.anabranch.model.expr.CostlyExpressions;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
@@ -22,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;

@@ -103,7 +103,7 @@ public final class Feeder {
 
   public void start() {
     stateChanged();
-    host.scheduler().spawn("feed", this::run);
+    host.scheduler().spawnVital("feed", this::run);
   }
 
   public void stateChanged() {

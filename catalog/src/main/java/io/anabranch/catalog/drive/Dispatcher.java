@@ -68,7 +68,7 @@ public final class Dispatcher {
       started.retainAll(state.tasks().keySet());
       for (Task task : due(state)) {
         started.add(task.id());
-        leader.scheduler().spawn("catalog-task", () -> work(task));
+        leader.scheduler().spawnVital("catalog-task", () -> work(task));
       }
       expiry.check();
       // A finish would fail, and on its way end the switch of a shard that is catching up.
@@ -125,7 +125,7 @@ public final class Dispatcher {
       } catch (CallException unreachable) {
         leader.board().explain(task, "retrying: " + unreachable.getMessage());
         leader.scheduler().sleep(RETRY_PAUSE);
-      } catch (RuntimeException unexpected) {
+      } catch (RuntimeException | StackOverflowError unexpected) {
         if (!term.isActive()) {
           // A successor may have finished the task, and dropped what it worked on.
           break;

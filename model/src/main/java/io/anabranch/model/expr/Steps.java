@@ -1,6 +1,5 @@
 package io.anabranch.model.expr;
 
-import java.util.function.Consumer;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.LargeWork;
 import io.anabranch.base.SqlException;
@@ -8,6 +7,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Json;
 import java.math.BigDecimal;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 

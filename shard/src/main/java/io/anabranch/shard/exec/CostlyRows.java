@@ -1,19 +1,19 @@
 package io.anabranch.shard.exec;
 
-import io.anabranch.shard.query.TableRules;
 import io.anabranch.base.Bytes;
-import io.anabranch.model.expr.SlowValues;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.function.Consumer;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.expr.SlowValues;
 import io.anabranch.model.expr.Steps;
 import io.anabranch.shard.query.MemoryAccount;
+import io.anabranch.shard.query.TableRules;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +98,9 @@ final class CostlyRows {
             new Computed<>(
                 input,
                 offLoop.apply(
-                    Steps.boundedForEachRow(CostlyRows.this::requireWanted, memory::add).reporting(slow), input));
+                    Steps.boundedForEachRow(CostlyRows.this::requireWanted, memory::add)
+                        .reporting(slow),
+                    input));
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.anabranch.shard.query;
 
-import org.jspecify.annotations.Nullable;
 import io.anabranch.base.Heap;
 import io.anabranch.base.LargeWork;
 import io.anabranch.base.SqlException;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A filtered pass over one table, a slice at a time. A slice does bounded work, so that scans take

@@ -1,6 +1,5 @@
 package io.anabranch.shard.query;
 
-import java.util.function.Supplier;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
@@ -11,7 +10,6 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.CostlyExpressions;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
-import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Frame;
 import io.anabranch.model.expr.Steps;
 import io.anabranch.model.row.EntryEncoder;
@@ -35,9 +33,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.NoSuchElementException;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -139,8 +137,7 @@ public final class TableRules {
     var bounded = new EntryEncoder(layout, index.parts(), index.predicate()).counting(steps);
     return EntryEncoder.isBounded(index.parts()) || !hasExpressions(index)
         ? new Encoder(index, bounded, bounded)
-        : new Encoder(
-            index, new EntryEncoder(layout, index.parts(), index.predicate()), bounded);
+        : new Encoder(index, new EntryEncoder(layout, index.parts(), index.predicate()), bounded);
   }
 
   private static Stream<Expr> expressionsOf(Index index) {

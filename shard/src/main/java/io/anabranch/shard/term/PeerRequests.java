@@ -1,8 +1,8 @@
 package io.anabranch.shard.term;
 
-import io.anabranch.model.expr.SlowValues;
 import io.anabranch.base.WireTag;
 import io.anabranch.base.budget.Commits;
+import io.anabranch.model.expr.SlowValues;
 import io.anabranch.net.Done;
 import io.anabranch.net.Mark;
 import io.anabranch.net.Message;

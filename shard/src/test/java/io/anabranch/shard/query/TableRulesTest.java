@@ -1,16 +1,14 @@
 package io.anabranch.shard.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.anabranch.model.expr.Evaluator;
-import io.anabranch.model.row.KeyCodec;
-import java.util.ArrayList;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.CompiledPool;
+import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.expr.Typing;
+import io.anabranch.model.row.KeyCodec;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
@@ -21,6 +19,7 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.DatabaseId;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
