@@ -8,6 +8,4 @@ Found by an independent model-run reading of [the fix for two models](django-can
 
 **A first fix** rewrote only a query of that table alone, into one of a subquery. Joins, subqueries, `FOR UPDATE` and `GROUP BY id` then failed, which 0.4.0 ran.
 
-**What stays.** A rename to a name that is taken fails at the commit, where PostgreSQL fails the update and Django goes on.
-
 **Tests.** The script of this name, which now also merges the swap, and `MigrationToolsTest.djangoRenamesSeveralModelsInOneMigrationAndOneAgainInTheNext`. That test had expected the refusal, and now expects the rows.

@@ -45,6 +45,11 @@ public final class ThreeWayMerge {
     this.forBranch = production.byTable();
   }
 
+  /** Returns the SQL of one change alone. */
+  public static List<MergeResult.Change> script(Schema before, SchemaChange change) {
+    return merge(before, SchemaChange.NONE, change).changes();
+  }
+
   /** Merges two changes, each of which starts from {@code base}. */
   public static MergeResult merge(Schema base, SchemaChange production, SchemaChange branch) {
     return merge(base, production, branch, Set.of());

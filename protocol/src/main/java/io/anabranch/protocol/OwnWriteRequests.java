@@ -6,6 +6,7 @@ import io.anabranch.base.WireTag;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.net.Request;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -80,6 +81,10 @@ public final class OwnWriteRequests {
     public boolean hasLostRowsSince(OwnHistory earlier) {
       return !listed.containsAll(earlier.listed)
           || (listed.equals(earlier.listed) && !earlier.removed.containsAll(removed));
+    }
+
+    public boolean hasRunAny(Set<Long> migrations) {
+      return !Collections.disjoint(Sets.union(listed, removed), migrations);
     }
 
     /** Returns whether the branch lists these migrations, or has gone on from them. */

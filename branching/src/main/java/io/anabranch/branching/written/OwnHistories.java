@@ -78,7 +78,10 @@ public final class OwnHistories {
         if (keyed || row == null) {
           name.putBytes(keys.key().array());
         }
-        if (row != null) {
+        // A version that the branch ran keeps its hash once the next has replaced it.
+        if (row == null && keyed && names.isEmpty() && HiddenKeys.isInsert(keys.value())) {
+          name.putUnencodedChars(Arrays.deepToString(new Object[0]));
+        } else if (row != null) {
           Object[] values =
               names.stream()
                   .map(column -> codec.get(row, RowCodec.fieldOf(codec.layout(), column.id())))

@@ -89,7 +89,7 @@ final class MergeDriver implements SwitchDriver.Owner {
       }
       Merge merge = merge();
       Approvals.requireCovered(now, merge, diff);
-      EqualRewrites.requireNone(now, branch(now), diff, merge.review().histories());
+      SharedMigrations.requireMergeable(now, branch(now), diff, merge.review().histories());
       start(draft, merge, plan.proposal(), apart);
       if (change.isEmpty()) {
         complete(draft, diff, SwitchReport.NONE);

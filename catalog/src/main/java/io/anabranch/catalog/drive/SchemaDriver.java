@@ -145,7 +145,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     if (!diff.isClean()) {
       throw new Stopped(Refusals.conflict(branch.name(), diff));
     }
-    EqualRewrites.requireNone(state, branch, diff, histories);
+    SharedMigrations.requireMergeable(state, branch, diff, histories);
     var anchor = new SwitchPlan.Anchor(version, diff.forProduction());
     leader.branchRoom().require(state, branch.definition(), anchor);
     var plan =

@@ -5,10 +5,10 @@ import io.anabranch.api.Waiver;
 import io.anabranch.base.MigrationTables;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.catalog.drive.EqualRewrites;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.Rewrites;
 import io.anabranch.catalog.drive.Shards;
+import io.anabranch.catalog.drive.SharedMigrations;
 import io.anabranch.catalog.drive.Stopped;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
@@ -127,7 +127,7 @@ final class Reviewer {
     Summarize request = MigrationHistory.summarize(state, branch, review);
     List<Summary> summaries = shards.askAll(request);
     Map<String, OwnHistory> histories = Summary.histories(summaries);
-    EqualRewrites.requireNone(state, branch, diff, histories);
+    SharedMigrations.requireMergeable(state, branch, diff, histories);
     return judged(
         state,
         branch,

@@ -203,7 +203,7 @@ public final class MigrationHistory {
     }
 
     private static Set<String> objects(Schema base, SchemaChange change) {
-      return ThreeWayMerge.merge(base, SchemaChange.NONE, change).changes().stream()
+      return ThreeWayMerge.script(base, change).stream()
           .map(MergeResult.Change::object)
           .collect(Collectors.toSet());
     }

@@ -1,7 +1,6 @@
 package io.anabranch.cli.migrations;
 
 import static io.anabranch.cli.migrations.HistoryTable.RANK;
-import static io.anabranch.cli.migrations.HistoryTable.SCRIPT;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
@@ -28,15 +27,13 @@ record HiddenRanks(HistoryTable table, List<Row> production, List<Row> seen) {
     List<String> statements = new ArrayList<>();
     for (Row own : seen) {
       Row hidden = recorded.get(own.number(RANK));
-      if (hidden != null && hides(own, hidden) && listed.contains(MigrationNames.of(table, own))) {
+      if (hidden != null
+          && !HistoryTable.isSameScript(own, hidden)
+          && listed.contains(MigrationNames.of(table, own))) {
         statements.add(table.update(own, hidden));
       }
     }
     return statements;
-  }
-
-  private static boolean hides(Row own, Row ofSameRank) {
-    return !own.get(SCRIPT).equals(ofSameRank.get(SCRIPT));
   }
 
   private static Map<Long, Row> byRank(List<Row> rows) {

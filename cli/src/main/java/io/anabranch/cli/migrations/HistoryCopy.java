@@ -7,6 +7,7 @@ import io.anabranch.api.Diff;
 import io.anabranch.api.Problem;
 import io.anabranch.api.Recordings.Mark;
 import io.anabranch.base.MigrationTables;
+import io.anabranch.base.SqlState;
 import io.anabranch.cli.migrations.HistoryTable.Step;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -164,12 +165,21 @@ public final class HistoryCopy {
 
   /**
    * Lets production's copies take the place of the branch's own rows, so that a tool finds each
-   * migration once there too.
+   * migration once there too. A locked branch stays as it is.
    */
   public void removeDoubles() throws SQLException {
-    if (ownKeys != null) {
-      return;
+    try {
+      if (ownKeys == null) {
+        removeOwnRows();
+      }
+    } catch (SQLException e) {
+      if (!SqlState.READ_ONLY_SQL_TRANSACTION.code().equals(e.getSQLState())) {
+        throw e;
+      }
     }
+  }
+
+  private void removeOwnRows() throws SQLException {
     lock();
     List<HistoryTable.Row> lockRows = knexLock == null ? List.of() : knexLock.read(production);
     Map<String, List<HistoryTable.Row>> recorded = readProduction();
@@ -182,6 +192,7 @@ public final class HistoryCopy {
       List<HistoryTable.Row> rows = Objects.requireNonNull(recorded.get(entry.getKey()));
       execute(branch, table.doubles(rows, table.read(branch, rows)));
     }
+    refills.removeDoubles();
     production.commit();
   }
 

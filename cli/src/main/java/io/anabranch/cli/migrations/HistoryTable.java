@@ -54,6 +54,7 @@ record HistoryTable(
   static final String RANK = "\"installed_rank\"";
 
   private static final String BATCH = "\"batch\"";
+  private static final String CHECKSUM = "\"checksum\"";
   static final String SCRIPT = "\"script\"";
   static final String VERSION = "\"version\"";
 
@@ -108,7 +109,7 @@ record HistoryTable(
       query.setString(1, table);
       try (ResultSet rows = query.executeQuery()) {
         while (rows.next()) {
-          columns.add(query.enquoteIdentifier(rows.getString(1), true));
+          columns.add(quote(rows.getString(1)));
           if (rows.getBoolean(2)) {
             serial.add(columns.getLast());
           }
@@ -120,16 +121,22 @@ record HistoryTable(
       List<String> key = new ArrayList<>();
       try (ResultSet rows = production.getMetaData().getPrimaryKeys(null, schema, table)) {
         while (rows.next()) {
-          key.add(query.enquoteIdentifier(rows.getString("COLUMN_NAME"), true));
+          key.add(quote(rows.getString("COLUMN_NAME")));
         }
       }
       if (key.isEmpty()) {
         key.addAll(serial.isEmpty() ? namingColumns(columns) : serial);
       }
-      String prefix = schema.equals("public") ? "" : query.enquoteIdentifier(schema, true) + ".";
-      return new HistoryTable(
-          prefix, query.enquoteIdentifier(table, true), columns, key, serial, times);
+      return new HistoryTable(prefixOf(schema), quote(table), columns, key, serial, times);
     }
+  }
+
+  static String quote(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  static String prefixOf(String schema) {
+    return schema.equals("public") ? "" : quote(schema) + ".";
   }
 
   /** Returns what tells apart the rows of a table without a key. */
@@ -196,6 +203,13 @@ record HistoryTable(
     return key.equals(List.of(RANK)) && columns.contains(SCRIPT);
   }
 
+  /** Flyway runs a script without a version again whenever its text has changed. */
+  static boolean isSameScript(Row one, Row other) {
+    return one.get(SCRIPT).equals(other.get(SCRIPT))
+        && (!"NULL".equals(one.values().get(VERSION))
+            || Objects.equals(one.values().get(CHECKSUM), other.values().get(CHECKSUM)));
+  }
+
   /** Returns the columns whose values production takes over as they are. */
   List<String> content() {
     return columns.stream()
@@ -213,8 +227,7 @@ record HistoryTable(
     Set<List<String>> keys = new HashSet<>();
     for (Map<String, String> texts : written) {
       Map<String, String> values = new HashMap<>();
-      texts.forEach(
-          (column, text) -> values.put('"' + column.replace("\"", "\"\"") + '"', literal(text)));
+      texts.forEach((column, text) -> values.put(quote(column), literal(text)));
       keys.add(new Row(values).of(key));
     }
     return overlaid(
@@ -263,7 +276,7 @@ record HistoryTable(
     UnaryOperator<Row> rebatched = batchesAfter(byKey.values());
     for (Row row : branch) {
       Row present = byKey.get(row.of(key));
-      if (present != null && (!ranked || present.get(SCRIPT).equals(row.get(SCRIPT)))) {
+      if (present != null && (!ranked || isSameScript(present, row))) {
         if (!present.of(content()).equals(row.of(content()))) {
           // Stacked branches differ in when they ran a migration, which undoes nothing.
           boolean same = MigrationNames.differOnlyInTheRun(this, present, row);

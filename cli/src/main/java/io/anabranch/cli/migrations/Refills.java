@@ -1,10 +1,12 @@
 package io.anabranch.cli.migrations;
 
+import io.anabranch.base.SqlState;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +29,7 @@ record Refills(Connection production, Connection branch, Map<String, String> sch
   /** Returns the inserts of those that production lacks. */
   List<String> statements() throws SQLException {
     List<String> statements = new ArrayList<>();
-    if (!hasColumns(TYPES, Set.of("id", "app_label", "model"))) {
+    if (!hasTypes()) {
       return statements;
     }
     String types = name(TYPES);
@@ -36,27 +38,66 @@ record Refills(Connection production, Connection branch, Map<String, String> sch
           "INSERT INTO %s (app_label, model) VALUES (%s, %s)"
               .formatted(types, row.get(0), row.get(1)));
     }
-    if (hasColumns(PERMISSIONS, Set.of("id", "name", "content_type_id", "codename"))) {
-      String permissions = name(PERMISSIONS);
-      String query =
-          "SELECT app_label, model, codename, name FROM %s p JOIN %s t ON t.id = content_type_id ORDER BY p.id"
-              .formatted(permissions, types);
-      for (List<String> row : lacking(query, 3)) {
+    if (hasPermissions()) {
+      for (List<String> row : lacking(permissions("app_label, model, codename, name"), 3)) {
         statements.add(
             "INSERT INTO %s (content_type_id, codename, name) SELECT id, %s, %s FROM %s WHERE app_label = %s AND model = %s"
-                .formatted(permissions, row.get(2), row.get(3), types, row.get(0), row.get(1)));
+                .formatted(
+                    name(PERMISSIONS), row.get(2), row.get(3), types, row.get(0), row.get(1)));
       }
     }
     return statements;
   }
 
-  private String name(String table) throws SQLException {
-    String schema = schemaByTable.getOrDefault(table, "public");
-    try (Statement quoting = production.createStatement()) {
-      return schema.equals("public")
-          ? table
-          : quoting.enquoteIdentifier(schema, true) + "." + table;
+  /**
+   * Deletes the branch's own rows that it also shows as production's, since Django expects one of
+   * each. One that another row refers to stays.
+   */
+  void removeDoubles() throws SQLException {
+    if (hasTypes()) {
+      if (hasPermissions()) {
+        removeDoubles(PERMISSIONS, permissions("p.id, app_label, model, codename"));
+      }
+      removeDoubles(TYPES, "SELECT id, app_label, model FROM " + name(TYPES));
     }
+  }
+
+  private void removeDoubles(String table, String idsAndNames) throws SQLException {
+    Set<List<String>> recorded = read(production, idsAndNames, 1).keySet();
+    Collection<List<String>> seen = read(branch, idsAndNames, 1).values();
+    Set<List<String>> arrived =
+        seen.stream()
+            .filter(row -> recorded.contains(row.subList(0, 1)))
+            .map(row -> row.subList(1, row.size()))
+            .collect(Collectors.toSet());
+    for (List<String> row : seen) {
+      if (!recorded.contains(row.subList(0, 1)) && arrived.contains(row.subList(1, row.size()))) {
+        try (Statement delete = branch.createStatement()) {
+          delete.execute("DELETE FROM " + name(table) + " WHERE id = " + row.getFirst());
+        } catch (SQLException e) {
+          if (!SqlState.FOREIGN_KEY_VIOLATION.code().equals(e.getSQLState())) {
+            throw e;
+          }
+        }
+      }
+    }
+  }
+
+  private boolean hasTypes() throws SQLException {
+    return hasColumns(TYPES, Set.of("id", "app_label", "model"));
+  }
+
+  private boolean hasPermissions() throws SQLException {
+    return hasColumns(PERMISSIONS, Set.of("id", "name", "content_type_id", "codename"));
+  }
+
+  private String permissions(String columns) {
+    return "SELECT %s FROM %s p JOIN %s t ON t.id = content_type_id ORDER BY p.id"
+        .formatted(columns, name(PERMISSIONS), name(TYPES));
+  }
+
+  private String name(String table) {
+    return HistoryTable.prefixOf(schemaByTable.getOrDefault(table, "public")) + table;
   }
 
   /** Other columns belong to an earlier stage of Django's own migrations. */
@@ -64,7 +105,7 @@ record Refills(Connection production, Connection branch, Map<String, String> sch
     String schema = schemaByTable.get(table);
     return schema != null
         && Set.copyOf(HistoryTable.describe(production, schema, table).columns())
-            .equals(columns.stream().map(column -> '"' + column + '"').collect(Collectors.toSet()));
+            .equals(columns.stream().map(HistoryTable::quote).collect(Collectors.toSet()));
   }
 
   private List<List<String>> lacking(String query, int keyColumns) throws SQLException {

@@ -1,9 +1,12 @@
 package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.MigrationTables;
+import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
+import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.plan.Planned;
+import io.anabranch.gateway.session.ModelRenames;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.type.Type;
@@ -39,10 +42,20 @@ final class UpdateEdits {
     var update = (Write.Update) parsed.statement();
     Query.FromTable table = update.table();
     boolean counted = table.name().name().equals(MigrationTables.CONTENT_TYPES);
-    int found = counted ? matches(table, text, session, plans, alone) : 0;
-    session
-        .work()
-        .addDdl(new Parsed(Ddl.of(parsed).orElseThrow(), text, 0, parsed.tokens()), alone);
+    int found =
+        counted
+            ? matches(table, StatementText.atWhere(text).condition(), session, plans, alone)
+            : 0;
+    Ddl edit = Ddl.of(parsed).orElseThrow();
+    // It goes on without the rename if it hears at once that a stale content type has the name.
+    ModelRenames.clashOf(edit, session.schema())
+        .filter(clash -> matches(table, clash.condition(), session, plans, alone) > 0)
+        .ifPresent(clash -> {
+          throw new SqlException(
+              SqlState.UNIQUE_VIOLATION,
+              "duplicate key value violates unique constraint \"" + clash.key() + "\"");
+        });
+    session.work().addDdl(new Parsed(edit, text, 0, parsed.tokens()), alone);
     session.isolation().statementStarts(alone);
     if (!counted) {
       session.notice(
@@ -51,15 +64,11 @@ final class UpdateEdits {
     return new Portal.Started(new Outcome("UPDATE", found, RowSource.EMPTY));
   }
 
-  /** Counts the rows that an update would match. */
   private static int matches(
-      Query.FromTable table, String update, Session session, PlanRunner plans, boolean alone) {
+      Query.FromTable table, String condition, Session session, PlanRunner plans, boolean alone) {
     String sql =
         "SELECT 1 FROM %s AS %s WHERE %s"
-            .formatted(
-                table.name(),
-                Names.quote(table.alias()),
-                StatementText.atWhere(update).condition());
+            .formatted(table.name(), Names.quote(table.alias()), condition);
     var query = new SharedStatement(Parser.parse(sql).getFirst(), List.of());
     try (Portal portal = StatementCache.textPortal(query, List.of(), session);
         RowSource rows = plans.start(portal, query, alone).outcome().rows()) {

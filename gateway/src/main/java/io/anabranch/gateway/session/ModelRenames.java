@@ -1,7 +1,13 @@
 package io.anabranch.gateway.session;
 
+import com.google.common.collect.Lists;
 import io.anabranch.base.MigrationTables;
+import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Index;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.sql.print.SqlPrinter;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.Term;
@@ -10,17 +16,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The renames of Django's content types that wait for their transaction's commit, as all edits do.
  * No shard has them yet, so queries compute the new names.
  */
-final class ModelRenames {
+public final class ModelRenames {
   private static final String ID = "id";
   private static final String MODEL = "model";
 
-  private record Rename(RelationName table, Term id, Term model) {}
+  private record Rename(RelationName table, Term.Numeral id, Term.Text model) {}
 
   private ModelRenames() {}
 
@@ -47,6 +54,41 @@ final class ModelRenames {
     }
     cases.add(new Term.Name(null, MODEL));
     return Map.of(MODEL, new Term.Form(Term.Form.Kind.CASE, List.copyOf(cases)));
+  }
+
+  /** A unique key, and the condition for the rows that a rename would clash with on it. */
+  public record Clash(String key, String condition) {}
+
+  /**
+   * Returns what to look for before a statement, if it is a rename in a table with Django's key.
+   */
+  public static Optional<Clash> clashOf(Ddl statement, Schema schema) {
+    Optional<Table> table = schema.findTable(MigrationTables.CONTENT_TYPES);
+    return rename(statement)
+        .flatMap(rename ->
+            table
+                .filter(rename.table()::standsFor)
+                .flatMap(ModelRenames::keyOfNames)
+                .map(key ->
+                    new Clash(
+                        key.name(),
+                        "model = %s AND id <> %s AND app_label = (SELECT app_label FROM %s WHERE id = %2$s)"
+                            .formatted(
+                                SqlPrinter.literal(rename.model().value()),
+                                rename.id().digits(),
+                                rename.table()))));
+  }
+
+  private static Optional<Index> keyOfNames(Table table) {
+    List<Expr> names =
+        Stream.of("app_label", MODEL)
+            .flatMap(name -> table.findColumn(name).stream())
+            .<Expr>map(Column::reference)
+            .toList();
+    return table.indexes().stream()
+        .filter(index -> index.unique() && index.predicate() == null && names.size() == 2)
+        .filter(index -> Lists.transform(index.parts(), Index.Part::value).equals(names))
+        .findFirst();
   }
 
   private static boolean isOtherEdit(Ddl statement) {

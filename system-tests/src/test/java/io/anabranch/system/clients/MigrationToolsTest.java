@@ -548,6 +548,8 @@ class MigrationToolsTest {
       assertThat(Sql.query(django, find.formatted("bill"))).containsExactly("1");
       Sql.execute(django, rename.formatted("invoice", 2), rename.formatted("client", 1));
       assertThat(Sql.query(django, all)).containsExactly("client", "invoice");
+      Sql.assertFails(
+          "23505", "model_key", () -> Sql.execute(django, rename.formatted("client", 2)));
       Sql.execute(django, "ROLLBACK TO s");
       for (String query :
           List.of(
@@ -595,12 +597,76 @@ class MigrationToolsTest {
     release("refund");
     assertThat(cluster.ok("record-migrations", "refund").get("statements")).isEmpty();
 
-    assertThat(
-            cluster.query(
-                PRODUCTION,
-                "SELECT model, codename, name FROM auth_permission JOIN django_content_type t ON t.id = content_type_id"))
-        .containsExactlyInAnyOrder("bill|add|Add", "bill|void|It's void", "refund|void|It's void");
+    for (String database : List.of(PRODUCTION, "refund")) {
+      assertThat(
+              cluster.query(
+                  database,
+                  "SELECT model, codename, name FROM django_content_type t LEFT JOIN auth_permission ON t.id = content_type_id"))
+          .containsExactlyInAnyOrder(
+              "bill|add|Add", "bill|void|It's void", "refund|void|It's void");
+    }
     cluster.execute(PRODUCTION, "DELETE FROM auth_permission", "DROP TABLE auth_permission");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStackedMigrationThatUndoesASharedOneIsNotTakenAsRun(boolean upperFirst) throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HISTORY);
+    // The catalog remembers the migrations that other tests have merged.
+    String shared = "shared_" + upperFirst;
+    migrate(branch("lower"), shared);
+    migrate(branch("upper"), shared);
+    cluster.execute(
+        "upper", "ALTER TABLE invoices DROP " + shared + ", ADD memo int", ran("un" + shared));
+    release(upperFirst ? "upper" : "lower");
+    assertThat(cluster.run("merge", "request", upperFirst ? "lower" : "upper").json().toString())
+        .contains("column invoices." + shared, "on a new branch");
+  }
+
+  @Test
+  void anUpdateThatAStackedAlembicBranchSharesRunsOnce() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE invoices (id int PRIMARY KEY, n int)",
+        "INSERT INTO invoices VALUES (1, 1)",
+        "CREATE TABLE alembic_version (version_num text PRIMARY KEY)",
+        "INSERT INTO alembic_version VALUES ('base')");
+    for (String name : List.of("lower", "upper")) {
+      revise(branch(name), "ALTER n TYPE bigint USING n * 100", "cents");
+    }
+    revise("upper", "ADD memo int", "memo");
+    release("lower");
+    release("upper");
+    assertThat(cluster.query(PRODUCTION, "SELECT n, version_num FROM invoices, alembic_version"))
+        .containsExactly("100|memo");
+  }
+
+  @Test
+  void eachTextOfARepeatableScriptIsListedAlsoFromALockedBranch() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        INVOICES,
+        "CREATE TABLE flyway_schema_history (installed_rank int PRIMARY KEY, version text, script text, checksum int, \"a\"\"b\" int)");
+    for (String name : List.of("a", "b")) {
+      cluster.execute(
+          branch(name),
+          "ALTER TABLE invoices ADD " + name + " int",
+          "INSERT INTO flyway_schema_history VALUES (1, NULL, 'R__views.sql', ascii('"
+              + name
+              + "'))");
+    }
+    release("a");
+    merge("b");
+    cluster.ok("branch", "lock", "b");
+    cluster.ok("record-migrations", "b");
+    cluster.ok("branch", "unlock", "b");
+    cluster.ok("record-migrations", "b");
+    for (String database : List.of(PRODUCTION, "b")) {
+      assertThat(
+              cluster.query(
+                  database, "SELECT checksum FROM flyway_schema_history ORDER BY installed_rank"))
+          .containsExactly("97", "98");
+    }
   }
 
   @Test
