@@ -13,4 +13,4 @@
 **Tried beside it, once each.** Twelve readers of rows of 7 MB on 16 shards got `53200`, and no node ended. Long enums were refused before a node ran out of heap. 418 queries over both shards of a full disk all got their answer.
 A statement with 4,096 subqueries took 7 to 17 s with three replicas at a load of 150. It reads them one after another, which may explain the one that once took over 120 s.
 
-**Not done.** Each shard still decodes its own copy of a statement's parameters, uncounted.
+A statement's [parameters](long-parameter-for-many-shards-kills-the-node.md) had the same fault.

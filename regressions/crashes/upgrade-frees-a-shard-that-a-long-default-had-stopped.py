@@ -1,6 +1,7 @@
 """A shard that a check on a long default ended under 0.4.0 starts on this build, with the memory that it had.
 
 RELEASED_040 names a built checkout of 0.4.0. With the argument `branch` the statement runs on a branch.
+With `way-back` it does what docs/limits.md says: a start with more memory, in which the column is dropped.
 The control's check reads the column three times.
 
 Status: fixed
@@ -26,6 +27,15 @@ def alter(cluster):
         pass
 
 
+def start_with(cluster, memory, instead_of):
+    """Sets the memory of the node that has ended."""
+    with open(f"{cluster.dir}/cluster.toml") as file:
+        before, name, rest = file.read().partition(f"id = '{NODE}'")
+    with open(f"{cluster.dir}/cluster.toml", "w") as file:
+        file.write(before + name + rest.replace(instead_of, memory, 1))
+    cluster.must("up")
+
+
 def main():
     cluster = Cluster(shards=1, home=os.environ["RELEASED_040"])
     cluster.sql("production", "CREATE TABLE shops (id int PRIMARY KEY)", "CREATE TABLE orders (id int PRIMARY KEY)")
@@ -37,6 +47,11 @@ def main():
     until(lambda: not (client.is_alive() and cluster.pids(NODE)), 60, "the end of the DDL or of the node")
     cluster.kill()
     cluster.home = HOME
+    if "way-back" in sys.argv:
+        start_with(cluster, "4GB", "768MB")
+        cluster.sql(DATABASE, "ALTER TABLE shops DROP texts")
+        cluster.must("down")
+        start_with(cluster, "768MB", "4GB")
     cluster.cli("up")
     try:
         cluster.sql(DATABASE, "SET statement_timeout = '40s'", "ALTER TABLE shops ADD name text")

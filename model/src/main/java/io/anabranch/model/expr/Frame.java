@@ -72,6 +72,10 @@ public final class Frame {
     }
   }
 
+  public List<? extends @Nullable Object> parameters() {
+    return parameters;
+  }
+
   public RowView view() {
     return view;
   }

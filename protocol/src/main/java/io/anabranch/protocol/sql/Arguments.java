@@ -35,6 +35,10 @@ public record Arguments(
     return new Arguments(parameters, environment, keys, ranges, rows, limit, earlier, pageBytes);
   }
 
+  Arguments withParameters(Tuple others) {
+    return new Arguments(others, environment, keys, ranges, rows, limit, begun, pageBytes);
+  }
+
   public Arguments withKeys(List<Bytes> newKeys) {
     return new Arguments(
         parameters, environment, newKeys, List.of(), rows, limit, begun, pageBytes);

@@ -164,13 +164,18 @@ public final class StatementRequests {
       Arguments arguments,
       @Nullable Duration lockTimeout,
       List<TransactionId> siblings) {
-    private static final int LARGE_PLAN_BYTES = 64 << 10;
+    /** Statements share a plan, or parameters, of this length. */
+    public static final int SHARED_BYTES = 64 << 10;
 
     /** A statement may come to dozens of a node's shards at once, and wait at each. */
-    private static final Interner<Bytes> LARGE_PLANS = Interners.newWeakInterner();
+    private static final Interner<Bytes> SHARED = Interners.newWeakInterner();
 
     public Statement {
-      plan = plan.length() < LARGE_PLAN_BYTES ? plan : LARGE_PLANS.intern(plan);
+      plan = plan.length() < SHARED_BYTES ? plan : SHARED.intern(plan);
+      Bytes parameters = arguments.parameters().row();
+      if (parameters.length() >= SHARED_BYTES) {
+        arguments = arguments.withParameters(new Tuple(SHARED.intern(parameters)));
+      }
     }
 
     public Statement withPageBytes(int bytes) {

@@ -20,6 +20,7 @@ import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.protocol.sql.Tuple;
 import io.anabranch.shard.query.Candidate;
 import io.anabranch.shard.query.CompiledPlan;
+import io.anabranch.shard.query.LongParameters;
 import io.anabranch.shard.query.TableRules;
 import io.anabranch.shard.query.TableRules.UniqueValue;
 import io.anabranch.shard.term.LocalShard;
@@ -64,6 +65,7 @@ final class RowWork {
   private final boolean returns;
   private final LockMode mode;
   private final boolean mayGoAhead;
+  private final Runnable releaseParameters;
   private final List<Tuple> results = new ArrayList<>(0);
   private final List<Bytes> moved = new ArrayList<>(0);
   private long resultBytes;
@@ -104,6 +106,7 @@ final class RowWork {
             && !plan.hasVolatileCondition()
             && transaction.snapshot() == null
             && !transaction.autocommit();
+    this.releaseParameters = LongParameters.holdFor(onLoop);
   }
 
   /**
@@ -395,8 +398,9 @@ final class RowWork {
     }
   }
 
-  /** Ends what is being computed off the loop. */
+  /** Ends what is being computed off the loop, and lets go of the parameters. */
   void cancel() {
+    releaseParameters.run();
     expressions.cancel();
   }
 

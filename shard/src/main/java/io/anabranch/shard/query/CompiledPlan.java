@@ -288,7 +288,7 @@ public final class CompiledPlan {
   }
 
   private List<@Nullable Object> parameters(Arguments arguments) {
-    return arguments.parameters().decode(definition.parameterTypes());
+    return LongParameters.decode(arguments.parameters(), definition.parameterTypes());
   }
 
   private static List<Evaluator> compile(List<Expr> expressions, Layout layout) {

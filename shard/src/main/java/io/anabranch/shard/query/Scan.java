@@ -1,5 +1,6 @@
 package io.anabranch.shard.query;
 
+import com.google.common.util.concurrent.Runnables;
 import io.anabranch.base.Heap;
 import io.anabranch.base.LargeWork;
 import io.anabranch.base.SqlException;
@@ -61,6 +62,7 @@ public final class Scan implements Pass {
   private boolean mustBeQuick;
   private boolean ended;
   private boolean planCounted;
+  private Runnable releaseParameters = Runnables.doNothing();
   private long heldPageBytes;
   private long scanned;
   private volatile boolean cancelled;
@@ -142,6 +144,7 @@ public final class Scan implements Pass {
     if (!planCounted) {
       plan.scanOpened();
       planCounted = true;
+      releaseParameters = LongParameters.holdFor(frame);
     }
     scanned = 0;
     if (!ended && !sink.full() && !rows.showNext(new SliceReader(nanos, mostBytes, mostNanos))) {
@@ -201,6 +204,7 @@ public final class Scan implements Pass {
   public void close() {
     rows.close();
     memory.close();
+    releaseParameters.run();
     if (planCounted) {
       planCounted = false;
       plan.scanClosed();

@@ -10,6 +10,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.SystemScheduler;
+import io.anabranch.model.expr.Environment;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Mark;
@@ -20,6 +21,7 @@ import io.anabranch.net.memory.MemoryNetwork;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests.Position;
+import io.anabranch.protocol.sql.Arguments;
 import io.anabranch.protocol.sql.CommitRequests.Commit;
 import io.anabranch.protocol.sql.CommitRequests.Conclude;
 import io.anabranch.protocol.sql.CommitRequests.Turn;
@@ -30,6 +32,7 @@ import io.anabranch.protocol.sql.StatementRequests.Seen;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.protocol.sql.StatementRequests.Step;
 import io.anabranch.protocol.sql.TransactionId;
+import io.anabranch.protocol.sql.Tuple;
 import io.anabranch.shard.exec.Statements;
 import io.anabranch.shard.state.Prepared;
 import io.anabranch.shard.state.ShardCommand;
@@ -136,7 +139,17 @@ class CommitPathTest {
       }
       var cuts = new Cuts(term);
       var statements = new Statements(term, transactions, null, null, cuts, null);
-      var statement = new Statement(DatabaseId.PRODUCTION, 0, Bytes.EMPTY, null, null, List.of());
+      var none =
+          new Arguments(
+              Tuple.GAP,
+              Environment.DEFAULT,
+              List.of(),
+              List.of(),
+              List.of(),
+              Arguments.NO_LIMIT,
+              null,
+              0);
+      var statement = new Statement(DatabaseId.PRODUCTION, 0, Bytes.EMPTY, none, null, List.of());
       assertThatThrownBy(() ->
               statements.autocommit(
                   new Autocommit(id(99_999), statement, cuts.seen(), false, Stake.NONE)))
