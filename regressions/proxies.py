@@ -11,11 +11,12 @@ class Proxied(Cluster):
     """Production's shard nodes listen on 127.0.0.2, and are reached through 127.0.0.1.
 
     `pace` is called with each piece that they send, and may sleep.
+    So may `hold`, before each piece that they receive. It gets their port and the sender's.
     """
 
-    def __init__(self, pace, replicas=1, **options):
+    def __init__(self, pace, replicas=1, hold=None, **options):
         for port in range(PORT + 20, PORT + 20 + 2 * replicas):
-            threading.Thread(target=_forward, args=(_listen(port), port, pace), daemon=True).start()
+            threading.Thread(target=_forward, args=(_listen(port), port, pace, hold), daemon=True).start()
         super().__init__(replicas=replicas, **options)
 
     def must(self, *words, **options):
@@ -37,17 +38,18 @@ def _listen(port):
     raise TimeoutError(f"port {port} is in use")
 
 
-def _forward(listener, port, pace):
+def _forward(listener, port, pace, hold):
     while True:
-        near, _ = listener.accept()
+        near, (_, sender) = listener.accept()
         try:
             far = socket.create_connection(("127.0.0.2", port))
         except OSError:
             near.close()
             continue
-        for source, sink in ((near, far), (far, near)):
+        inward = hold and (lambda _, sender=sender: hold(port, sender))
+        for source, sink, wait in ((near, far, inward), (far, near, pace)):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            threading.Thread(target=_pump, args=(source, sink, pace if source is far else None), daemon=True).start()
+            threading.Thread(target=_pump, args=(source, sink, wait), daemon=True).start()
 
 
 def _pump(source, sink, pace):

@@ -17,6 +17,6 @@ A second round by the reader was reasoned through, and not built. It can only le
 
 **Cost.** The first commits after a read has raised the stamp wait for one round trip between gateways. With three gateways, and two clients reading across shards without a pause, one writer made 20 and 30% fewer commits in two runs of 30 s. Both builds ran side by side on an overloaded machine.
 
-**What is left.** A commit waits at most 50 ms for another gateway, and not again until that one has answered. So the gap remains for a gateway that is slow, cut off from the first, or just started. Waiting longer would let one gateway's fault stop the others' writes.
+A commit waits at most 50 ms for another gateway, so that [left a gap](frozen-gateway-commits-out-of-order.md), which is closed now.
 
 **Test.** `ReadPointTest.aShardThatIsReadLateShowsNoCommitWithoutAnotherGatewaysEarlierOne` and `twoGatewaysCommitsBetweenTwoShardsFencesKeepTheirOrder`.

@@ -21,7 +21,6 @@ import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.client.ClusterClient;
-import io.anabranch.protocol.client.Gateways;
 import io.anabranch.protocol.control.HealthRequests;
 import io.anabranch.query.run.MemoryBudget;
 import java.io.IOException;
@@ -97,8 +96,7 @@ public final class Gateway implements AutoCloseable {
               new ClusterClient(
                   Router.witnessing(transport, scheduler, shards),
                   scheduler,
-                  () -> messages.isShort() || memory.isShort(),
-                  new Gateways(sessions::gateways));
+                  () -> messages.isShort() || memory.isShort());
           return new Services(
               scheduler,
               cluster,

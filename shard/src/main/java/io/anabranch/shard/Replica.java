@@ -247,6 +247,7 @@ final class Replica implements ShardHost, LocalShard {
       treesChanged();
     });
     state.load(store);
+    versions.writers().startAt(store.appliedIndex(), state.stamp());
     role().load();
     pauseBuilds();
     unfinished.changed();

@@ -5,6 +5,7 @@ import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.net.CallException;
+import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.DatabaseId;
@@ -62,17 +63,15 @@ public final class ClusterClient {
           .asMap();
 
   public ClusterClient(Router router, Scheduler scheduler) {
-    this(router, scheduler, () -> false, new Gateways(List::of));
+    this(router, scheduler, () -> false);
   }
 
   /** While memory is short, large statements wait less long for a silent shard. */
-  public ClusterClient(
-      Router router, Scheduler scheduler, BooleanSupplier shortOfMemory, Gateways gateways) {
+  public ClusterClient(Router router, Scheduler scheduler, BooleanSupplier shortOfMemory) {
     this.router = router;
     this.scheduler = scheduler;
-    this.slots =
-        new TransactionSlots(
-            TransactionId.drawClient(router.transport().self(), scheduler.random()));
+    long client = TransactionId.drawClient(router.transport().self(), scheduler.random());
+    this.slots = new TransactionSlots(client);
     this.throttles =
         IntStream.range(0, router.shardCount())
             .mapToObj(shard ->
@@ -83,9 +82,13 @@ public final class ClusterClient {
     long[] now = new long[router.shardCount()];
     Arrays.fill(now, scheduler.nanos());
     this.staleAtNanos = new AtomicLongArray(now);
-    Transport.Registration answers = keepAlives.answerShards();
-    this.stampNews = new StampNews(router.transport(), scheduler, gateways);
-    Transport.Registration news = stampNews.hear(this::sawStamp);
+    NodeKind shards =
+        router.transport().kind() == NodeKind.PRODUCTION_GATEWAY
+            ? NodeKind.PRODUCTION_SHARD
+            : NodeKind.BRANCH_SHARD;
+    Transport.Registration answers = keepAlives.answerShards(shards);
+    this.stampNews = new StampNews(router, scheduler, client);
+    Transport.Registration news = stampNews.hear(shards, this::sawStamp);
     historyLost =
         router
             .historyLost()
@@ -202,8 +205,17 @@ public final class ClusterClient {
       cutId.accumulateAndGet(seen.cutId(), Math::max);
     }
     sawStamp(seen.stamp());
-    logIndexes.accumulateAndGet(shard, seen.logIndex(), Math::max);
+    sawLogIndex(shard, seen.logIndex());
     staleAtNanos.set(shard, scheduler.nanos() + SEEN_LIFE.toNanos());
+  }
+
+  void sawLogIndex(int shard, long index) {
+    logIndexes.accumulateAndGet(shard, index, Math::max);
+  }
+
+  /** Returns an index that the shard's log has reached by now. */
+  long logIndex(int shard) {
+    return logIndexes.get(shard);
   }
 
   /** Makes this gateway's later commits come after all that has this stamp or a lower one. */
@@ -259,6 +271,10 @@ public final class ClusterClient {
 
   ResultRoom resultRoom() {
     return resultRoom;
+  }
+
+  StampNews stampNews() {
+    return stampNews;
   }
 
   KeepAlives keepAlives() {

@@ -46,12 +46,8 @@ final class KeepAlives {
     this.scheduler = scheduler;
   }
 
-  Transport.Registration answerShards() {
+  Transport.Registration answerShards(NodeKind shards) {
     Transport transport = router.transport();
-    NodeKind shards =
-        transport.kind() == NodeKind.PRODUCTION_GATEWAY
-            ? NodeKind.PRODUCTION_SHARD
-            : NodeKind.BRANCH_SHARD;
     return transport.serve(
         Topology.NODE_GROUP,
         FindAbandoned.class,

@@ -6,6 +6,7 @@ import static java.util.concurrent.Future.State.SUCCESS;
 import com.google.common.collect.Maps;
 import io.anabranch.base.AbsentTable;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.sql.Arguments;
@@ -16,6 +17,7 @@ import io.anabranch.protocol.sql.StampRequests.Fenced;
 import io.anabranch.protocol.sql.StampRequests.ReadAt;
 import io.anabranch.protocol.sql.StampRequests.ReadStamp;
 import io.anabranch.protocol.sql.StampRequests.Stamp;
+import io.anabranch.protocol.sql.StampRequests.Writers;
 import io.anabranch.protocol.sql.StatementRequests;
 import java.time.Duration;
 import java.util.HashSet;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -44,6 +47,10 @@ public final class ReadPoint implements AutoCloseable {
   private final SortedSet<Integer> shards;
   private final Map<Integer, CompletableFuture<Stamp>> confirmations = new TreeMap<>();
   private final Map<Integer, CompletableFuture<Fenced>> fences = new TreeMap<>();
+
+  /** An index that each shard's log had reached before any was asked for its stamp. */
+  private final Map<Integer, Long> logIndexes = new TreeMap<>();
+
   private final Set<Integer> read = new HashSet<>();
   private final Set<Long> pauses = new HashSet<>();
 
@@ -80,6 +87,9 @@ public final class ReadPoint implements AutoCloseable {
       IntFunction<ReadStamp> request) {
     var point = new ReadPoint(session, possible);
     ClusterClient cluster = session.cluster();
+    if (possible.size() > 1 && VersionGate.allows(6)) {
+      possible.forEach(shard -> point.logIndexes.put(shard, cluster.logIndex(shard)));
+    }
     for (int shard : point.shards) {
       point.confirmations.put(shard, cluster.router().call(shard, request.apply(shard)));
     }
@@ -236,11 +246,22 @@ public final class ReadPoint implements AutoCloseable {
     return this;
   }
 
+  /** Returns who may have written on each shard while this point was being fixed. */
+  SortedMap<Integer, Writers> recentWriters() {
+    var writers = new TreeMap<Integer, Writers>();
+    fences.forEach((shard, fence) -> {
+      if (fence.resultNow().writers() instanceof Writers named) {
+        writers.put(shard, named);
+      }
+    });
+    return writers;
+  }
+
   private void sendFences(DatabaseClient database, long schemaVersion) {
-    var request = new Fence(database.id(), stamp, schemaVersion);
     for (int shard : shards) {
       CompletableFuture<Stamp> confirmation = confirmations.get(shard);
       if (!read.contains(shard) && (confirmation == null || confirmation.state() == SUCCESS)) {
+        var request = new Fence(database.id(), stamp, schemaVersion, logIndexes.get(shard));
         fences.computeIfAbsent(shard, _ -> cluster.router().call(shard, request));
       }
     }

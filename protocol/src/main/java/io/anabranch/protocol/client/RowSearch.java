@@ -39,8 +39,7 @@ record RowSearch(Statements statements, Steps steps, ShardSession session) {
   }
 
   private Result atOneInstant(Plan plan, Map<Integer, Arguments> shards) {
-    try (ReadPoint point =
-        session.readPoint(plan, shards).fixed(session.database(), plan.schemaVersion())) {
+    try (ReadPoint point = session.readPoint(plan, shards)) {
       return atPoint(plan, shards, point);
     }
   }

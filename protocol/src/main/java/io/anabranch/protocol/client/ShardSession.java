@@ -4,6 +4,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -42,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -64,6 +66,7 @@ public final class ShardSession {
   private final DatabaseClient database;
   private final Cancellation cancellation;
   private final EarlierWriters earlierWriters;
+  private final CommitOrder commitOrder;
   private final List<TransactionId> open = new CopyOnWriteArrayList<>();
   private volatile @Nullable TransactionId lastAutocommit;
   private @Nullable Duration lockTimeout;
@@ -75,6 +78,7 @@ public final class ShardSession {
     this.database = database;
     this.cancellation = new Cancellation(cluster);
     this.earlierWriters = new EarlierWriters(cluster, cancellation);
+    this.commitOrder = new CommitOrder(cluster, cancellation);
   }
 
   /** Runs a statement on the given shards, and commits it on all or none. */
@@ -190,13 +194,24 @@ public final class ShardSession {
       awaited.addAll(slowShards);
     }
     slowShards = List.of();
-    return ReadPoint.ofShards(
-            this,
-            awaited,
-            mayReadAny ? database.shards() : needed,
-            _ -> new ReadStamp(database.id(), schemaVersion, null, trees.tables()))
-        .requireFinished(trees.indexes()::contains)
-        .fixed(database, schemaVersion);
+    return fixedPoint(
+        schemaVersion,
+        awaited,
+        mayReadAny ? database.shards() : needed,
+        _ -> new ReadStamp(database.id(), schemaVersion, null, trees.tables()),
+        trees.indexes()::contains);
+  }
+
+  private ReadPoint fixedPoint(
+      long schemaVersion,
+      Set<Integer> needed,
+      Set<Integer> possible,
+      IntFunction<ReadStamp> request,
+      Predicate<IndexId> indexesRead) {
+    return commitOrder.keptBy(() ->
+        ReadPoint.ofShards(this, needed, possible, request)
+            .requireFinished(indexesRead)
+            .fixed(database, schemaVersion));
   }
 
   /** Makes sure that no later read as of the point can find another schema. */
@@ -213,24 +228,32 @@ public final class ShardSession {
           database.id().equals(DatabaseId.PRODUCTION)
               ? Set.of()
               : schema.tables().stream().map(Table::id).collect(Collectors.toSet());
-      ReadPoint point =
-          ReadPoint.ofShards(
-                  this,
-                  database.shards(),
-                  database.shards(),
-                  _ -> new ReadStamp(database.id(), schema.version(), null, tables))
-              .requireFinished(_ -> true);
       try {
-        point.requireSchema(database, schema.version());
-        return new Snapshot(schema, point);
+        return snapshotOf(schema, tables);
       } catch (StaleSchemaException e) {
-        point.close();
+        // The next try has the newer schema.
       } catch (RuntimeException e) {
-        point.close();
         if (!isTooOld(e) || tries >= TRIES) {
           throw e;
         }
       }
+    }
+  }
+
+  private Snapshot snapshotOf(Schema schema, Set<TableId> tables) {
+    ReadPoint point =
+        fixedPoint(
+            schema.version(),
+            database.shards(),
+            database.shards(),
+            _ -> new ReadStamp(database.id(), schema.version(), null, tables),
+            _ -> true);
+    try {
+      point.requireSchema(database, schema.version());
+      return new Snapshot(schema, point);
+    } catch (RuntimeException e) {
+      point.close();
+      throw e;
     }
   }
 
@@ -371,7 +394,7 @@ public final class ShardSession {
                 database.id(),
                 plan.schemaVersion(),
                 statement(plan, Objects.requireNonNull(shards.get(shard))));
-    return ReadPoint.ofShards(this, shards.keySet(), shards.keySet(), request);
+    return fixedPoint(plan.schemaVersion(), shards.keySet(), shards.keySet(), request, _ -> false);
   }
 
   private static boolean isTooOld(RuntimeException failure) {

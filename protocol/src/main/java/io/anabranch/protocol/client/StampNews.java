@@ -2,50 +2,57 @@ package io.anabranch.protocol.client;
 
 import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.Done;
-import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
+import io.anabranch.protocol.Router;
+import io.anabranch.protocol.sql.StampRequests.Heard;
 import io.anabranch.protocol.sql.StampRequests.StampRose;
+import io.anabranch.protocol.sql.StampRequests.Writer;
 import java.time.Duration;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a cluster's other gateways of a commit's stamp before the commit is acknowledged, so that
- * no commit which begins afterwards gets a lower one. A query's fence reaches its shards at
- * different times, and the query could otherwise see the later commit alone. Only reads raise
- * stamps, so most commits have no news. Any thread.
+ * Tells other gateways of a commit's stamp before the commit is acknowledged, so that no commit
+ * which begins afterwards gets a lower one. It waits only briefly, and remembers who had not heard:
+ * {@link CommitOrder} asks for that. The gateways that it is asked about are those that it tells
+ * from then on. Only reads raise stamps, so most commits have no news. Any thread.
  */
 final class StampNews {
-  /** A message is given up after so many times what a commit waits for it. */
-  private static final int PATIENCE_IN_WAITS = 20;
+  /** A gateway that is slower than this is not awaited again until it has answered. */
+  private static final Duration LONGEST_WAIT = Duration.ofMillis(50);
 
-  private static final Duration BEFORE_RETRY = Duration.ofSeconds(1);
+  private static final Duration BEFORE_DETOUR = Duration.ofMillis(10);
 
-  /** Another gateway. One message is under way at a time, and the next has the highest stamp. */
+  /** One life of another gateway. One message is under way at a time. */
   private final class Peer {
-    private final NodeId id;
+    private Writer writer;
     private long known;
     private long wanted;
     private long sent;
+
+    /** The highest stamp that was acknowledged before this gateway had heard of it. */
+    private long missed = acknowledged;
+
     private boolean silent;
     private @Nullable CompletableFuture<Done> underWay;
     private CompletableFuture<Done> next = new CompletableFuture<>();
 
-    Peer(NodeId id) {
-      this.id = id;
+    Peer(Writer writer) {
+      this.writer = writer;
     }
 
     /** Returns what to wait for, or null if nothing. */
-    synchronized @Nullable CompletableFuture<Done> tell(long stamp) {
+    @Nullable CompletableFuture<Done> tell(long stamp) {
       if (stamp <= known) {
         return null;
       }
@@ -56,12 +63,11 @@ final class StampNews {
       return silent || underWay == null ? null : stamp <= sent ? underWay : next;
     }
 
-    synchronized boolean knows(long stamp) {
-      return stamp <= known;
-    }
-
-    synchronized void noteLate(long stamp) {
-      silent |= known < stamp;
+    void noteAcknowledged(long stamp) {
+      if (known < stamp) {
+        missed = Math.max(missed, stamp);
+        silent = true;
+      }
     }
 
     private void send() {
@@ -69,89 +75,116 @@ final class StampNews {
       next = new CompletableFuture<>();
       underWay = round;
       sent = wanted;
-      transport
-          .call(
-              id,
-              Topology.NODE_GROUP,
-              new StampRose(sent),
-              gateways.longestWait().multipliedBy(PATIENCE_IN_WAITS))
-          .whenComplete((_, failure) -> {
-            if (failure == null) {
-              answered();
-            } else {
-              failed();
-            }
+      call(writer, sent, List.of())
+          .thenAccept(heard -> {
+            answered(heard);
             round.complete(Done.DONE);
           });
     }
 
-    private synchronized void answered() {
-      known = sent;
-      silent = false;
-      underWay = null;
-      if (wanted > known) {
-        send();
+    private void answered(boolean heard) {
+      synchronized (StampNews.this) {
+        if (!heard) {
+          peers.remove(writer.client());
+          next.complete(Done.DONE);
+          return;
+        }
+        known = sent;
+        silent = false;
+        underWay = null;
+        if (wanted > known) {
+          send();
+        }
       }
     }
-
-    private synchronized void failed() {
-      silent = true;
-      next.complete(Done.DONE);
-      next = new CompletableFuture<>();
-      scheduler.after(BEFORE_RETRY).thenRun(this::rested);
-    }
-
-    /** The next commit tries again. */
-    private synchronized void rested() {
-      underWay = null;
-    }
   }
 
-  private final Transport transport;
+  private final Router router;
   private final Scheduler scheduler;
-  private final Gateways gateways;
-  private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
+  private final long client;
+  private final Map<Long, Peer> peers = new LinkedHashMap<>();
 
-  /** Every gateway knows this stamp. */
-  private volatile long spread;
+  /** Every peer knows this stamp, or is known to have missed it. */
+  private volatile long acknowledged;
 
-  StampNews(Transport transport, Scheduler scheduler, Gateways gateways) {
-    this.transport = transport;
+  StampNews(Router router, Scheduler scheduler, long client) {
+    this.router = router;
     this.scheduler = scheduler;
-    this.gateways = gateways;
+    this.client = client;
   }
 
-  Transport.Registration hear(LongConsumer listener) {
+  Transport.Registration hear(NodeKind shards, LongConsumer listener) {
+    Transport transport = router.transport();
     return transport.serve(
         Topology.NODE_GROUP,
         StampRose.class,
-        Set.of(transport.kind()),
+        EnumSet.of(transport.kind(), shards),
         (_, news) -> {
           listener.accept(news.stamp());
-          return CompletableFuture.completedFuture(Done.DONE);
+          return CompletableFuture.completedFuture(
+              new Heard(news.client() == client && toldInTime(news.stamp(), news.others())));
         });
   }
 
-  /** Returns once the gateways that answer know the stamp. */
+  /** Must have returned before a commit with this stamp is acknowledged. */
   void tellAll(long stamp) {
-    if (stamp <= spread || !VersionGate.allows(6)) {
+    if (stamp <= acknowledged) {
       return;
     }
-    List<Peer> others =
-        gateways.all().get().stream()
-            .filter(id -> !id.equals(transport.self()))
-            .map(id -> peers.computeIfAbsent(id, Peer::new))
-            .toList();
-    List<CompletableFuture<Done>> answers =
-        others.stream().flatMap(peer -> Stream.ofNullable(peer.tell(stamp))).toList();
+    List<CompletableFuture<Done>> answers;
+    synchronized (this) {
+      answers =
+          List.copyOf(peers.values()).stream()
+              .flatMap(peer -> Stream.ofNullable(peer.tell(stamp)))
+              .toList();
+    }
     if (!answers.isEmpty()) {
-      CompletableFuture<Void> timer = scheduler.after(gateways.longestWait());
+      CompletableFuture<Void> timer = scheduler.after(LONGEST_WAIT);
       scheduler.await(CompletableFuture.anyOf(Futures.successes(answers), timer));
       timer.cancel(false);
-      others.forEach(peer -> peer.noteLate(stamp));
     }
-    if (others.stream().allMatch(peer -> peer.knows(stamp))) {
-      spread = stamp;
+    synchronized (this) {
+      peers.values().forEach(peer -> peer.noteAcknowledged(stamp));
+      acknowledged = Math.max(acknowledged, stamp);
     }
+  }
+
+  /**
+   * Gives whether a gateway says that it acknowledged no commit at the stamp, or above it, before
+   * the others had heard of that stamp.
+   */
+  CompletableFuture<Boolean> ask(Writer writer, long stamp, List<Writer> others) {
+    return writer.client() == client
+        ? CompletableFuture.completedFuture(toldInTime(stamp, others))
+        : call(writer, stamp, others);
+  }
+
+  private synchronized boolean toldInTime(long stamp, List<Writer> others) {
+    boolean told = true;
+    for (Writer other : others) {
+      Peer peer = peers.computeIfAbsent(other.client(), _ -> new Peer(other));
+      peer.writer = other;
+      told &= peer.missed < stamp;
+    }
+    return told;
+  }
+
+  /** Gateways need not reach each other, or know of each other, so a shard is the second way. */
+  private CompletableFuture<Boolean> call(Writer to, long stamp, List<Writer> others) {
+    var news = new StampRose(to.client(), stamp, others);
+    var answer = new CompletableFuture<Boolean>();
+    CompletableFuture<Void> detour = scheduler.after(BEFORE_DETOUR);
+    detour.thenRun(() ->
+        router
+            .call(to.shard(), news, StampRose.PATIENCE)
+            .whenComplete((heard, failure) -> answer.complete(failure == null && heard.inTime())));
+    news.deliver(router.transport())
+        .thenAccept(heard -> {
+          if (heard.isPresent()) {
+            detour.cancel(false);
+            answer.complete(heard.get().inTime());
+          }
+        });
+    return answer;
   }
 }

@@ -1,5 +1,6 @@
 package io.anabranch.protocol.sql;
 
+import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.IndexId;
@@ -8,10 +9,16 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Request;
+import io.anabranch.net.Topology;
+import io.anabranch.net.Transport;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,8 +82,13 @@ public final class StampRequests {
    */
   public record Stamp(long value, Set<IndexId> unfinishedIndexes, boolean mayLackTables) {}
 
-  /** Makes every later commit on the shard come after the stamp, as a read at it would. */
-  public record Fence(DatabaseId database, long stamp, long schemaVersion)
+  /**
+   * Makes every later commit on the shard come after the stamp, as a read at it would.
+   *
+   * @param writersAfter a log index, to ask who has written since. Null before version 6
+   */
+  public record Fence(
+      DatabaseId database, long stamp, long schemaVersion, @Nullable Long writersAfter)
       implements Request<Fenced> {}
 
   /**
@@ -84,10 +96,43 @@ public final class StampRequests {
    *
    * @param pausedAt the cut at which the database was then paused, or 0
    */
-  public record Fenced(@Nullable Schema otherSchema, long pausedAt) {}
+  public record Fenced(@Nullable Schema otherSchema, long pausedAt, @Nullable Writers writers) {}
 
-  /** Makes another gateway's later commits get at least this stamp. */
-  public record StampRose(long stamp) implements Request<Done> {}
+  /** Asks the confirmed leader who may have committed above the stamp. */
+  public record ReadLaterWriters(long stamp) implements Request<Writers> {}
+
+  /**
+   * Gateways, by their {@linkplain TransactionId.Slot client numbers}.
+   *
+   * @param complete false if the replica does not remember so far back
+   * @param logIndex how far the replica has applied its log
+   */
+  public record Writers(List<Long> clients, boolean complete, long logIndex) {}
+
+  /** One life of a gateway, and a shard that it has reached. */
+  public record Writer(long client, int shard) {}
+
+  /**
+   * Makes a gateway's later commits get at least this stamp. A shard passes it on.
+   *
+   * @param others asks whether these had heard of the stamp before the gateway acknowledged any
+   *     commit at it or above
+   */
+  public record StampRose(long client, long stamp, List<Writer> others) implements Request<Heard> {
+    public static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    /** Sends it to the nodes that can be that gateway, and gives the best answer, if any comes. */
+    public CompletableFuture<Optional<Heard>> deliver(Transport transport) {
+      return Futures.successes(
+          TransactionId.ableToDraw(client, transport.knownNodes()).stream()
+              .map(node -> transport.call(node, Topology.NODE_GROUP, this, PATIENCE))
+              .toList())
+          .thenApply(answers -> answers.stream().max(Comparator.comparing(Heard::inTime)));
+    }
+  }
+
+  /** Is true if that life of the gateway has heard, and had told the others in time. */
+  public record Heard(boolean inTime) {}
 
   /** Vouches for stamps that are still being read at, to each replica of a shard. */
   public record KeepStamps(List<Long> stamps) implements Request<Done> {

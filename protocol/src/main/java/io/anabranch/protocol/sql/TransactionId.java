@@ -32,9 +32,12 @@ public record TransactionId(Slot slot, long sequence) implements Comparable<Tran
 
   /** Returns the one of the nodes that can have drawn the client number, unless several can. */
   public static Optional<NodeId> gatewayOf(long client, Set<NodeId> nodes) {
-    List<NodeId> able =
-        nodes.stream().filter(node -> mark(node) == client >>> RANDOM_BITS).toList();
+    List<NodeId> able = ableToDraw(client, nodes);
     return able.size() == 1 ? Optional.of(able.getFirst()) : Optional.empty();
+  }
+
+  static List<NodeId> ableToDraw(long client, Set<NodeId> nodes) {
+    return nodes.stream().filter(node -> mark(node) == client >>> RANDOM_BITS).toList();
   }
 
   private static long mark(NodeId node) {

@@ -11,13 +11,16 @@ import io.anabranch.protocol.sql.StampRequests;
 import io.anabranch.protocol.sql.StampRequests.Fence;
 import io.anabranch.protocol.sql.StampRequests.Fenced;
 import io.anabranch.protocol.sql.StampRequests.ReadAt;
+import io.anabranch.protocol.sql.StampRequests.ReadLaterWriters;
 import io.anabranch.protocol.sql.StampRequests.ReadStamp;
 import io.anabranch.protocol.sql.StampRequests.Stamp;
+import io.anabranch.protocol.sql.StampRequests.Writers;
 import io.anabranch.protocol.sql.StatementRequests.Queried;
 import io.anabranch.protocol.sql.StatementRequests.Query;
 import io.anabranch.protocol.sql.StatementRequests.Statement;
 import io.anabranch.shard.query.Compiler;
 import io.anabranch.shard.role.Database;
+import io.anabranch.shard.state.RecentWriters;
 import io.anabranch.shard.switching.Gates;
 import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
@@ -93,9 +96,24 @@ public final class PastQueries {
         .thenApply(_ -> {
           Database database = reads.past().database(request.database(), request.stamp());
           Schema schema = database.schema();
+          Long after = request.writersAfter();
           return new Fenced(
-              schema.version() == request.schemaVersion() ? null : schema, database.pausedAt());
+              schema.version() == request.schemaVersion() ? null : schema,
+              database.pausedAt(),
+              after == null ? null : writers().after(after, appliedIndex()));
         });
+  }
+
+  public CompletableFuture<Writers> laterWriters(ReadLaterWriters request) {
+    return term.confirmBrief().thenApply(_ -> writers().above(request.stamp(), appliedIndex()));
+  }
+
+  private RecentWriters writers() {
+    return term.shard().versions().writers();
+  }
+
+  private long appliedIndex() {
+    return term.shard().store().appliedIndex();
   }
 
   public CompletableFuture<ShardRequests.TimeConversions> timeConversions(

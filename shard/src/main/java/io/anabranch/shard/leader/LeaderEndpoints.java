@@ -103,6 +103,14 @@ public final class LeaderEndpoints {
         gateways,
         (leader, request) -> leader.pastQueries.fence(request));
     serve(
+        StampRequests.ReadLaterWriters.class,
+        gateways,
+        (leader, request) -> leader.pastQueries.laterWriters(request));
+    registrations.add(
+        shard
+            .transport()
+            .serve(shard.shard(), StampRequests.StampRose.class, gateways, (_, news) -> passOn(news)));
+    serve(
         ShardRequests.ReadTimeConversions.class,
         gateways,
         (leader, request) -> leader.pastQueries.timeConversions(request));
@@ -182,6 +190,11 @@ public final class LeaderEndpoints {
   }
 
   /** A replica serves these whether or not it still leads. */
+  private CompletableFuture<StampRequests.Heard> passOn(StampRequests.StampRose news) {
+    return news.deliver(shard.transport())
+        .thenApply(heard -> heard.orElse(new StampRequests.Heard(false)));
+  }
+
   private void serveCursors(Cursors cursors, Set<NodeKind> gateways) {
     serveOnLoop(StatementRequests.Fetch.class, gateways, cursors::fetch);
     serveOnLoop(
@@ -349,6 +362,7 @@ public final class LeaderEndpoints {
   private static boolean isBrief(Request<?> request) {
     return switch (request) {
       case CommitRequests.Commit _, CommitRequests.Conclude _ -> true;
+      case StampRequests.Fence _, StampRequests.ReadLaterWriters _ -> true;
       case StatementRequests.Execute execute
           when execute.statement().arguments().rows().size() <= 1 ->
           true;

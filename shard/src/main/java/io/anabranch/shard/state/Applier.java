@@ -71,7 +71,7 @@ public final class Applier {
       }
       case ShardCommand.RaiseCounters raise -> new CounterApplier(state).raise(batch, raise);
       case ShardCommand.MarkKeys mark -> state.markKeys(batch, mark, role);
-      case ShardCommand.Prepare prepare -> prepare(batch, prepare);
+      case ShardCommand.Prepare prepare -> prepare(batch, index, prepare);
       case ShardCommand.Stage stage -> large.stage(batch, stage);
       case ShardCommand.Drain drain -> large.drain(store, batch, drain);
       case ShardCommand.Save save -> save(batch, save);
@@ -114,12 +114,14 @@ public final class Applier {
     }
   }
 
-  private void prepare(Batch batch, ShardCommand.Prepare prepare) {
+  private void prepare(Batch batch, long index, ShardCommand.Prepare prepare) {
+    versions.writers().wrote(prepare.transaction(), index, state.stamp());
     state.saved().remove(batch, prepare.transaction());
     state.prepared().put(batch, prepare.transaction(), prepare.prepared());
   }
 
   private long commit(Batch batch, long index, ShardCommand.Commit commit) {
+    versions.writers().wrote(commit.transaction(), index, state.stamp());
     state.saved().remove(batch, commit.transaction());
     if (role.database(commit.database()) == null
         && (!commit.changes().isEmpty() || state.staged().get(commit.transaction()) != null)) {
@@ -160,6 +162,7 @@ public final class Applier {
     if (prepared == null) {
       return;
     }
+    versions.writers().wrote(id, index, state.stamp());
     state.prepared().remove(batch, id);
     versions.concluded(
         id,

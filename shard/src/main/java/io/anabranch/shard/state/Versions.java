@@ -58,6 +58,7 @@ public final class Versions {
   private final NavigableMap<Long, Kept> byFirstStamp = new TreeMap<>();
   private final Map<TransactionId, Awaited> awaited = new HashMap<>();
   private final RecentWrites writes = new RecentWrites();
+  private final RecentWriters writers = new RecentWriters();
   private final Arrival arrival = new Arrival();
   private long newestTakenAtIndex = -1;
 
@@ -67,6 +68,10 @@ public final class Versions {
 
   public RecentWrites writes() {
     return writes;
+  }
+
+  public RecentWriters writers() {
+    return writers;
   }
 
   /** Returns the version that shows a stamp below the shard's, if it is still kept. */

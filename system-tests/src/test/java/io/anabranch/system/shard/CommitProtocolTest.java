@@ -767,7 +767,7 @@ class CommitProtocolTest extends ShardsFixture {
     long raised = 100;
     shards
         .router(new NodeId("reader"), NodeKind.PRODUCTION_GATEWAY)
-        .ask(1, new Fence(Shards.DATABASE, raised, version));
+        .ask(1, new Fence(Shards.DATABASE, raised, version, null));
 
     var commit = voteAndFallSilent();
     try (ReadPoint point = copier.readPoint(version, Set.of(0), false)) {

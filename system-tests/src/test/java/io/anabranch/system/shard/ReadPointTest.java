@@ -6,7 +6,6 @@ import io.anabranch.base.SqlState;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.protocol.Router;
-import io.anabranch.protocol.client.Gateways;
 import io.anabranch.protocol.client.ReadPoint;
 import io.anabranch.protocol.client.Result;
 import io.anabranch.protocol.client.ShardSession;
@@ -74,14 +73,65 @@ class ReadPointTest extends ShardsFixture {
     }
   }
 
-  @Test
-  void twoGatewaysCommitsBetweenTwoShardsFencesKeepTheirOrder() {
-    var patient = new Gateways(() -> List.of(FIRST, SECOND), Duration.ofMinutes(1));
-    ShardSession first = shards.gateway(FIRST, patient).database(Shards.DATABASE).session();
-    ShardSession second = shards.gateway(SECOND, patient).database(Shards.DATABASE).session();
+  /** The gateways have not heard of each other, as when one has just started. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoGatewaysCommitsBetweenTwoShardsFencesKeepTheirOrder(boolean firstFallsSilent) {
+    ShardSession first = sessionOn(FIRST.name());
+    ShardSession second = sessionOn(SECOND.name());
     t.set(1, 2, "v", "20").count(second);
+    ShardSession reader =
+        readerThatBetweenItsFences(() -> {
+          t.set(0, 1, "v", "11").count(first);
+          t.set(1, 1, "v", "11").count(second);
+          if (firstFallsSilent) {
+            shards.isolate(FIRST);
+          }
+        });
+
+    try (ReadPoint point = reader.readPoint(shards.schema().version(), Set.of(0, 1), false)) {
+      assertThat(scan(reader, 0, point)).containsExactly("1|11", "2|20");
+      assertThat(scan(reader, 1, point)).containsExactly("1|11", "2|20");
+    }
+  }
+
+  @Test
+  void oneGatewaysCommitsBetweenTwoShardsFencesCostNoInstant() {
+    ShardSession writer = sessionOn(FIRST.name());
+    t.set(1, 2, "v", "20").count(writer);
+    ShardSession reader =
+        readerThatBetweenItsFences(() -> {
+          t.set(0, 1, "v", "11").count(writer);
+          t.set(1, 1, "v", "11").count(writer);
+        });
+
+    try (ReadPoint point = reader.readPoint(shards.schema().version(), Set.of(0, 1), false)) {
+      assertThat(scan(reader, 0, point)).isEqualTo(AT_FIRST);
+      assertThat(scan(reader, 1, point)).isEqualTo(AT_FIRST);
+    }
+    assertThat(t.scan(1).rows(writer)).containsExactly("1|11", "2|20");
+  }
+
+  @Test
+  void aCommitGoesOnWithoutAGatewayThatIsCutOff() {
+    ShardSession first = sessionOn(FIRST.name());
+    ShardSession second = sessionOn(SECOND.name());
+    ShardSession introducer =
+        readerThatBetweenItsFences(() -> {
+          t.set(0, 2, "v", "21").count(first);
+          t.set(1, 2, "v", "21").count(second);
+        });
+    introducer.snapshot().point().close();
+    shards.isolate(SECOND);
+    first.snapshot().point().close();
+
+    assertThat(t.set(0, 1, "v", "11").count(first)).isOne();
+  }
+
+  /** The work runs once, after shard 0 has fenced the stamp and before shard 1 has. */
+  private ShardSession readerThatBetweenItsFences(Runnable work) {
     Router fencer = shards.router(new NodeId("fencer"), NodeKind.PRODUCTION_GATEWAY);
-    var between = new AtomicBoolean(true);
+    var between = new AtomicBoolean();
     var fences = new AtomicInteger();
     ShardSession reader =
         shards
@@ -92,29 +142,17 @@ class ReadPointTest extends ShardsFixture {
                       && fences.incrementAndGet() > 1
                       && between.getAndSet(false)) {
                     fencer.ask(0, fence);
-                    t.set(0, 1, "v", "11").count(first);
-                    t.set(1, 1, "v", "11").count(second);
+                    work.run();
                   }
                 })
             .database(Shards.DATABASE)
             .session();
-
-    try (ReadPoint point = reader.readPoint(shards.schema().version(), Set.of(0, 1), false)) {
-      assertThat(between).isFalse();
-      assertThat(scan(reader, 0, point)).isEqualTo(AT_FIRST);
-      assertThat(scan(reader, 1, point)).isEqualTo(AT_FIRST);
-    }
-  }
-
-  @Test
-  void aCommitGoesOnWithoutAGatewayThatIsCutOff() {
-    var both = new Gateways(() -> List.of(FIRST, SECOND));
-    ShardSession first = shards.gateway(FIRST, both).database(Shards.DATABASE).session();
-    var _ = shards.gateway(SECOND, both);
-    shards.isolate(SECOND);
-    first.snapshot().point().close();
-
-    assertThat(t.set(0, 1, "v", "11").count(first)).isOne();
+    // It then knows the leaders and their logs. A write makes its next stamp a new one.
+    reader.snapshot().point().close();
+    t.set(0, 2, "v", "20").count(reader);
+    fences.set(0);
+    between.set(true);
+    return reader;
   }
 
   @Test

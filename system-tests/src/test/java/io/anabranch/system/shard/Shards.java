@@ -24,7 +24,6 @@ import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.SwitchRequests.Progress;
 import io.anabranch.protocol.client.ClusterClient;
-import io.anabranch.protocol.client.Gateways;
 import io.anabranch.protocol.client.ShardSession;
 import io.anabranch.raft.RaftStatus;
 import io.anabranch.raft.RaftTuning;
@@ -94,12 +93,6 @@ final class Shards implements AutoCloseable {
 
   ClusterClient gateway(NodeId id) {
     return new ClusterClient(router(id, NodeKind.PRODUCTION_GATEWAY), scheduler);
-  }
-
-  /** Returns a gateway that knows of others. */
-  ClusterClient gateway(NodeId id, Gateways others) {
-    return new ClusterClient(
-        router(id, NodeKind.PRODUCTION_GATEWAY), scheduler, () -> false, others);
   }
 
   /** Returns a gateway that shows each request that it sends. */
