@@ -10,6 +10,6 @@ Found by independent model-run testing of 3a8aff23. An identity with `START 1000
 
 **Cost.** Such a column costs each gateway one more read of a counter before its first value.
 
-**Left**, from reading the code. The check that a narrower type has room still takes the old start as reached. A gateway that drew nothing between a revert and the same identity's return may finish its early block, whose values are low but unused.
+**What it had left**, from reading the code. The check that a narrower type has room took the old start as reached, and now reads the early counter. And a gateway kept its early block while the identity went and came back, so it missed a `setval` in between. Under any definition, `setval` now moves the early counter too. That costs a column whose origin is above 1 two more leases.
 
-**Tests.** `DefinitionsTest.anUnusedIdentityGivesWayToALowerStartAndNoValueRepeats`, and the script.
+**Tests.** `DefinitionsTest.anUnusedIdentityGivesWayToALowerStartAndNoValueRepeats` and `aLowerStartHoldsForAStalePlanAndANarrowerType`, `SessionsTest.aSetvalReachesTheBlockOfAnIdentityThatGoesAndComesBack`, and the script.

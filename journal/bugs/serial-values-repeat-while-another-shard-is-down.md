@@ -12,6 +12,10 @@ Nothing on shard 0 can tell an older copy from its own folder, and no skip of va
 
 A first version let a request wait 10 s on the shard. The router gave up on the try before the answer came, and reported shard 0 as silent.
 
+The catalog reads counters too, and took that error for a fault of its own, which could fail a merge request. It now waits as for any silent shard (`Shards.counter`). That was found by reading.
+
+Hearing only some of the other shards would not do. The silent one may be the only one that was not put back with shard 0, and its rows then hold the values.
+
 **Cost.** After a cold start of shard 0, nothing draws from a counter while any shard is down. With one replica, each restart of its node is a cold start.
 
 **Test.** `CountersTest.afterAColdStartNoLeaderLeasesUntilEveryShardHasAnsweredOnce`. It replaces `aShardThatStaysDownIsWaitedForOnlyOnce`, which required the lease that is now refused, and keeps its check that later leaders do not wait again.

@@ -40,7 +40,6 @@ import io.anabranch.net.layout.KnownLayout;
 import io.anabranch.net.layout.Machine;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
-import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.control.DdlRequests;
 import io.anabranch.protocol.control.LayoutRequests;
 import io.anabranch.protocol.control.SqlUsers;
@@ -189,10 +188,7 @@ public final class Catalog implements AutoCloseable {
     catalog.serve(
         DdlRequests.ReadProductionCounter.class,
         Set.of(NodeKind.BRANCH_GATEWAY),
-        (_, _, request) ->
-            catalog.production.ask(
-                ShardRequests.Lease.SHARD,
-                new ShardRequests.ReadCounter(DatabaseId.PRODUCTION, request.counterId())));
+        (_, _, request) -> catalog.production.counter(request.counterId()));
     catalog.serve(
         SqlUsers.ReadVersion.class,
         GATEWAYS,

@@ -89,7 +89,7 @@ public final class Gateway implements AutoCloseable {
             Runtime.getRuntime().maxMemory() / 5, Limits.MESSAGE_WAIT, scheduler::nanos);
     var shards = settings.branches() ? topology.branch() : topology.production();
     var sessions = new SessionDirectory(transport, scheduler, settings.gateways());
-    var counterNews = new CounterNews(transport, sessions::gateways);
+    var counterNews = new CounterNews(transport);
     Supplier<Services> services =
         () -> {
           var cluster =

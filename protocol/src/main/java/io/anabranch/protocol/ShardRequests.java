@@ -9,9 +9,12 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.net.Mark;
+import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Small requests about a shard as a whole. Every one may be repeated. */
 public final class ShardRequests {
@@ -66,6 +69,12 @@ public final class ShardRequests {
 
   /** Asks where a counter's next lease would start, and logs nothing. */
   public record ReadCounter(DatabaseId database, long counterId) implements Request<Leased> {}
+
+  /** Asks which gateways have leased or read any counter in the last so long. */
+  public record ReadCounterUsers(Duration within) implements Request<CounterUsers> {}
+
+  /** Names no gateways, as null, if the leader is too new to know. */
+  public record CounterUsers(@Nullable List<NodeId> gateways) {}
 
   /**
    * Reads a number that changes whenever a row of a table of production takes another key on the

@@ -7,8 +7,6 @@ import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Sequence;
 import io.anabranch.model.schema.Table;
-import io.anabranch.protocol.DatabaseId;
-import io.anabranch.protocol.ShardRequests;
 
 /** Refuses a change that would end a counter below the values that production has taken. */
 final class CounterRoom {
@@ -38,8 +36,7 @@ final class CounterRoom {
                   .findColumn(column.id())
                   .filter(old -> mayEnd(old, column, change))
                   .isPresent()
-              && identity.scale().valueAt(position(leader, column.id().value()))
-                  > column.largestCount()) {
+              && nextValue(leader, column.id().value(), identity) > column.largestCount()) {
             throw passed(
                 "the counter of column " + after.name() + "." + column.name(),
                 column.largestCount());
@@ -55,13 +52,16 @@ final class CounterRoom {
         || (old.identity() == null && change.reversal() == null);
   }
 
+  private static long nextValue(Leader leader, long column, Column.Identity identity) {
+    long position = position(leader, column);
+    long origin = identity.scale().origin();
+    return position == 0 && identity.start() < origin
+        ? Math.min(origin, position(leader, Column.Identity.idOfEarly(column)))
+        : identity.scale().valueAt(position);
+  }
+
   private static long position(Leader leader, long counter) {
-    return leader
-        .production()
-        .ask(
-            ShardRequests.Lease.SHARD,
-            new ShardRequests.ReadCounter(DatabaseId.PRODUCTION, counter))
-        .first();
+    return leader.production().counter(counter).first();
   }
 
   private static Stopped passed(String counter, long end) {

@@ -1,12 +1,16 @@
 package io.anabranch.catalog.drive;
 
 import io.anabranch.base.Scheduler;
+import io.anabranch.base.SqlException;
+import io.anabranch.net.CallException;
 import io.anabranch.net.Mark;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests;
+import io.anabranch.protocol.ShardRequests.Lease;
+import io.anabranch.protocol.ShardRequests.Leased;
 import io.anabranch.protocol.SwitchRequests;
 import java.time.Duration;
 import java.util.List;
@@ -62,6 +66,15 @@ public final class Shards {
 
   public <R> CompletableFuture<R> call(int shard, Request<R> request) {
     return router.call(shard, request, patience);
+  }
+
+  /** Reads one of production's counters. A shard that its leader waits for counts as silent. */
+  public Leased counter(long id) {
+    try {
+      return ask(Lease.SHARD, new ShardRequests.ReadCounter(DatabaseId.PRODUCTION, id));
+    } catch (SqlException e) {
+      throw Lease.isCopyMissing(e) ? new CallException.NotDelivered(e.getMessage()) : e;
+    }
   }
 
   public <R> List<R> askAll(Request<R> request) {

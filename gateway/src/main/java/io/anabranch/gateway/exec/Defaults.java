@@ -3,6 +3,7 @@ package io.anabranch.gateway.exec;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.gateway.session.Counter;
+import io.anabranch.gateway.session.Draws;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
@@ -60,29 +61,24 @@ public final class Defaults {
         execution -> {
           Session session = Exchange.of(execution).session();
           Counter planned = known.computeIfAbsent(session.databaseId(), counter);
-          // A column's counter changes only with its table, and the shard then refuses the plan.
-          if (!planned.isSequence()) {
-            return session.draws().next(planned);
-          }
           Sequences sequences =
               execution.once(
-                  Sequences.class, Sequences.class, () -> new Sequences(session.draws()::newest));
+                  Sequences.class,
+                  Sequences.class,
+                  () -> new Sequences(each -> session.draws().newest(each, false)));
           return session.draws().next(sequences.of(planned));
         });
   }
 
   /** Has a run's further rows draw from its sequences as they are now, after any RESTART. */
   public static void renewSequences(Execution execution) {
-    Session session = Exchange.of(execution).session();
-    Schema newest = session.work().withOwnTypes(session.refreshSchema());
+    Draws draws = Exchange.of(execution).session().draws();
     var _ = execution.forget(Sequences.class, Sequences.class);
     var _ =
         execution.once(
             Sequences.class,
             Sequences.class,
-            () ->
-                new Sequences(planned ->
-                    Counter.find(session.databaseId(), planned.id(), newest).orElse(planned)));
+            () -> new Sequences(planned -> draws.newest(planned, true)));
   }
 
   /** Returns the default of a column that is not counted, which a shard can compute. */

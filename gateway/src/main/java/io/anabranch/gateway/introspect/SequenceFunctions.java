@@ -75,7 +75,8 @@ final class SequenceFunctions {
                 call.session()
                     .draws()
                     .newest(
-                        find(name(call), call.session().databaseId(), call.catalog().schema())));
+                        find(name(call), call.session().databaseId(), call.catalog().schema()),
+                        false));
   }
 
   private static Counter find(RelationName name, DatabaseId database, Schema schema) {

@@ -37,9 +37,6 @@ public record Counter(
     long stride,
     long floor,
     long grain) {
-  /** What is added to a counter's id for the id of its {@link #early} part. */
-  private static final long EARLY = 1L << 42;
-
   public static Counter of(DatabaseId database, Column column) {
     Column.Identity identity = Objects.requireNonNull(column.identity());
     var range =
@@ -136,14 +133,21 @@ public record Counter(
    * counter of their own, whose positions are the values. It is of use only below the origin.
    */
   @Nullable Counter early() {
-    return isSequence || floor >= 0
-        ? null
-        : new Counter(id + EARLY, name, false, range, 0, 1, stride, origin + floor, 1);
+    return isSequence || floor >= 0 ? null : earlyFrom(origin + floor);
+  }
+
+  /** Returns the early part that this or any other definition of the column may have. */
+  @Nullable Counter anyEarly() {
+    return isSequence || origin <= 1 ? early() : earlyFrom(0);
+  }
+
+  private Counter earlyFrom(long first) {
+    return new Counter(Column.Identity.idOfEarly(id), name, false, range, 0, 1, stride, first, 1);
   }
 
   /** Returns whether the other is this counter or its early part, under any definition. */
   boolean includes(Counter other) {
-    return other.id == id || other.id == id + EARLY;
+    return other.id == id || other.id == Column.Identity.idOfEarly(id);
   }
 
   /** Returns the least count of the shard's that leaves no position below this one. */

@@ -10,17 +10,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** Carries word of a setval between the gateways of a cluster. Any thread. */
 public final class CounterNews {
   private final Transport transport;
-  private final Supplier<List<NodeId>> gateways;
   private volatile Consumer<CounterSet> listener = _ -> {};
 
-  public CounterNews(Transport transport, Supplier<List<NodeId>> gateways) {
+  public CounterNews(Transport transport) {
     this.transport = transport;
-    this.gateways = gateways;
   }
 
   /** Starts to hear the other gateways. */
@@ -33,14 +30,16 @@ public final class CounterNews {
     listener = newListener;
   }
 
-  /** Completes once every gateway has heard, or fails if one has not within the patience. */
-  CompletableFuture<Void> tellAll(CounterSet news, Duration patience) {
+  /**
+   * Completes once these gateways and this one have heard, or fails if one has not within the
+   * patience.
+   */
+  CompletableFuture<Void> tell(List<NodeId> gateways, CounterSet news, Duration patience) {
+    listener.accept(news);
     return CompletableFuture.allOf(
-        gateways.get().stream()
-            .map(gateway ->
-                gateway.equals(transport.self())
-                    ? hear(news)
-                    : transport.call(gateway, Topology.NODE_GROUP, news, patience))
+        gateways.stream()
+            .filter(gateway -> !gateway.equals(transport.self()))
+            .map(gateway -> transport.call(gateway, Topology.NODE_GROUP, news, patience))
             .toArray(CompletableFuture<?>[]::new));
   }
 

@@ -19,8 +19,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * shard.
  *
  * <p>A setval must reach the blocks of every gateway. So it notes its position on the shard, and a
- * block is good only for a while after a look at that note. The setval tells all gateways to look
- * again, and if one does not answer, waits until that one must have.
+ * block is good only for a while after a look at that note. The setval tells those that the shard
+ * has lately served to look again. If one does not answer, it waits until that one must have.
  */
 public final class Counters {
   private static final Duration GOOD_FOR = Duration.ofSeconds(2);
@@ -65,7 +65,10 @@ public final class Counters {
   private final ConcurrentMap<Id, Mark> marks =
       CacheBuilder.newBuilder().maximumSize(100_000).<Id, Mark>build().asMap();
 
-  /** Counts the setvals heard of. Counters that share a place only look more often. */
+  /**
+   * Counts the setvals heard of. Counters that share a place only look more often, and a column's
+   * two parts share theirs.
+   */
   private final AtomicLongArray heard = new AtomicLongArray(1024);
 
   public Counters(ClusterClient cluster, Scheduler scheduler, CounterNews news) {
@@ -109,26 +112,50 @@ public final class Counters {
       long position,
       boolean afterValue,
       Cancellation cancellation) {
-    Counter early = counter.early();
+    Counter early = VersionGate.allows(6) ? counter.anyEarly() : null;
+    boolean noted = false;
     if (early != null) {
-      set(database, early, counter.origin() + Math.min(position, 0), afterValue, cancellation);
-      if (position <= 0) {
-        return;
-      }
+      long value = position >= 0 ? counter.origin() : counter.valueAt(position);
+      noted = skipAndNote(database, early, value, afterValue);
     }
+    if (counter.early() == null || position > 0) {
+      noted |= skipAndNote(database, counter, position, afterValue);
+    }
+    if (noted) {
+      reachBlocks(new CounterSet(database, counter.id()), cancellation);
+    }
+  }
+
+  private boolean skipAndNote(
+      DatabaseId database, Counter counter, long position, boolean afterValue) {
     skipTo(database, counter, position, afterValue);
     if (position <= counter.floor() || !VersionGate.allows(6)) {
-      return;
+      return false;
     }
     cluster.database(database).lease(counter.id() + NOTE_OF_SETVAL, counter.countPast(position), 0);
+    return true;
+  }
+
+  private void reachBlocks(CounterSet set, Cancellation cancellation) {
     CompletableFuture<Void> expired = scheduler.after(SURELY_EXPIRED);
     try {
       cancellation.await(
-          news.tellAll(new CounterSet(database, counter.id()), SURELY_EXPIRED)
-              .exceptionallyCompose(_ -> expired));
+          cluster
+              .database(set.database())
+              .counterUsers(SURELY_EXPIRED)
+              .map(
+                  users -> news.tell(users, set, SURELY_EXPIRED).exceptionallyCompose(_ -> expired))
+              .orElse(expired));
     } finally {
       expired.cancel(false);
     }
+  }
+
+  /** Returns whether this gateway has drawn by this definition, and by no other since. */
+  boolean isInUse(DatabaseId database, Counter counter) {
+    Counter early = counter.early();
+    return blocks.containsKey(new Key(database, counter))
+        || (early != null && blocks.containsKey(new Key(database, early)));
   }
 
   /**

@@ -46,14 +46,44 @@ public final class Draws {
   }
 
   /**
-   * Returns a counter as it is defined now. Shards let a stale plan go on if its transaction has a
-   * snapshot or has taken steps, and neither may hold a sequence back.
+   * Returns a counter as it is defined now, where a shard's refusal of a stale plan is not enough.
+   * Shards let one go on if its transaction has a snapshot or has taken steps, and neither may hold
+   * a sequence back.
+   *
+   * @param isLate whether the statement has waited for its client since it began
    */
-  public Counter newest(Counter counter) {
-    boolean underWay = session.work().mark() > 0 && !session.work().hasDdl();
-    return session.isolation().transactionSchema() == null && !underWay
+  public Counter newest(Counter planned, boolean isLate) {
+    if (!planned.isSequence()) {
+      return ofColumn(planned);
+    }
+    return isLate || session.isolation().transactionSchema() != null || session.work().mark() > 0
+        ? confirmed(planned)
+        : planned;
+  }
+
+  /**
+   * A column's counter changes only with its table, and the shard then refuses the plan. But a
+   * first lease at a start that has been lowered since could not be taken back.
+   */
+  private Counter ofColumn(Counter planned) {
+    if (planned.origin() <= 1
+        || session.services().counters().isInUse(session.databaseId(), planned)) {
+      return planned;
+    }
+    Counter now = confirmed(planned);
+    return now.early() != null && now.range().maximum() <= planned.range().maximum()
+        ? now
+        : planned;
+  }
+
+  private Counter confirmed(Counter counter) {
+    return counter.id() > PendingDdl.UNISSUED_IDS
         ? counter
-        : Counter.find(session.databaseId(), counter.id(), session.refreshSchema()).orElse(counter);
+        : Counter.find(
+                session.databaseId(),
+                counter.id(),
+                session.work().withOwnTypes(session.refreshSchema()))
+            .orElse(counter);
   }
 
   private long nextUnissued(Counter counter) {

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -43,11 +44,7 @@ final class FirstRows {
 
   /** Adds the rows of a table that the transaction has seen only with provisional ids. */
   void add(Table provisional, NewTables rows, Zone zone) {
-    Table table =
-        schema
-            .findTable(provisional.name())
-            .filter(found -> created.contains(found.id()))
-            .orElseThrow(PendingDdl::overtaken);
+    Table table = made(provisional).orElseThrow(PendingDdl::overtaken);
     var batch = new RowBatch(new RowBatch.Target(table), shardCount);
     List<Column> columns = table.visibleColumns();
     for (NewTables.Row row : rows.rows(provisional)) {
@@ -67,7 +64,11 @@ final class FirstRows {
       batch.add(values, 0);
     }
     batches.add(batch);
-    rows.advanceCounters(provisional, table);
+  }
+
+  /** Returns a table with its ids, if the change creates it. */
+  Optional<Table> made(Table provisional) {
+    return schema.findTable(provisional.name()).filter(found -> created.contains(found.id()));
   }
 
   /** Returns the schema that the transaction leaves. */

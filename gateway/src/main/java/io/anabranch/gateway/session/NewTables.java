@@ -81,6 +81,7 @@ public final class NewTables {
   private final List<Row> versions = new ArrayList<>();
   private final Map<String, Table> written = new LinkedHashMap<>();
   private final Multiset<Counted> drawn = HashMultiset.create();
+  private final Map<String, Table> drawnFor = new LinkedHashMap<>();
   private int steps;
   private long bytes;
 
@@ -106,6 +107,7 @@ public final class NewTables {
 
   /** Returns the next value of a serial or identity column. */
   public long next(Table table, Column column) {
+    drawnFor.put(table.name(), table);
     int nth = drawn.add(new Counted(table.name(), column.name()), 1);
     Counter counter = Counter.of(session.databaseId(), column);
     return session.draws().note(counter, counter.valueAt(counter.floor() + nth));
@@ -126,6 +128,11 @@ public final class NewTables {
             .ifPresent(old -> session.draws().carryOver(old.id().value(), counter.id()));
       }
     }
+  }
+
+  /** Returns the tables that have given values, also to rows that were rolled back. */
+  Collection<Table> drawnFor() {
+    return drawnFor.values();
   }
 
   /** Returns the tables that were given rows, as they were then. */
@@ -157,6 +164,7 @@ public final class NewTables {
   void clear() {
     undoTo(0);
     drawn.clear();
+    drawnFor.clear();
   }
 
   static SqlException tooMany(String limit) {

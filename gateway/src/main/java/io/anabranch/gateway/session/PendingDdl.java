@@ -296,7 +296,9 @@ final class PendingDdl {
 
   /** Returns whether its new tables or sequences hold anything, which must commit with them. */
   boolean hasRows() {
-    return !newTables.written().isEmpty() || session.draws().anyUnissued();
+    return !newTables.written().isEmpty()
+        || !newTables.drawnFor().isEmpty()
+        || session.draws().anyUnissued();
   }
 
   /** Returns the names of the new sequences that it has used, and has not dropped again. */
@@ -318,6 +320,9 @@ final class PendingDdl {
         new FirstRows(
             session.database().schema(), change, session.services().cluster().shardCount());
     newTables.written().forEach(table -> rows.add(table, newTables, session.settings().zone()));
+    for (Table table : newTables.drawnFor()) {
+      rows.made(table).ifPresent(made -> newTables.advanceCounters(table, made));
+    }
     for (String name : sequences) {
       // IF NOT EXISTS may have found another session's, which gives the same values.
       if (change.definitions().stream()

@@ -71,6 +71,14 @@ public record Column(
       this(kind, start, increment, null, null);
     }
 
+    /**
+     * Returns the id of the counter for a column's values below its scale's origin. It stands at a
+     * value, and is in use only while the column's own counter stands at 0.
+     */
+    public static long idOfEarly(long column) {
+      return column + (1L << 42);
+    }
+
     public Scale scale() {
       return inherited == null ? new Scale(start, increment) : inherited;
     }

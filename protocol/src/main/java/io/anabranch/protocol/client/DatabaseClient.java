@@ -5,6 +5,7 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Schema;
+import io.anabranch.net.NodeId;
 import io.anabranch.net.Request;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Router;
@@ -14,6 +15,9 @@ import io.anabranch.protocol.ShardRequests.Leased;
 import io.anabranch.protocol.ShardRequests.ReadSchema;
 import io.anabranch.protocol.sql.Reply;
 import io.anabranch.protocol.sql.Reply.Page;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +71,13 @@ public final class DatabaseClient {
   /** Returns how many of a counter's values have been leased or skipped. */
   public long counter(long counterId) {
     return askCounters(new ShardRequests.ReadCounter(id, counterId));
+  }
+
+  /** Returns the gateways that have lately leased or read a counter, if that is known. */
+  public Optional<List<NodeId>> counterUsers(Duration within) {
+    var request = new ShardRequests.ReadCounterUsers(within);
+    return Optional.ofNullable(
+        cluster.await(cluster.router().call(Lease.SHARD, request)).gateways());
   }
 
   /** The shard says in good time which other one it waits for, and gets the usual patience. */

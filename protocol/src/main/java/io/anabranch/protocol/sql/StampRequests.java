@@ -124,9 +124,9 @@ public final class StampRequests {
     /** Sends it to the nodes that can be that gateway, and gives the best answer, if any comes. */
     public CompletableFuture<Optional<Heard>> deliver(Transport transport) {
       return Futures.successes(
-          TransactionId.ableToDraw(client, transport.knownNodes()).stream()
-              .map(node -> transport.call(node, Topology.NODE_GROUP, this, PATIENCE))
-              .toList())
+              TransactionId.ableToDraw(client, transport.knownNodes()).stream()
+                  .map(node -> transport.call(node, Topology.NODE_GROUP, this, PATIENCE))
+                  .toList())
           .thenApply(answers -> answers.stream().max(Comparator.comparing(Heard::inTime)));
     }
   }

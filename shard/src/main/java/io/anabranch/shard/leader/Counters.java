@@ -4,8 +4,12 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.Done;
+import io.anabranch.net.NodeId;
+import io.anabranch.net.NodeKind;
+import io.anabranch.net.Peer;
 import io.anabranch.protocol.Router;
 import io.anabranch.protocol.ShardRequests;
+import io.anabranch.protocol.ShardRequests.CounterUsers;
 import io.anabranch.protocol.ShardRequests.Lease;
 import io.anabranch.protocol.ShardRequests.Leased;
 import io.anabranch.raft.TermJumps;
@@ -37,9 +41,12 @@ final class Counters {
   private final ShardTerm term;
   private final List<Copy> copies;
   private final CompletableFuture<?> ready;
+  private final long ledSinceNanos;
+  private final Map<NodeId, Long> usedAtNanos = new LinkedHashMap<>();
 
   Counters(ShardTerm term) {
     this.term = term;
+    this.ledSinceNanos = term.nanos();
     boolean leases = term.shard().shard() == Lease.SHARD;
     copies =
         IntStream.range(0, leases ? term.shard().router().shardCount() : 0)
@@ -49,7 +56,8 @@ final class Counters {
     ready = copies.isEmpty() ? CompletableFuture.completedFuture(null) : compareAll();
   }
 
-  CompletableFuture<Leased> lease(Lease request) {
+  CompletableFuture<Leased> lease(Peer caller, Lease request) {
+    noteUser(caller);
     return whenReady()
         .thenCompose(_ -> {
           term.database(request.database());
@@ -68,7 +76,8 @@ final class Counters {
         });
   }
 
-  CompletableFuture<Leased> read(ShardRequests.ReadCounter request) {
+  CompletableFuture<Leased> read(Peer caller, ShardRequests.ReadCounter request) {
+    noteUser(caller);
     return whenReady()
         .thenCompose(_ -> term.confirm())
         .thenApply(_ -> {
@@ -76,6 +85,22 @@ final class Counters {
           return new Leased(
               term.state()
                   .counter(term.state().counterKey(request.database(), request.counterId())));
+        });
+  }
+
+  private void noteUser(Peer caller) {
+    if (caller.kind() != NodeKind.CATALOG) {
+      usedAtNanos.put(caller.id(), term.nanos());
+    }
+  }
+
+  CompletableFuture<CounterUsers> users(ShardRequests.ReadCounterUsers request) {
+    return term.confirm()
+        .thenApply(_ -> {
+          long since = term.nanos() - request.within().toNanos();
+          usedAtNanos.values().removeIf(at -> at - since < 0);
+          return new CounterUsers(
+              ledSinceNanos - since > 0 ? null : List.copyOf(usedAtNanos.keySet()));
         });
   }
 

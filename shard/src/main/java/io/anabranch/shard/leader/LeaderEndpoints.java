@@ -8,6 +8,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeKind;
+import io.anabranch.net.Peer;
 import io.anabranch.net.Request;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.CutRequests;
@@ -109,7 +110,8 @@ public final class LeaderEndpoints {
     registrations.add(
         shard
             .transport()
-            .serve(shard.shard(), StampRequests.StampRose.class, gateways, (_, news) -> passOn(news)));
+            .serve(
+                shard.shard(), StampRequests.StampRose.class, gateways, (_, news) -> passOn(news)));
     serve(
         ShardRequests.ReadTimeConversions.class,
         gateways,
@@ -166,15 +168,22 @@ public final class LeaderEndpoints {
         gateways,
         (leader, request) -> leader.statements.keepAlive(request));
     serveAtOnce(StatementRequests.ReadSeen.class, gateways, (leader, _) -> leader.cuts.seen());
-    serve(
+    serveByCaller(
         ShardRequests.ReadCounter.class,
         Sets.union(gateways, Set.of(NodeKind.CATALOG)),
-        (leader, request) -> leader.counters.read(request));
+        caller -> (leader, request) -> leader.counters.read(caller, request));
+    serve(
+        ShardRequests.ReadCounterUsers.class,
+        gateways,
+        (leader, request) -> leader.counters.users(request));
     serve(
         ShardRequests.ReadKeyMark.class,
         gateways,
         (leader, request) -> new KeyMarks(leader.term, leader.transactions).read(request));
-    serve(ShardRequests.Lease.class, gateways, (leader, request) -> leader.counters.lease(request));
+    serveByCaller(
+        ShardRequests.Lease.class,
+        gateways,
+        caller -> (leader, request) -> leader.counters.lease(caller, request));
     read(
         ShardRequests.ReadNotice.class,
         Sets.union(gateways, Set.of(NodeKind.CATALOG)),
@@ -463,10 +472,21 @@ public final class LeaderEndpoints {
 
   private <R, Q extends Request<R>> void serve(
       Class<Q> type, Set<NodeKind> callers, BiFunction<Leader, Q, CompletableFuture<R>> handler) {
+    serveByCaller(type, callers, _ -> handler);
+  }
+
+  private <R, Q extends Request<R>> void serveByCaller(
+      Class<Q> type,
+      Set<NodeKind> callers,
+      Function<Peer, BiFunction<Leader, Q, CompletableFuture<R>>> handlers) {
     registrations.add(
         shard
             .transport()
-            .serve(shard.shard(), type, callers, (_, request) -> dispatch(request, handler)));
+            .serve(
+                shard.shard(),
+                type,
+                callers,
+                (caller, request) -> dispatch(request, handlers.apply(caller))));
   }
 
   private <R, Q extends Request<R>> CompletableFuture<R> dispatch(

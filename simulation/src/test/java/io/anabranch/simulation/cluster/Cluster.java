@@ -278,7 +278,7 @@ public final class Cluster implements AutoCloseable {
                 client,
                 new Databases(client, branches),
                 new SchemaChanges(transport, process, topology.catalog()),
-                new Counters(client, process, new CounterNews(transport, List::of)),
+                new Counters(client, process, new CounterNews(transport)),
                 new SessionDirectory(transport, process, List.of()),
                 new MemoryBudget(64 << 20),
                 new WriteLatency(process),

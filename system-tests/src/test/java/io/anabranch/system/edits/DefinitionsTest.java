@@ -150,6 +150,34 @@ class DefinitionsTest {
   }
 
   @Test
+  void aLowerStartHoldsForAStalePlanAndANarrowerType() throws SQLException {
+    t.run(
+        PRODUCTION,
+        "CREATE TABLE @ (id bigint GENERATED ALWAYS AS IDENTITY (START 5000000000), k int DEFAULT 1, PRIMARY KEY (k, id))",
+        "SELECT count(*) FROM @");
+    t.merge(
+        t.branch(
+            "lower",
+            "ALTER TABLE @ ALTER id DROP IDENTITY",
+            "ALTER TABLE @ ALTER id ADD GENERATED ALWAYS AS IDENTITY (START 1)"));
+    String insert = "INSERT INTO @ DEFAULT VALUES RETURNING id < 100";
+    assertThat(t.read(PRODUCTION, insert)).containsExactly("t");
+
+    t.merge(t.branch("narrow", "ALTER TABLE @ ALTER id TYPE int"));
+    assertThat(t.read(PRODUCTION, insert)).containsExactly("t");
+  }
+
+  @Test
+  void aNewTablesValueIsNotGivenAgainAfterASavepoint() throws SQLException {
+    String insert = "INSERT INTO @ DEFAULT VALUES RETURNING id";
+    t.run(
+        PRODUCTION,
+        "BEGIN; CREATE TABLE @ (id serial PRIMARY KEY); SAVEPOINT s; %s; ROLLBACK TO s; COMMIT"
+            .formatted(insert));
+    assertThat(t.read(PRODUCTION, insert)).containsExactly("2");
+  }
+
+  @Test
   void aSerialsSequenceKeepsItsNameUntilItIsRenamed() throws SQLException {
     String create = "CREATE TABLE @ (id serial PRIMARY KEY, v int)";
     t.run(PRODUCTION, create, "SELECT setval('@_id_seq', 500)");

@@ -7,6 +7,7 @@ import io.anabranch.base.DurableFiles;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.protocol.Router;
+import io.anabranch.protocol.client.DatabaseClient;
 import io.anabranch.raft.RaftStatus;
 import io.anabranch.shard.term.PeerRequests;
 import java.io.IOException;
@@ -90,6 +91,23 @@ class CountersTest extends ShardsFixture {
     shards.changeLeader(0);
 
     assertThat(lease("after")).isGreaterThanOrEqualTo(BLOCK);
+  }
+
+  /** A setval must reach their blocks, whichever gateways its own has heard of. */
+  @Test
+  void theLeaderNamesTheGatewaysThatItHasServedOrSaysThatItIsTooNew() {
+    DatabaseClient setter = shards.gateway(new NodeId("setter")).database(Shards.DATABASE);
+    assertThat(setter.counterUsers(Duration.ofHours(1))).isEmpty();
+
+    shards.until(() -> {
+      long start = shards.scheduler.nanos();
+      shards.scheduler.sleep(Duration.ofMillis(500));
+      var _ = lease("stranger" + start);
+      return setter
+          .counterUsers(Duration.ofNanos(shards.scheduler.nanos() - start))
+          .filter(users -> users.contains(new NodeId("stranger" + start)))
+          .isPresent();
+    });
   }
 
   private long lease(String gateway) {
