@@ -57,13 +57,31 @@ public final class DurableFiles {
 
   /** Creates a folder and its parents, open to their owner alone. */
   public static void createFolder(Path folder) throws IOException {
+    createFolder(folder, DurableFiles::sync);
+  }
+
+  interface Sync {
+    void of(Path folder) throws IOException;
+  }
+
+  static void createFolder(Path folder, Sync sync) throws IOException {
     if (Files.isDirectory(folder)) {
       return;
     }
-    createFolder(parent(folder));
+    createFolder(parent(folder), sync);
     Files.createDirectories(
         folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    sync(parent(folder));
+    try {
+      sync.of(parent(folder));
+    } catch (IOException failure) {
+      // A repeat would take the folder for a durable one.
+      try {
+        Files.deleteIfExists(folder);
+      } catch (IOException e) {
+        failure.addSuppressed(e);
+      }
+      throw failure;
+    }
   }
 
   /** Syncs a file's content, or a folder's list of names. */

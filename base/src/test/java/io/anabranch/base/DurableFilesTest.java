@@ -2,10 +2,13 @@ package io.anabranch.base;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,5 +32,22 @@ class DurableFilesTest {
     DurableFiles.deleteDrafts(folder);
 
     assertThat(inner.toFile().list()).containsExactlyInAnyOrder("state", "letter.draft");
+  }
+
+  @Test
+  void aFolderWhoseSyncFailedIsSyncedByTheRepeat(@TempDir Path top) throws IOException {
+    Path deep = top.resolve("a/b");
+    assertThatThrownBy(() ->
+            DurableFiles.createFolder(
+                deep,
+                _ -> {
+                  throw new IOException("the disk failed");
+                }))
+        .hasMessage("the disk failed");
+
+    List<Path> synced = new ArrayList<>();
+    DurableFiles.createFolder(deep, synced::add);
+
+    assertThat(synced).containsExactly(top, top.resolve("a"));
   }
 }

@@ -34,6 +34,19 @@ class CopyGuardTest extends CatalogFixture {
     catalog.await(this::isTakenForACopy);
   }
 
+  @Test
+  void aCatalogThatMovesWithoutProductionGoesOn() {
+    finishUpgrade();
+    catalog.production.runAt("first");
+    admin.startBackup(store.toString(), null);
+
+    catalog.restartAllOn("second");
+
+    // The fake shards fix no moment, which only a backup that was let in finds out.
+    catalog.await(() -> admin.backupStatus().problem() != null);
+    assertThat(isTakenForACopy()).isFalse();
+  }
+
   private boolean isTakenForACopy() {
     String problem = admin.backupStatus().problem();
     return problem != null && problem.contains("may be a copy");

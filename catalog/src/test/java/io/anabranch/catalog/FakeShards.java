@@ -15,6 +15,7 @@ import io.anabranch.net.Mark;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Request;
+import io.anabranch.net.Topology;
 import io.anabranch.net.Transport;
 import io.anabranch.net.memory.MemoryNetwork;
 import io.anabranch.protocol.BranchRequests;
@@ -30,6 +31,7 @@ import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.SwitchRequests.Outcome;
 import io.anabranch.protocol.SwitchRequests.Phase;
 import io.anabranch.protocol.SwitchRequests.Progress;
+import io.anabranch.protocol.control.HealthRequests;
 import io.anabranch.protocol.control.SqlUsers;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -87,6 +90,18 @@ final class FakeShards {
     for (int number = 0; number < COUNT; number++) {
       shards.add(new Shard(number, network.join(new NodeId(kind + "-" + number), kind)));
     }
+  }
+
+  /** Has the first shard's node tell where it runs. */
+  void runAt(String machine) {
+    shards
+        .getFirst()
+        .transport
+        .serve(
+            Topology.NODE_GROUP,
+            HealthRequests.ReadPlace.class,
+            Set.of(NodeKind.CATALOG),
+            (_, _) -> CompletableFuture.completedFuture(new HealthRequests.Place(machine)));
   }
 
   List<List<NodeId>> replicas() {

@@ -72,6 +72,33 @@ class RestoreChecksTest {
     assertThatThrownBy(() -> restore(null, 0)).hasMessageContaining("it has lost its tables");
   }
 
+  @Test
+  void aTimeThatExpiresMeanwhileIsNotCalledDamage() {
+    catalog.production.rebuildBy(_ -> {
+      var later = new IndexFile(2, 2, 1, 5, 5);
+      Archive.at(Location.parse(folder.resolve("backup").toString()))
+          .put(later, new Index(Duration.ZERO, List.of(), List.of(), null), later);
+      throw new SqlException(SqlState.DATA_CORRUPTED, "a file is missing");
+    });
+
+    assertThatThrownBy(() -> restore(null, 0)).hasMessageContaining("expired while");
+  }
+
+  @Test
+  void aReplicaWhoseStoreWasClosedIsAskedAgain() {
+    var first = new AtomicBoolean(true);
+    catalog.production.rebuildBy(shard -> {
+      if (shard > 0) {
+        return new BackupRequests.Working();
+      }
+      throw first.getAndSet(false)
+          ? new SqlException(SqlState.SERIALIZATION_FAILURE, "its store was closed")
+          : new SqlException(SqlState.DATA_CORRUPTED, "asked again");
+    });
+
+    assertThatThrownBy(() -> restore(null, 0)).hasMessageContaining("asked again");
+  }
+
   private void restore(Integer version, long schemaHeapBytes) {
     String location = folder.resolve("backup").toString();
     Archive archive = Archive.at(Location.parse(location));

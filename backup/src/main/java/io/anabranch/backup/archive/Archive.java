@@ -182,6 +182,14 @@ public final class Archive {
     return ifSound(this::ends).flatMap(ends -> ends).map(Timeline.Ends::newest);
   }
 
+  /** Returns whether the backup has let an index's generation go. */
+  public boolean hasExpired(IndexFile file) {
+    return ifSound(this::ends)
+        .flatMap(ends -> ends)
+        .filter(ends -> ends.oldest().generation() > file.generation())
+        .isPresent();
+  }
+
   Optional<Timeline.Ends> ends() {
     return find(Names.LATEST).map(bytes -> Wire.decode(Timeline.Ends.class, bytes));
   }
@@ -221,6 +229,27 @@ public final class Archive {
           Names.log(shard) + Names.numbers(run) + "/* that holds position " + (reached + 1));
     }
     return needed;
+  }
+
+  /**
+   * Deletes the files that go on from a position of a run's log. The last go first, so that a
+   * repeat finds the rest.
+   */
+  public void deleteLogAfter(int shard, long run, long position) {
+    var ends = new TreeSet<>(Set.of(position));
+    List<String> names = new ArrayList<>();
+    for (Long end = position; end != null; end = ends.higher(end)) {
+      list(
+          Names.log(shard) + Names.numbers(run) + "/" + Names.numbers(end + 1) + "-",
+          name -> {
+            List<Long> numbers = Names.numbersIn(Names.log(shard), name);
+            if (numbers.size() == 3) {
+              names.add(name);
+              ends.add(numbers.getLast());
+            }
+          });
+    }
+    names.reversed().forEach(this::delete);
   }
 
   public void list(String folder, Consumer<String> names) {

@@ -10,10 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -48,9 +46,13 @@ public final class ReadBack {
               timeline.requireSuccessor(place);
               return Done.DONE;
             }));
-    timeline.files().stream()
-        .collect(Collectors.groupingBy(IndexFile::generation, TreeMap::new, Collectors.toList()))
-        .forEach(this::checkGeneration);
+    for (IndexFile first : timeline.beginnings()) {
+      checkGeneration(
+          first.generation(),
+          timeline.files().stream()
+              .filter(file -> file.generation() == first.generation())
+              .toList());
+    }
   }
 
   private void checkGeneration(long id, List<IndexFile> indexes) {

@@ -4,11 +4,9 @@ import io.anabranch.base.SqlException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -23,15 +21,36 @@ public record Timeline(Archive archive, List<IndexFile> files) {
   /** Without them, the loss of either would pass for a backup that was shorter. */
   record Ends(IndexFile oldest, IndexFile newest) {}
 
+  /** Returns the indexes that are there, with the two ends that should be. */
   public static Timeline read(Archive archive) {
-    return list(
-        archive,
-        archive.ends().map(ends -> List.of(ends.oldest(), ends.newest())).orElse(List.of()));
+    Optional<Ends> noted = archive.ends();
+    IndexList.Builder files = listed(archive);
+    noted.ifPresent(ends -> expected(archive, ends, files.build()).forEach(files::add));
+    return new Timeline(archive, files.build());
   }
 
-  /** Returns the indexes that are there, with some that should be. */
-  public static Timeline list(Archive archive, List<IndexFile> expected) {
-    Set<IndexFile> files = new HashSet<>(expected);
+  /**
+   * An end may have expired since it was noted: during the listing, or before a write that had
+   * timed out brought the note back.
+   */
+  private static List<IndexFile> expected(Archive archive, Ends ends, List<IndexFile> listed) {
+    if (listed.isEmpty() || listed.getFirst().number() <= ends.oldest().number()) {
+      return List.of(ends.oldest(), ends.newest());
+    }
+    Ends now = archive.ends().orElse(ends);
+    boolean late = now.newest().number() + 1 < listed.getLast().number();
+    return late || !now.oldest().equals(ends.oldest())
+        ? List.of()
+        : List.of(ends.oldest(), ends.newest());
+  }
+
+  /** Returns only the indexes that are there. */
+  public static Timeline list(Archive archive) {
+    return new Timeline(archive, listed(archive).build());
+  }
+
+  private static IndexList.Builder listed(Archive archive) {
+    var files = new IndexList.Builder();
     archive.list(
         Names.MOMENTS,
         name -> {
@@ -46,12 +65,7 @@ public record Timeline(Archive archive, List<IndexFile> files) {
                     numbers.get(4)));
           }
         });
-    // A deposed leader of the catalog may have written one more, whose number is then used twice.
-    return new Timeline(
-        archive,
-        files.stream()
-            .sorted(Comparator.comparingLong(IndexFile::number).thenComparing(IndexFile::name))
-            .toList());
+    return files;
   }
 
   public Choice latest() {

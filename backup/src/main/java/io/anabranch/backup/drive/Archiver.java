@@ -12,6 +12,7 @@ import io.anabranch.backup.archive.Timeline;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.Moment;
@@ -46,6 +47,9 @@ public final class Archiver {
   private static final Duration PATIENCE_AT_STOP = Duration.ofSeconds(15);
 
   private static final Duration CHECK_AT_STOP = Duration.ofMillis(100);
+
+  private static final String FOREIGN_INDEX =
+      "the store has an index that this backup did not expect: a copy of the cluster wrote it, or the store has changed to another state";
 
   private final BackupId backup;
   private final long startNumber;
@@ -94,6 +98,11 @@ public final class Archiver {
 
   public Optional<Coverage> coverage() {
     return Optional.ofNullable(coverage);
+  }
+
+  /** Returns whether it has left the location to another cluster, whose times are there. */
+  public boolean isRivalled() {
+    return writer.isRivalled();
   }
 
   /** Returns whether a time since the backup was started can be restored. */
@@ -197,8 +206,8 @@ public final class Archiver {
       resume(archive);
       resumed = true;
     }
-    writer.require(archive);
-    findHole(archive)
+    findForeignIndex(archive)
+        .or(() -> findHole(archive))
         .ifPresent(finding -> {
           salvage(archive);
           breakOff(finding);
@@ -226,6 +235,15 @@ public final class Archiver {
         coverage()
             .map(held -> held.age().minus(held.generations().getLast().age()))
             .orElse(Duration.ZERO));
+  }
+
+  /** Fails if its writer goes on. Otherwise this cluster does, from a new base. */
+  private Optional<String> findForeignIndex(Archive archive) {
+    if (writer.wroteLast(archive)) {
+      return Optional.empty();
+    }
+    writer.awaitQuiet(archive);
+    return Optional.of(FOREIGN_INDEX);
   }
 
   /**
@@ -275,6 +293,12 @@ public final class Archiver {
       if (index == null || generation.isEmpty()) {
         breakOff("the backup's last index or list of bases is missing or damaged");
       } else {
+        // Those may be of writes that this cluster does not have: it was put back, or has a copy.
+        scheduler.await(
+            replicas.onEachShard(shard -> {
+              archive.deleteLogAfter(shard, last.run(), index.saved().get(shard).position());
+              return Done.DONE;
+            }));
         run = new Run(last.run(), backup, replicas, host, index.saved(), generation.get());
       }
     }
@@ -311,7 +335,9 @@ public final class Archiver {
             present.id(),
             index);
     Coverage after = Coverage.after(before, file, index).keeping(host.keep());
-    writer.require(archive);
+    if (!writer.wroteLast(archive)) {
+      throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, FOREIGN_INDEX);
+    }
     writer.writes(file);
     archive.put(file, index, after.beginnings().getFirst());
     coverage = after;

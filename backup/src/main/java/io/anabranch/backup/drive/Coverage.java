@@ -38,8 +38,7 @@ public record Coverage(
   /** Reads as much as a backup needs to go on, whatever is damaged. */
   static Optional<Coverage> salvage(Archive archive) {
     return of(
-        Archive.ifSound(() -> Timeline.read(archive))
-            .orElseGet(() -> Timeline.list(archive, List.of())),
+        Archive.ifSound(() -> Timeline.read(archive)).orElseGet(() -> Timeline.list(archive)),
         file -> Archive.ifSound(() -> archive.index(file)));
   }
 
@@ -71,10 +70,11 @@ public record Coverage(
    * with.
    */
   private static List<IndexFile> fromTakeover(IndexFile beginning, List<IndexFile> files) {
-    return files.reversed().stream()
-        .takeWhile(file -> file.generation() >= beginning.generation())
-        .toList()
-        .reversed();
+    int first = files.size();
+    while (first > 0 && files.get(first - 1).generation() >= beginning.generation()) {
+      first--;
+    }
+    return files.subList(first, files.size());
   }
 
   private static Instant lapseEnd(

@@ -28,14 +28,17 @@ final class SoleWriter {
   private final Scheduler scheduler;
   private final Queue<IndexFile> own = EvictingQueue.create(REMEMBERED);
   private long lastExcused = 1;
-  private boolean rivalled;
+  private volatile boolean rivalled;
 
   SoleWriter(Location location, Scheduler scheduler) {
     this.location = location;
     this.scheduler = scheduler;
   }
 
-  /** Returns once nobody has added an index for a while. A deposed leader may still add one. */
+  /**
+   * Returns once nobody has added an index for a while, or fails from now on. A deposed leader may
+   * still add one.
+   */
   void awaitQuiet(Archive archive) {
     requireNoRival();
     rivalled = IntStream.range(0, 2).allMatch(_ -> changes(archive));
@@ -61,18 +64,20 @@ final class SoleWriter {
     lastExcused = Math.max(lastExcused, file.number() - REMEMBERED / 2);
   }
 
-  /** Fails, from now on, if another cluster has added an index. */
-  void require(Archive archive) {
+  /** Returns false if the last index is none that this cluster wrote, or has gone on from. */
+  boolean wroteLast(Archive archive) {
     requireNoRival();
-    archive
+    return archive
         .lastWritten()
         .filter(last -> last.number() > lastExcused)
-        .ifPresent(last -> {
-          // Put back at the end, so that many failed writes do not push it out.
-          rivalled = !own.remove(last);
-          own.add(last);
-        });
-    requireNoRival();
+        // Put back at the end, so that many failed writes do not push it out.
+        .map(last -> own.remove(last) && own.add(last))
+        .orElse(true);
+  }
+
+  /** Any thread. */
+  boolean isRivalled() {
+    return rivalled;
   }
 
   private void requireNoRival() {

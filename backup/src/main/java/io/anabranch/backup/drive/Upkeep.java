@@ -77,8 +77,8 @@ final class Upkeep {
   private Optional<SqlException> earlierDamage(Archive archive, Coverage held) {
     return checked.equals(swept)
         ? Optional.empty()
-        : Archive.damageIn(() ->
-            Timeline.list(archive, List.of()).requireWhole(held.startOfRun(), held.newestFile()));
+        : Archive.damageIn(
+            () -> Timeline.list(archive).requireWhole(held.startOfRun(), held.newestFile()));
   }
 
   private void sweep(Archive archive) {

@@ -38,12 +38,14 @@ record FolderStore(Path root) implements ObjectStore {
   @Override
   public void list(String prefix, Consumer<String> names) throws IOException {
     // A name with a dot in front is a write that has not finished.
-    try (DirectoryStream<Path> children = Files.newDirectoryStream(root.resolve(prefix), "[!.]*")) {
+    String folder = prefix.substring(0, prefix.lastIndexOf('/') + 1);
+    String glob = folder.equals(prefix) ? "[!.]*" : prefix.substring(folder.length()) + "*";
+    try (DirectoryStream<Path> children = Files.newDirectoryStream(root.resolve(folder), glob)) {
       for (Path child : children) {
         if (isFolder(child)) {
-          list(prefix + child.getFileName() + "/", names);
+          list(folder + child.getFileName() + "/", names);
         } else {
-          names.accept(prefix + child.getFileName());
+          names.accept(folder + child.getFileName());
         }
       }
     } catch (NoSuchFileException _) {

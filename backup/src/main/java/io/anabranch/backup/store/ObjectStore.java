@@ -14,7 +14,10 @@ public interface ObjectStore {
 
   Optional<byte[]> get(String name) throws IOException;
 
-  /** Gives, in any order, the names under a prefix that ends with {@code /}. */
+  /**
+   * Gives, in any order, the names that begin with a prefix. Its last part may have only digits and
+   * dashes.
+   */
   void list(String prefix, Consumer<String> names) throws IOException;
 
   /** Removes an object, if it exists. */

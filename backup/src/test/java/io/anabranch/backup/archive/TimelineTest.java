@@ -11,8 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -81,6 +84,36 @@ class TimelineTest {
     add(1, 50, 60);
 
     assertThatThrownBy(() -> at(35)).hasMessageContaining("moments/*/0000000002-* is missing");
+  }
+
+  @Test
+  void aLateNoteOfTheEndsBringsNoExpiredIndexBack() throws IOException {
+    IndexFile expired = add(1, 10, 11);
+    byte[] note = Files.readAllBytes(folder.resolve(Names.LATEST));
+    List<IndexFile> kept = List.of(add(2, 12, 13), add(2, 14, 15));
+    Files.delete(folder.resolve(expired.name()));
+
+    Files.write(folder.resolve(Names.LATEST), note);
+
+    assertThat(Timeline.read(archive()).files()).isEqualTo(kept);
+  }
+
+  @Test
+  void packedNamesComeBackInOrderAndOnce() {
+    var random = new Random(1);
+    List<IndexFile> files = new ArrayList<>();
+    for (long number = 1; number < 5000; number += 1 + random.nextInt(3)) {
+      long time = number % 100 == 0 ? random.nextLong(Long.MAX_VALUE) : 2000 * number;
+      files.add(new IndexFile(random.nextLong(Long.MAX_VALUE), number, 7, time, time + 1));
+    }
+    List<IndexFile> twice = new ArrayList<>(files);
+    twice.addAll(files);
+    Collections.shuffle(twice, random);
+    var packed = new IndexList.Builder();
+    twice.forEach(packed::add);
+
+    assertThat(packed.build()).isEqualTo(files);
+    assertThat(packed.build().reversed()).isEqualTo(files.reversed());
   }
 
   private Index.Point at(long seconds) {

@@ -4,6 +4,7 @@ import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BaseFiles;
 import io.anabranch.backup.archive.Blob;
 import io.anabranch.backup.archive.Names;
+import io.anabranch.backup.archive.PatientReads;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Scheduler;
 import io.anabranch.net.Done;
@@ -30,14 +31,14 @@ record BaseFetch(Archive archive, int shard, Path folder, Runnable heed) {
         FILES_AT_ONCE.acquireUninterruptibly();
         started.add(
             scheduler
-                .spawn("restore-fetch", () -> fetch(file))
+                .spawn("restore-fetch", () -> fetch(file, new PatientReads(scheduler, heed)))
                 .whenComplete((_, _) -> FILES_AT_ONCE.release()));
       }
     }
     scheduler.await(CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new)));
   }
 
-  private Done fetch(BaseFiles.File file) {
+  private Done fetch(BaseFiles.File file, PatientReads reads) {
     Path whole = folder.resolve(file.entry().name());
     if (Files.exists(whole)) {
       return Done.DONE;
@@ -47,7 +48,7 @@ record BaseFetch(Archive archive, int shard, Path folder, Runnable heed) {
       try (OutputStream out = Files.newOutputStream(part)) {
         for (Blob piece : file.pieces()) {
           heed.run();
-          out.write(archive.blob(Names.bases(shard), piece).array());
+          out.write(reads.read(() -> archive.blob(Names.bases(shard), piece)).array());
         }
       }
       DurableFiles.sync(part);

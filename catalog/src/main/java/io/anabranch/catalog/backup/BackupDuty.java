@@ -137,7 +137,7 @@ public final class BackupDuty {
           backup,
           driving(backup)
               .flatMap(present -> present.archiver().coverage())
-              .or(() -> stored(backup.id())),
+              .or(() -> isRivalled(backup) ? Optional.empty() : stored(backup.id())),
           problem(backup));
     } catch (SqlException e) {
       return status(
@@ -156,6 +156,10 @@ public final class BackupDuty {
   private Optional<Driven> driving(BackupState.Backup backup) {
     return Optional.ofNullable(driven)
         .filter(present -> present.backup().number() == backup.number());
+  }
+
+  private boolean isRivalled(BackupState.Backup backup) {
+    return driving(backup).filter(present -> present.archiver().isRivalled()).isPresent();
   }
 
   private Optional<String> refusal(BackupState.Backup backup) {

@@ -16,12 +16,13 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a copy of the cluster from going on with the original's backup. The copy's disks say that
- * it is the original, so the backup's record notes where the catalog's nodes run. Machines are
- * replaced one at a time, and a cluster with none of them in its place is a copy.
+ * it is the original, so the backup's record notes where the nodes of the catalog and of
+ * production's first shard run. A cluster with none of them in its place is a copy.
  */
 final class CopyGuard {
   private static final int FIRST_WITH_PLACES = 6;
@@ -64,7 +65,7 @@ final class CopyGuard {
         && !noted.isEmpty()
         && Collections.disjoint(noted.entrySet(), present.entrySet())) {
       String message =
-          "this cluster may be a copy, so it writes nothing to %s: none of its catalog's nodes runs where it did, such as in %s. If it has taken the original's place, run: anabranch backup start --to '%1$s'"
+          "this cluster may be a copy, so it writes nothing to %s: no node of its catalog or of shard 0 runs where it did, such as in %s. If it has taken the original's place, run: anabranch backup start --to '%1$s'"
               .formatted(backup.id().location(), Collections.min(noted.values()));
       refusal = new Refusal(noted, message);
       return;
@@ -91,7 +92,9 @@ final class CopyGuard {
             .scheduler()
             .await(
                 Futures.successes(
-                    leader.topology().catalog().stream()
+                    Stream.concat(
+                            leader.topology().catalog().stream(),
+                            leader.topology().production().getFirst().stream())
                         .map(node ->
                             transport
                                 .call(

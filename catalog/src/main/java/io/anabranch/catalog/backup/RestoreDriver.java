@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,6 +61,10 @@ public final class RestoreDriver {
 
   /** How often the store or its own disk may fail one replica. */
   private static final int MOST_FAILURES = 30;
+
+  /** A replica that goes back in its log closes the store with which it began. */
+  private static final Set<SqlState> PASSING =
+      Set.of(SqlState.IO_ERROR, SqlState.SERIALIZATION_FAILURE);
 
   private final Leader leader;
   private final CatalogTerm term;
@@ -94,7 +99,7 @@ public final class RestoreDriver {
     try {
       switch (restore.stage()) {
         case Restore.Choosing _ -> advance(restore, reads.read(() -> choose(restore)), _ -> {});
-        case Restore.Rebuilding stage -> rebuild(restore, stage);
+        case Restore.Rebuilding stage -> rebuildUnlessExpired(restore, stage);
         case Restore.Opening stage -> open(restore, stage);
         case Restore.Finished _, Restore.Failed _ -> {}
       }
@@ -157,6 +162,20 @@ public final class RestoreDriver {
           "the backup of that time has version %d, and this cluster writes %d; bring every node to a release that knows it, and run: anabranch upgrade finish"
               .formatted(version, used));
     }
+  }
+
+  /** The cluster that still writes the backup knows of no restore, and deletes what is too old. */
+  private void rebuildUnlessExpired(Restore restore, Restore.Rebuilding stage) {
+    Archive.damageIn(() -> rebuild(restore, stage))
+        .ifPresent(damage -> {
+          if (reads.read(() -> Archive.at(restore.location()).hasExpired(stage.choice().file()))) {
+            throw new SqlException(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "%s expired while it was being restored. Choose a later time, and first give the running backup a longer --keep"
+                    .formatted(stage.choice().point().time()));
+          }
+          throw damage;
+        });
   }
 
   private void rebuild(Restore restore, Restore.Rebuilding stage) {
@@ -262,7 +281,7 @@ public final class RestoreDriver {
         }
       } catch (CallException | SqlException e) {
         if (e instanceof SqlException error
-            && (error.state() != SqlState.IO_ERROR || ++failures == MOST_FAILURES)) {
+            && (!PASSING.contains(error.state()) || ++failures == MOST_FAILURES)) {
           throw new SqlException(error.state(), node + ": " + error.getMessage());
         }
         silent.put(node, "waiting for " + node + ": " + e.getMessage());

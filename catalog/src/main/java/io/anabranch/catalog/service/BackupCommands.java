@@ -205,8 +205,13 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
     if (state.production().current().version() > 0
         || !state.branches().isEmpty()
         || !state.tasks().isEmpty()) {
+      Restore last = state.backups().restore();
       throw Guards.refused(
-          "only a new cluster can be restored into: one that has no branch, and has never had a table");
+          "only a new cluster can be restored into: one that has no branch, and has never had a table"
+              + (last != null && last.stage() instanceof Restore.Finished(Instant time)
+                  ? ". This one has been restored from %s, as of %s"
+                      .formatted(last.location(), time)
+                  : ""));
     }
     if (state.backups().running().isPresent()) {
       throw stillRunning(state.backups().running().get());

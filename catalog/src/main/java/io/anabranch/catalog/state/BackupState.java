@@ -24,7 +24,7 @@ public record BackupState(
    * One backup.
    *
    * @param number the catalog's when it was started
-   * @param places where the catalog's nodes have run since then, as far as is known
+   * @param places where some of the cluster's nodes have run since then, as far as is known
    * @param damage the first thing that the last reading found
    */
   public record Backup(

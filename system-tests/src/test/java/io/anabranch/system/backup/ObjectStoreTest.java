@@ -56,6 +56,10 @@ class ObjectStoreTest {
     store.list("a/", listed::add);
     store.list("absent/", listed::add);
     assertThat(listed).containsExactlyInAnyOrderElementsOf(names.subList(1, OBJECTS));
+    listed.clear();
+    store.list("a/1/100", listed::add);
+    assertThat(listed)
+        .containsExactlyInAnyOrder("a/1/100", "a/1/1000", "a/1/1003", "a/1/1006", "a/1/1009");
     assertThat(store.get("ab").orElseThrow()).containsExactly(2);
     assertThat(store.isEmpty()).isFalse();
   }

@@ -8,11 +8,14 @@ import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BackupId;
 import io.anabranch.backup.archive.Blob;
 import io.anabranch.backup.archive.Generation;
+import io.anabranch.backup.archive.Index;
 import io.anabranch.backup.archive.IndexFile;
+import io.anabranch.backup.archive.LogFile;
 import io.anabranch.backup.archive.ReadBack;
 import io.anabranch.backup.archive.Timeline;
 import io.anabranch.backup.drive.Archiver;
 import io.anabranch.backup.drive.BackupHost;
+import io.anabranch.backup.drive.Coverage;
 import io.anabranch.backup.drive.Replicas;
 import io.anabranch.backup.store.Location;
 import io.anabranch.base.Bytes;
@@ -176,6 +179,45 @@ class ArchiverTest extends ShardsFixture {
         Stream.of(second, archiver)
             .anyMatch(one -> one.problem().orElse("").contains("another cluster writes")));
     assertThat(host.gaps).isEmpty();
+  }
+
+  @Test
+  void anIndexWhoseWriterIsGoneIsAGapAndTheBackupGoesOn() {
+    drive();
+    Archive archive = Archive.of(backup);
+    IndexFile own = archiver.coverage().orElseThrow().newestFile();
+    Index index = archive.index(own);
+    IndexFile foreign = IndexFile.of(own.generation(), own.number() + 1000, own.run(), index);
+    shards.until(() -> {
+      archive.put(foreign, index, own);
+      return !host.gaps.isEmpty();
+    });
+
+    shards.until(() -> archiver.coverage().orElseThrow().newestFile().run() > own.run());
+    assertThat(host.gaps).singleElement().asString().contains("did not expect");
+    assertThat(archiver.isRivalled()).isFalse();
+  }
+
+  @Test
+  void logFilesThatNoIndexNamesAreNotTakenOver() {
+    lastIndex = 1;
+    drive();
+    stopBackup();
+    lastIndex = Long.MAX_VALUE;
+    Archive archive = Archive.of(backup);
+    Coverage held = archiver.coverage().orElseThrow();
+    long run = held.newestFile().run();
+    long end = held.newest().saved().getFirst().position();
+    List<LogFile> strays =
+        List.of(new LogFile(0, run, end + 1, end + 50), new LogFile(0, run, end + 51, end + 60));
+    strays.forEach(file -> archive.put(file, Bytes.utf8("of another history")));
+
+    t.insert(0, 3, 30).count(session);
+    drive();
+
+    assertThat(host.gaps).isEmpty();
+    assertThat(strays).noneMatch(file -> Archive.ifSound(() -> archive.entries(file)).isPresent());
+    archive.requireRestorable(archiver.coverage().orElseThrow().newestFile());
   }
 
   @Test
