@@ -207,7 +207,7 @@ public final class Listener implements AutoCloseable {
         Knowledge present = knowledge();
         SqlUsers current = present.users().refresh();
         connections.values().forEach(connection -> connection.dismissUnlessAmong(present, current));
-        newestUsers.settle(current.version(), present.services().schemaChanges()::usersVersion);
+        var _ = newestUsers.settle(current.version(), present.services().schemaChanges()::usersVersion, this::apart);
       } catch (SqlException e) {
         LOG.debug("Cannot read the list of users", e);
       }
@@ -259,6 +259,17 @@ public final class Listener implements AutoCloseable {
       sessions.greet();
       scheduler.sleep(SessionDirectory.GREETING_GAP);
     }
+  }
+
+  /** A sync that hangs would keep a virtual thread's carrier from the sessions. */
+  private void apart(Runnable task) {
+    var _ =
+        scheduler.spawn(
+            "sql-users-save",
+            () -> {
+              task.run();
+              return Done.DONE;
+            });
   }
 
   private void background(String name, Runnable task) {

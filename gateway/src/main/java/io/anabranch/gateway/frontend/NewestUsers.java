@@ -1,5 +1,7 @@
 package io.anabranch.gateway.frontend;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
 import com.google.common.hash.Hashing;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.DurableFiles;
@@ -36,6 +38,7 @@ final class NewestUsers {
   private final @Nullable Path file;
   private volatile Seen newest = new Seen(0, Set.of());
   private @Nullable Seen saved;
+  private CompletableFuture<?> settling = CompletableFuture.completedFuture(null);
 
   /** Without a file it remembers only while it runs. */
   NewestUsers(@Nullable Path file) {
@@ -63,10 +66,17 @@ final class NewestUsers {
   }
 
   /**
-   * Saves the list, and forgets it if the catalog was put back as far as the shards. For one
-   * thread, which may wait for the catalog here.
+   * Saves the list, and forgets it if the catalog was put back as far as the shards. The disk and
+   * the catalog may hang, so it does that on another thread, unless the last is still at it.
    */
-  void settle(long posted, LongSupplier ofCatalog) {
+  synchronized CompletableFuture<?> settle(long posted, LongSupplier ofCatalog, Executor apart) {
+    if (settling.isDone()) {
+      settling = CompletableFuture.runAsync(() -> settleNow(posted, ofCatalog), apart);
+    }
+    return settling;
+  }
+
+  private void settleNow(long posted, LongSupplier ofCatalog) {
     Seen seen = newest;
     if (posted < seen.version() && VersionGate.allows(6) && ofCatalog.getAsLong() <= posted) {
       forget(seen);

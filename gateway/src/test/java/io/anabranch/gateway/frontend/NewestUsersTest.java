@@ -1,5 +1,6 @@
 package io.anabranch.gateway.frontend;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Bytes;
@@ -36,14 +37,29 @@ class NewestUsersTest {
   void aRemovalOutlastsARestartUntilTheCatalogHasLostItToo(@TempDir Path folder) {
     var first = new NewestUsers(folder.resolve("users"));
     first.admit(new SqlUsers(3, List.of(ada, user("bob", "new"))));
-    first.settle(3, () -> 3);
+    first.settle(3, () -> 3, Runnable::run).join();
 
     var restarted = new NewestUsers(folder.resolve("users"));
     assertThat(restarted.admit(older).users()).containsExactly(ada);
-    restarted.settle(1, () -> 3);
+    restarted.settle(1, () -> 3, Runnable::run).join();
     assertThat(restarted.admit(older).users()).containsExactly(ada);
-    restarted.settle(1, () -> 1);
+    restarted.settle(1, () -> 1, Runnable::run).join();
     assertThat(restarted.admit(older)).isEqualTo(older);
+  }
+
+  @Test
+  void nobodyWaitsForASaveThatHangs(@TempDir Path folder) {
+    var users = new NewestUsers(folder.resolve("users"));
+    List<Runnable> hung = new ArrayList<>();
+    users.admit(older);
+    assertThat(users.settle(1, () -> 2, hung::add)).isNotDone();
+    assertThat(users.admit(new SqlUsers(2, List.of(ada))).users()).containsExactly(ada);
+    assertThat(users.settle(2, () -> 2, hung::add)).isNotDone();
+    assertThat(hung).hasSize(1);
+    assertThat(folder).isEmptyDirectory();
+
+    hung.getFirst().run();
+    assertThat(new NewestUsers(folder.resolve("users")).admit(older).users()).containsExactly(ada);
   }
 
   private static SqlUser user(String name, String password) {
