@@ -65,13 +65,8 @@ record LossWatch(SchemaDraft schema, SchemaChange unmerged, Set<ColumnId> onceCh
   }
 
   private List<TableDraft> mayLoseValues(Ddl statement) {
-    List<RelationName> names =
-        switch (statement) {
-          case Ddl.AlterTable alter -> List.of(alter.name());
-          case Ddl.DropTable drop -> drop.names();
-          default -> List.of();
-        };
-    return names.stream().flatMap(name -> schema.ownerOf(name).stream()).toList();
+    // An update carries the constraints of its moment.
+    return statement instanceof Ddl.Update ? List.of() : Reach.of(statement, schema);
   }
 
   private void requireNoLoss(MigrationStage before, Map<ColumnId, Expr> after) {

@@ -57,27 +57,8 @@ record MigrationWatch(SchemaDraft schema, SchemaChange unmerged) {
 
   /** Returns the tables that it can take something from, also by CASCADE. */
   private List<TableDraft> reachedBy(Ddl statement) {
-    if (statement instanceof Ddl.DropDomainCheck drop) {
-      return schema.tables().stream()
-          .filter(table ->
-              table.columns.stream()
-                  .map(Column::domain)
-                  .anyMatch(domain -> domain != null && domain.name().equals(drop.domain().name())))
-          .toList();
-    }
-    List<RelationName> written =
-        switch (statement) {
-          case Ddl.Update update -> List.of(update.write().table().name());
-          case Ddl.AlterTable alter -> List.of(alter.name());
-          case Ddl.DropTable drop -> drop.names();
-          case Ddl.DropIndex drop -> drop.names();
-          default -> List.of();
-        };
     Set<TableId> named =
-        written.stream()
-            .flatMap(name -> schema.ownerOf(name).stream())
-            .map(TableDraft::id)
-            .collect(Collectors.toSet());
+        Reach.of(statement, schema).stream().map(TableDraft::id).collect(Collectors.toSet());
     return schema.tables().stream()
         .filter(table ->
             named.contains(table.id())

@@ -56,13 +56,37 @@ class LossWatchTest {
     assertThat(run(first, second).tables()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "false, ALTER TABLE s.t ADD CHECK (b > 0), destroys values",
+    "true, UPDATE s.t SET b = 1 / b, half way"
+  })
+  void aSchemaTakesItsTablesNoMoreEasily(boolean migration, String first, String refusal) {
+    Schema inSchema =
+        SchemaEditor.apply(
+                Schema.EMPTY, "CREATE SCHEMA s; CREATE TABLE s.t (id int PRIMARY KEY, b int)", context)
+            .change()
+            .applyTo(Schema.EMPTY);
+    var editor = new SchemaEditor(inSchema, context, ViewBinder.NONE);
+    editor.editAfter(SchemaChange.NONE, Set.of());
+    if (migration) {
+      editor.migrateAfter(SchemaChange.NONE);
+    }
+    run(editor, first);
+    assertThatThrownBy(() -> run(editor, "DROP SCHEMA s CASCADE")).hasMessageContaining(refusal);
+  }
+
+  private static void run(SchemaEditor editor, String statements) {
+    Parser.parse(statements)
+        .forEach(parsed ->
+            editor.run(Ddl.of(parsed).orElseThrow(), "UTC", false, TablePlacement.SHARDED));
+  }
+
   private SchemaChange run(String first, String second) {
     SchemaChange unmerged = SchemaEditor.apply(base, "ALTER TABLE t " + first, context).change();
     var editor = new SchemaEditor(unmerged.applyTo(base), context, ViewBinder.NONE);
     editor.editAfter(unmerged, Set.of());
-    Parser.parse(second)
-        .forEach(parsed ->
-            editor.run(Ddl.of(parsed).orElseThrow(), "UTC", false, TablePlacement.SHARDED));
+    run(editor, second);
     return editor.change();
   }
 }
