@@ -1,5 +1,14 @@
 package io.anabranch.catalog.drive;
 
+import io.anabranch.model.schema.SequenceCalls;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.anabranch.merge.ThreeWayMerge;
+import io.anabranch.model.schema.Dependencies;
+import io.anabranch.model.change.ObjectChange;
+import io.anabranch.model.change.Footprint;
+import java.util.stream.Collectors;
+import java.util.Collection;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.LinkedHashMultimap;
@@ -49,7 +58,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Changes each component of each record of a schema, by reflection. Each change must be among the
- * effects that a revision names, and must be told of if it blocks a revert.
+ * effects that a revision names, and must be told of if it blocks a revert. Each reference between
+ * objects is found by reflection too, and the guards must know it.
  */
 class EveryComponentTest {
   private static final String SCHEMA =
@@ -74,6 +84,9 @@ class EveryComponentTest {
       CREATE INDEX ON child (n DESC NULLS FIRST) INCLUDE (v) WHERE n > 1;
       CREATE UNIQUE INDEX ON parent (id, d) NULLS NOT DISTINCT;
       ALTER SEQUENCE other.r OWNED BY other.single.id;
+      CREATE TABLE ruled (
+        id int PRIMARY KEY, n int CHECK (n > 0) REFERENCES parent, UNIQUE (id, n),
+        g int GENERATED ALWAYS AS (n + 1) STORED);
       CREATE VIEW v AS SELECT id, n FROM parent GROUP BY id;
       CREATE VIEW other.w AS SELECT k, v FROM child;
       COMMENT ON TABLE parent IS 'a'
@@ -118,7 +131,7 @@ class EveryComponentTest {
 
   private record Mutant(String component, Object value) {}
 
-  private final AtomicLong ids = new AtomicLong();
+  private final AtomicLong ids = new AtomicLong(1_000_000);
   private final EditContext context = new EditContext(ids::incrementAndGet, Instant.EPOCH, 1);
   private final Schema base = edit(Schema.EMPTY, SCHEMA).applyTo(Schema.EMPTY);
   private final SetMultimap<String, @Nullable Object> values = LinkedHashMultimap.create();
@@ -172,6 +185,117 @@ class EveryComponentTest {
     assertThat(blocking).isPositive();
   }
 
+  @Test
+  void everyComponentIsHeldByItsChange() {
+    for (Mutant mutant : mutantsOf(base)) {
+      Footprint held = Footprint.of(between(base, (Schema) mutant.value()));
+      assertThat(held.overlaps(held)).as(mutant.component()).isTrue();
+    }
+  }
+
+  @Test
+  void nothingGoesUnnoticedThatAnotherObjectRefersTo() {
+    Set<String> tried = new TreeSet<>();
+    List<Removal> removals = removals();
+    for (Removal gone : removals) {
+      for (Removal user : removals) {
+        if (user.top() != gone.top() && refersTo(user.object(), gone.object())) {
+          String pair = kindOf(user.object()) + " to " + kindOf(gone.object());
+          tried.add(pair);
+          Footprint drops = Footprint.of(between(base, gone.rest()));
+          Footprint adds = Footprint.of(between(user.rest(), base));
+          assertThat(drops.overlaps(adds)).as("the footprints of " + pair).isTrue();
+          // Keys and enums have guards of their own.
+          if (!(user.object() instanceof ForeignKey
+              || (user.object() instanceof Column && gone.object() instanceof EnumType))) {
+            assertThat(Dependencies.broken(gone.rest(), base)).as(pair).isNotEmpty();
+          }
+        }
+      }
+    }
+    assertThat(tried).contains("View to Column", "Column to Sequence", "Column to Domain");
+  }
+
+  @Test
+  void noNewRuleOnAColumnMergesWithItsUpdate() {
+    Column column = base.findTable("ruled").orElseThrow().column("n");
+    int tried = 0;
+    for (Removal added : removals()) {
+      boolean takesAnyValue = added.object() instanceof View || (added.object() instanceof Index index && !index.unique());
+      if (!takesAnyValue
+          && !(added.object() instanceof Table || added.object().equals(column))
+          && refersTo(added.object(), column)) {
+        Schema before = added.rest();
+        SchemaChange update = edit(before, "UPDATE ruled SET n = 2 * n");
+        assertThat(ThreeWayMerge.merge(before, between(before, base), update).isClean())
+            .as("%s", added.object())
+            .isFalse();
+        tried++;
+      }
+    }
+    assertThat(tried).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CREATE TABLE other.n (id int PRIMARY KEY), DROP SCHEMA other CASCADE",
+    "CREATE VIEW other.n AS SELECT 1 AS a, DROP SCHEMA other CASCADE",
+    "CREATE SCHEMA fresh, CREATE SCHEMA fresh",
+    "COMMENT ON COLUMN v.n IS 'a', DROP VIEW v"
+  })
+  void schemasAndTheColumnsOfViewsAreHeld(String merge, String ddl) {
+    assertThat(Footprint.of(edit(base, merge)).overlaps(Footprint.of(edit(base, ddl)))).isTrue();
+  }
+
+  /** An object, the table or definition that it is or belongs to, and the schema without it. */
+  private record Removal(Record object, long top, Schema rest) {}
+
+  private List<Removal> removals() {
+    List<Removal> removals = new ArrayList<>();
+    for (Mutant mutant : mutantsOf(base)) {
+      var rest = (Schema) mutant.value();
+      ObjectChange.allOf(between(base, rest))
+          .filter(each -> each.after() == null)
+          .findFirst()
+          .map(first ->
+              new Removal(
+                  first.before(),
+                  first.table() == null ? first.id() : first.table().id().value(),
+                  rest))
+          .filter(removal -> !removals.contains(removal))
+          .ifPresent(removals::add);
+    }
+    return removals;
+  }
+
+  private static String kindOf(Record object) {
+    return object.getClass().getSimpleName();
+  }
+
+  /** A table's parts count for themselves. Sequences and domains are known by their names. */
+  private static boolean refersTo(Record user, Record used) {
+    if (user instanceof Table || user instanceof EnumType) {
+      return false;
+    }
+    Set<Object> leaves = leavesOf(user).collect(Collectors.toSet());
+    return leavesOf(read(used.getClass().getRecordComponents()[0], used)).anyMatch(leaves::contains)
+        || (used instanceof Domain domain && leaves.contains(domain.name()))
+        || (used instanceof Sequence sequence
+            && user instanceof Column column
+            && SequenceCalls.usedBy(column).anyMatch(sequence.name()::equals));
+  }
+
+  private static Stream<Object> leavesOf(@Nullable Object value) {
+    return switch (value) {
+      case null -> Stream.empty();
+      case Collection<?> many -> many.stream().flatMap(EveryComponentTest::leavesOf);
+      case Record record ->
+          Stream.of(record.getClass().getRecordComponents())
+              .flatMap(component -> leavesOf(read(component, record)));
+      default -> Stream.of(value);
+    };
+  }
+
   /** A value of another table's may name too many columns, or one that is not there. */
   private static boolean isSound(Schema schema) {
     return schema.tables().stream()
@@ -196,7 +320,7 @@ class EveryComponentTest {
         List<Expr> carried =
             now.columns().stream()
                 .<Expr>map(column ->
-                    old.column(column.id()).type().equals(column.type())
+                    old.findColumn(column.id()).map(Column::type).equals(Optional.of(column.type()))
                         ? column.reference()
                         : Exprs.constant(column.type(), null))
                 .toList();
@@ -204,6 +328,9 @@ class EveryComponentTest {
             new TableChange.Altered(old, now, new RowMapping(old.layout(), now.layout(), carried)));
       }
     }
+    after.tables().stream()
+        .filter(table -> before.findTable(table.id()).isEmpty())
+        .forEach(table -> tables.add(new TableChange.Created(table)));
     return new SchemaChange(
         tables,
         null,

@@ -1,5 +1,7 @@
 package io.anabranch.model.change;
 
+import io.anabranch.model.schema.Definition;
+import java.util.Arrays;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Domain;
 import io.anabranch.model.schema.SchemaObject;
@@ -29,13 +31,25 @@ public final class Footprint {
   /** Columns know their sequences and domains by name. */
   private final Set<String> usedNames = new HashSet<>();
 
+  private final Set<String> namespaces = new HashSet<>();
+  private final Set<String> usedNamespaces = new HashSet<>();
+
   private Footprint() {}
 
   public static Footprint of(SchemaChange... changes) {
     var footprint = new Footprint();
     for (SchemaChange change : changes) {
       footprint.add(change);
+      ObjectChange.allOf(change).forEach(footprint::add);
+      change.namespaces().forEach(namespace -> footprint.namespaces.add(namespace.name()));
     }
+    return footprint;
+  }
+
+  /** Returns the part that a shard compares while it applies its log, so it must never change. */
+  public static Footprint onShards(SchemaChange change) {
+    var footprint = new Footprint();
+    footprint.add(change);
     return footprint;
   }
 
@@ -45,7 +59,28 @@ public final class Footprint {
         || !Collections.disjoint(used, other.objects)
         || !Collections.disjoint(names, other.names)
         || !Collections.disjoint(names, other.usedNames)
-        || !Collections.disjoint(usedNames, other.names);
+        || !Collections.disjoint(usedNames, other.names)
+        || !Collections.disjoint(namespaces, other.namespaces)
+        || !Collections.disjoint(namespaces, other.usedNamespaces)
+        || !Collections.disjoint(usedNamespaces, other.namespaces);
+  }
+
+  private void add(ObjectChange change) {
+    objects.add(change.id());
+    for (Record version : Arrays.asList(change.before(), change.after())) {
+      String namespace =
+          switch (version) {
+            case Table table -> table.namespace();
+            case Definition definition -> definition.namespace();
+            case null, default -> null;
+          };
+      if (namespace != null) {
+        usedNamespaces.add(namespace);
+      }
+      if (version instanceof View view) {
+        view.columns().forEach(column -> objects.add(column.id().value()));
+      }
+    }
   }
 
   private void add(SchemaChange change) {

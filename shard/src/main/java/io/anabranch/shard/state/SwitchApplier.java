@@ -90,12 +90,12 @@ final class SwitchApplier {
       return all.active().isEmpty() && plan.fromVersion() == schema.version();
     }
     // Writes wait for this entry, and the footprint of many tables takes long to work out.
-    Supplier<Footprint> footprint = Suppliers.memoize(() -> Footprint.of(plan.change()));
+    Supplier<Footprint> footprint = Suppliers.memoize(() -> Footprint.onShards(plan.change()));
     return plan.fromVersion() <= schema.version()
         && (plan.fromVersion() == schema.version() || plan.change().startsFrom(schema))
         && all.supersededBy(begin.switchId(), plan).isEmpty()
         && all.active().stream()
-            .noneMatch(other -> footprint.get().overlaps(Footprint.of(other.change())));
+            .noneMatch(other -> footprint.get().overlaps(Footprint.onShards(other.change())));
   }
 
   private static SwitchRecord pause(SwitchRecord present, ShardCommand.Pause pause) {
