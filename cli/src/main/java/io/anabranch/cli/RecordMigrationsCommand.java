@@ -1,5 +1,6 @@
 package io.anabranch.cli;
 
+import io.anabranch.base.SqlState;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.BranchList;
@@ -75,7 +76,7 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
         } else {
           runAndNote(client, merge.id(), Boolean.TRUE.equals(past.takesBeginnings()), copy, plan);
         }
-        copy.removeDoubles();
+        removeDoubles(copy);
       }
       tool.print(
           new Recorded(branch, plan.tables(), plan.statements(), !dryRun),
@@ -84,6 +85,17 @@ final class RecordMigrationsCommand extends Subcommand implements Runnable {
       throw new ApiException(
           Problem.Kind.FAILED,
           "the history may not be recorded; it is safe to try again. " + e.getMessage());
+    }
+  }
+
+  /** Production has its history by now, and a locked branch is to stay as it is. */
+  private static void removeDoubles(HistoryCopy copy) throws SQLException {
+    try {
+      copy.removeDoubles();
+    } catch (SQLException e) {
+      if (!SqlState.READ_ONLY_SQL_TRANSACTION.code().equals(e.getSQLState())) {
+        throw e;
+      }
     }
   }
 

@@ -132,6 +132,25 @@ class BranchLockTest {
     assertThat(cluster.query("mine", scripts)).containsExactly("mine", "theirs");
   }
 
+  @Test
+  void aLockedBranchRecordsItsMigrationsWhateverTheirTableIsCalled() throws SQLException {
+    String table = "\"odd\"\"steps\"";
+    cluster.execute(
+        TestCluster.PRODUCTION, "CREATE TABLE " + table + " (id serial PRIMARY KEY, name text)");
+    cluster.ok("branch", "create", "recorded");
+    cluster.execute(
+        "recorded",
+        "CREATE TABLE recorded (id int PRIMARY KEY)",
+        "INSERT INTO " + table + " (name) VALUES ('first')");
+    cluster.ok("merge", "request", "recorded", "--history-table", "odd\"steps");
+    cluster.ok("merge", "approve", "recorded");
+    cluster.ok("merge", "apply", "recorded");
+    cluster.ok("branch", "lock", "recorded");
+    cluster.ok("record-migrations", "recorded", "--table", "odd\"steps");
+    assertThat(cluster.query(TestCluster.PRODUCTION, "SELECT name FROM " + table))
+        .containsExactly("first");
+  }
+
   private static long writeUntilLocked(int part, CountDownLatch writing) {
     String update = "UPDATE t SET n = n + 1 WHERE id / 10 = " + part;
     long rows = 0;

@@ -28,6 +28,15 @@ class ClusterFileTest {
   }
 
   @Test
+  void deepNestingIsAMistakeOfTheFile() throws IOException {
+    String text = "a = " + "[".repeat(5000) + "]".repeat(5000);
+    Path file = Files.writeString(folder.resolve("cluster.toml"), text);
+    assertThatThrownBy(() -> ClusterFile.read(file))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("nesting");
+  }
+
+  @Test
   void aReplacementKeepsItsZoneAndSurvivesBeingWritten() throws IOException {
     ClusterFile changed =
         ClusterFile.read(EXAMPLE).replacing("production-1", "new.example.com", null);

@@ -1,5 +1,6 @@
 package io.anabranch.catalog.service;
 
+import io.anabranch.catalog.state.Draft;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
@@ -57,11 +58,7 @@ record SessionCommands(CatalogTerm term, Nodes nodes) {
       caller.once(
           term,
           draft -> {
-            draft.audit(
-                caller.name(),
-                request.terminate() ? "session.terminate" : "session.cancel",
-                String.valueOf(request.gateway()),
-                "pid " + request.pid());
+            audit(draft, caller, request, "");
             return 0;
           });
     }
@@ -74,7 +71,7 @@ record SessionCommands(CatalogTerm term, Nodes nodes) {
         nodes.askGateways(id -> id.name().equals(request.gateway()), stop).values().stream()
             .findFirst()
             .orElseThrow(() -> new ApiException(Kind.NOT_FOUND, "there is no such gateway"))
-            .orElseThrow(() -> new ApiException(Kind.FAILED, "the gateway does not answer"));
+            .orElseThrow(() -> unanswered(caller, request));
     switch (stopped) {
       case YES -> {}
       case FORBIDDEN ->
@@ -82,6 +79,20 @@ record SessionCommands(CatalogTerm term, Nodes nodes) {
               Kind.FORBIDDEN, "only an administrator may stop another user's session");
       case NO_SUCH_SESSION -> throw new ApiException(Kind.NOT_FOUND, "that session has ended");
     }
+  }
+
+  /** The gateway may still get the signal, so the attempt is recorded. */
+  private ApiException unanswered(Caller caller, Sessions.Stop request) {
+    term.update(draft -> audit(draft, caller, request, ", with no answer"));
+    return new ApiException(Kind.FAILED, "the gateway does not answer");
+  }
+
+  private static void audit(Draft draft, Caller caller, Sessions.Stop request, String outcome) {
+    draft.audit(
+        caller.name(),
+        request.terminate() ? "session.terminate" : "session.cancel",
+        String.valueOf(request.gateway()),
+        "pid " + request.pid() + outcome);
   }
 
   private static Viewer viewer(Caller caller) {
