@@ -1,6 +1,5 @@
 package io.anabranch.cli;
 
-import io.anabranch.base.SqlState;
 import io.anabranch.api.ApiClient;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.BranchList;
@@ -10,6 +9,7 @@ import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Problem;
 import io.anabranch.api.Recordings;
 import io.anabranch.base.Failpoints;
+import io.anabranch.base.SqlState;
 import io.anabranch.cli.migrations.HistoryCopy;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -234,7 +234,8 @@ public record ClusterFile(
 
   private static String explain(JsonProcessingException failure) {
     if (!(failure instanceof JsonMappingException mapping)) {
-      String line = failure.getLocation() == null ? "" : "line " + failure.getLocation().getLineNr() + ": ";
+      String line =
+          failure.getLocation() == null ? "" : "line " + failure.getLocation().getLineNr() + ": ";
       return line + failure.getOriginalMessage();
     }
     String place =

@@ -1,11 +1,11 @@
 package io.anabranch.catalog.service;
 
-import io.anabranch.catalog.state.Draft;
 import io.anabranch.api.ApiException;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
 import io.anabranch.api.Sessions;
 import io.anabranch.catalog.state.CatalogTerm;
+import io.anabranch.catalog.state.Draft;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.control.Activity;
 import io.anabranch.protocol.control.SessionRequests;

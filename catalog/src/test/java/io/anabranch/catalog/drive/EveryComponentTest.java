@@ -1,23 +1,17 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.model.schema.SequenceCalls;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.anabranch.merge.ThreeWayMerge;
-import io.anabranch.model.schema.Dependencies;
-import io.anabranch.model.change.ObjectChange;
-import io.anabranch.model.change.Footprint;
-import java.util.stream.Collectors;
-import java.util.Collection;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.anabranch.merge.Effects;
+import io.anabranch.merge.ThreeWayMerge;
 import io.anabranch.model.change.CommentChange;
 import io.anabranch.model.change.DefinitionChange;
+import io.anabranch.model.change.Footprint;
 import io.anabranch.model.change.KeptMerge;
 import io.anabranch.model.change.NamespaceChange;
+import io.anabranch.model.change.ObjectChange;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
@@ -27,11 +21,13 @@ import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Dependencies;
 import io.anabranch.model.schema.Domain;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Sequence;
+import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.View;
 import io.anabranch.model.schema.ViewPart;
@@ -42,18 +38,22 @@ import io.anabranch.sql.edit.SchemaEditor;
 import java.lang.reflect.RecordComponent;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -85,8 +85,8 @@ class EveryComponentTest {
       CREATE UNIQUE INDEX ON parent (id, d) NULLS NOT DISTINCT;
       ALTER SEQUENCE other.r OWNED BY other.single.id;
       CREATE TABLE ruled (
-        id int PRIMARY KEY, n int CHECK (n > 0) REFERENCES parent, UNIQUE (id, n),
-        g int GENERATED ALWAYS AS (n + 1) STORED);
+        id int PRIMARY KEY, n int CHECK (n > 0) REFERENCES other.single, UNIQUE (id, n),
+        g int GENERATED ALWAYS AS (n + 1) STORED) WITH (placement = 'single');
       CREATE VIEW v AS SELECT id, n FROM parent GROUP BY id;
       CREATE VIEW other.w AS SELECT k, v FROM child;
       COMMENT ON TABLE parent IS 'a'
@@ -221,7 +221,9 @@ class EveryComponentTest {
     Column column = base.findTable("ruled").orElseThrow().column("n");
     int tried = 0;
     for (Removal added : removals()) {
-      boolean takesAnyValue = added.object() instanceof View || (added.object() instanceof Index index && !index.unique());
+      boolean takesAnyValue =
+          added.object() instanceof View
+              || (added.object() instanceof Index index && !index.unique());
       if (!takesAnyValue
           && !(added.object() instanceof Table || added.object().equals(column))
           && refersTo(added.object(), column)) {

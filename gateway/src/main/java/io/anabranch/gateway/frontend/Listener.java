@@ -207,7 +207,9 @@ public final class Listener implements AutoCloseable {
         Knowledge present = knowledge();
         SqlUsers current = present.users().refresh();
         connections.values().forEach(connection -> connection.dismissUnlessAmong(present, current));
-        var _ = newestUsers.settle(current.version(), present.services().schemaChanges()::usersVersion, this::apart);
+        var _ =
+            newestUsers.settle(
+                current.version(), present.services().schemaChanges()::usersVersion, this::apart);
       } catch (SqlException e) {
         LOG.debug("Cannot read the list of users", e);
       }

@@ -1,6 +1,5 @@
 package io.anabranch.gateway.frontend;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Bytes;
@@ -10,6 +9,7 @@ import io.anabranch.protocol.control.ScramVerifier;
 import io.anabranch.protocol.control.SqlUsers;
 import io.anabranch.protocol.control.SqlUsers.SqlUser;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,14 +1,14 @@
 package io.anabranch.model.change;
 
-import io.anabranch.model.schema.Definition;
-import java.util.Arrays;
 import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.Definition;
 import io.anabranch.model.schema.Domain;
 import io.anabranch.model.schema.SchemaObject;
 import io.anabranch.model.schema.Sequence;
 import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.View;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;

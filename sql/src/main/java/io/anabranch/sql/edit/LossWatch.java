@@ -13,7 +13,6 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
 import io.anabranch.sql.syntax.Ddl;
-import io.anabranch.sql.syntax.RelationName;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

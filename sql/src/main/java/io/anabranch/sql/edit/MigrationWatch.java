@@ -2,10 +2,8 @@ package io.anabranch.sql.edit;
 
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
-import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.sql.syntax.Ddl;
-import io.anabranch.sql.syntax.RelationName;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

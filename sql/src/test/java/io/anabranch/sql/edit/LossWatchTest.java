@@ -64,7 +64,9 @@ class LossWatchTest {
   void aSchemaTakesItsTablesNoMoreEasily(boolean migration, String first, String refusal) {
     Schema inSchema =
         SchemaEditor.apply(
-                Schema.EMPTY, "CREATE SCHEMA s; CREATE TABLE s.t (id int PRIMARY KEY, b int)", context)
+                Schema.EMPTY,
+                "CREATE SCHEMA s; CREATE TABLE s.t (id int PRIMARY KEY, b int)",
+                context)
             .change()
             .applyTo(Schema.EMPTY);
     var editor = new SchemaEditor(inSchema, context, ViewBinder.NONE);
