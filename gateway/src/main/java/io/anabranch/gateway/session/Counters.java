@@ -128,8 +128,11 @@ public final class Counters {
 
   private boolean skipAndNote(
       DatabaseId database, Counter counter, long position, boolean afterValue) {
-    skipTo(database, counter, position, afterValue);
-    if (position <= counter.floor() || !VersionGate.allows(6)) {
+    // Production's floor is only in its schema, where a revert may lower it.
+    long floor =
+        database.equals(DatabaseId.PRODUCTION) ? Math.min(0, counter.floor()) : counter.floor();
+    skipTo(database, counter, position, afterValue, floor);
+    if (position <= floor || !VersionGate.allows(6)) {
       return false;
     }
     cluster.database(database).lease(counter.id() + NOTE_OF_SETVAL, counter.countPast(position), 0);
@@ -164,7 +167,12 @@ public final class Counters {
    * @param afterValue whether the position is one step after a value that counts as given
    */
   void skipTo(DatabaseId database, Counter counter, long position, boolean afterValue) {
-    if (position > counter.floor()) {
+    skipTo(database, counter, position, afterValue, counter.floor());
+  }
+
+  private void skipTo(
+      DatabaseId database, Counter counter, long position, boolean afterValue, long floor) {
+    if (position > floor) {
       cluster.database(database).lease(counter.id(), counter.countPast(position), 0);
       marks.put(
           new Id(database, counter.id()),
