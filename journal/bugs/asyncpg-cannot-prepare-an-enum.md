@@ -10,4 +10,4 @@
 
 **Left as it is.** The manual's line on asyncpg gives the way around it, which was tried with the driver: `status::text` and `$1::text::status`.
 
-**Fixed later.** Once recursive queries ran, the driver recursed without end, for arrays too. The lookup's own result has `array_agg(atttypid)`, which was `int4[]` here. asyncpg knows only `oid[]`, so it looked that type up first. `atttypid` is now an `oid`.
+**Fixed later.** Once recursive queries ran, the driver recursed without end, for arrays too. The lookup's own result has `array_agg(atttypid)`, which was `int4[]` here. asyncpg knows only `oid[]`, so it looked that type up first. `atttypid` is now an `oid`. Newer drivers [still failed](current-asyncpg-fails-at-any-array-or-enum.md).

@@ -74,7 +74,7 @@ final class Portal implements AutoCloseable {
       return shared;
     }
     Planned plan = shared.plan(session);
-    parameters.requireSameZone(plan, statement.zones, session);
+    parameters.followZones(plan, statement.zones, session);
     Optional<SharedStatement> kept =
         parameters.typesToKeep(plan, shared.declaredTypes()).map(shared::withTypes);
     try {

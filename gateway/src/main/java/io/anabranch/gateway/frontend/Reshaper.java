@@ -74,9 +74,11 @@ final class Reshaper {
             .map(column -> {
               int position = find(now, column, described);
               requireOwnName(now, column, described);
-              zones.requireForResult(column, now.get(position).type(), plan, session);
+              String zone = zones.ofResult(column, now.get(position), plan, session);
               return new Source(
-                  column, position, ExactConversion.of(now.get(position).type(), column.type()));
+                  column,
+                  position,
+                  ExactConversion.of(now.get(position).type(), column.type(), zone));
             })
             .toList();
     if (plan.returnsDeleted() && sources.size() < now.size()) {

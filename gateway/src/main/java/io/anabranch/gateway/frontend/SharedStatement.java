@@ -125,15 +125,15 @@ final class SharedStatement {
       }
       return plan;
     } catch (SqlException e) {
+      Schema newest = session.refreshSchema();
+      if (newest.version() > cached.version() && session.isolation().transactionSchema() == null) {
+        return plan(session);
+      }
       if ((e.state() == SqlState.UNDEFINED_TABLE || e.state() == SqlState.UNDEFINED_COLUMN)
           && !Migration.makesEditOf(statement(), session)) {
         session.work().requireNoDdl();
       }
-      Schema newest = session.refreshSchema();
-      if (newest.version() == cached.version() || session.isolation().transactionSchema() != null) {
-        throw e;
-      }
-      return planOn(newest, session);
+      throw e;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.anabranch.gateway.plan;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.anabranch.gateway.exec.Defaults;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;
@@ -13,11 +15,14 @@ import io.anabranch.sql.syntax.Statement;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +44,24 @@ public final class ParameterUses {
     }
   }
 
+  /**
+   * What a statement does with its values.
+   *
+   * @param uses the last in order of each parameter's uses
+   * @param plainParameters those that are only stored in one column of a table, or compared with it
+   * @param plainOutputs the items of the select list that are a column's least or greatest value
+   */
+  public record Found(List<Use> uses, Set<Integer> plainParameters, Set<Integer> plainOutputs) {}
+
+  private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
+
   private final Function<RelationName, Table> tables;
+  private final Multiset<Integer> mentions = HashMultiset.create();
+  private final Set<Integer> besideNames = new HashSet<>();
+
+  /** Whether a name may stand for something that is computed. */
+  private boolean hasComputedNames;
+
   private final Map<Integer, Use> parameters = new HashMap<>();
 
   /** What ON CONFLICT does with each column of the row that was not inserted. */
@@ -52,16 +74,39 @@ public final class ParameterUses {
     this.tables = tables;
   }
 
-  /** Returns the last in order of each parameter's uses, in a statement that has been planned. */
-  static List<Use> of(Statement statement, int count, Function<RelationName, Table> tables) {
-    if (count == 0) {
-      return List.of();
+  /** Takes a statement that has been planned. */
+  static Found of(
+      Statement statement, int count, boolean usesViews, Function<RelationName, Table> tables) {
+    Set<Integer> extremes = statement instanceof Query query ? extremes(query) : Set.of();
+    if (count == 0 && extremes.isEmpty()) {
+      return new Found(List.of(), Set.of(), Set.of());
     }
     var uses = new ParameterUses(tables);
     uses.statement(statement);
-    return IntStream.range(0, count)
-        .mapToObj(index -> uses.parameters.getOrDefault(index, Use.OTHER))
-        .toList();
+    uses.besideNames.removeIf(index -> uses.mentions.count(index) > 1);
+    boolean plain = !usesViews && !uses.hasComputedNames;
+    return new Found(
+        IntStream.range(0, count)
+            .mapToObj(index -> uses.parameters.getOrDefault(index, Use.OTHER))
+            .toList(),
+        plain ? Set.copyOf(uses.besideNames) : Set.of(),
+        plain ? extremes : Set.of());
+  }
+
+  private static Set<Integer> extremes(Query query) {
+    return IntStream.range(0, query.unions().isEmpty() ? query.outputs().size() : 0)
+        .filter(item ->
+            query.outputs().get(item).value() instanceof Term.Call call
+                && (call.name().equals("min") || call.name().equals("max"))
+                && call.arguments().stream().allMatch(Term.Name.class::isInstance))
+        .boxed()
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private void noteBesideName(Term term) {
+    if (term instanceof Term.Parameter(int index)) {
+      besideNames.add(index);
+    }
   }
 
   private void statement(Statement statement) {
@@ -105,6 +150,7 @@ public final class ParameterUses {
     switch (insert.rows()) {
       case Write.Values values -> {
         for (List<Term> row : values.rows()) {
+          row.forEach(this::noteBesideName);
           IntStream.range(0, row.size()).forEach(i -> term(row.get(i), targets.get(i)));
         }
       }
@@ -117,6 +163,7 @@ public final class ParameterUses {
   }
 
   private void assignments(Table table, List<Write.Assignment> assignments) {
+    assignments.forEach(each -> noteBesideName(each.value()));
     assignments.forEach(each -> term(each.value(), storing(table, table.column(each.column()))));
   }
 
@@ -165,6 +212,7 @@ public final class ParameterUses {
 
   private void commons(List<Query.Common> commons) {
     for (Query.Common common : commons) {
+      hasComputedNames = true;
       if (common.body() instanceof Query query) {
         subquery(query);
       } else {
@@ -174,6 +222,8 @@ public final class ParameterUses {
   }
 
   private void source(Query.@Nullable Source source) {
+    hasComputedNames |=
+        !(source == null || source instanceof Query.FromTable || source instanceof Query.Join);
     switch (source) {
       case null -> {}
       case Query.FromTable _ -> {}
@@ -200,6 +250,11 @@ public final class ParameterUses {
       return;
     }
     walked.put(term, use);
+    if (earlier == null && term instanceof Term.Parameter(int index)) {
+      mentions.add(index);
+    } else if (comparesNames(term)) {
+      term.children().forEach(this::noteBesideName);
+    }
     switch (term) {
       case Term.Parameter(int index) -> parameters.merge(index, use, Use::or);
       case Term.Name name when "excluded".equals(name.qualifier()) ->
@@ -213,6 +268,20 @@ public final class ParameterUses {
         term.children().forEach(operand -> term(operand, ofOperands));
       }
     }
+  }
+
+  private static boolean comparesNames(Term term) {
+    boolean compares =
+        switch (term) {
+          case Term.Operator operator -> COMPARISONS.contains(operator.symbol());
+          case Term.Quantified _ -> true;
+          case Term.Form form ->
+              form.kind() == Term.Form.Kind.IN || form.kind() == Term.Form.Kind.IS_DISTINCT_FROM;
+          default -> false;
+        };
+    return compares
+        && term.children().stream()
+            .allMatch(each -> each instanceof Term.Name || each instanceof Term.Parameter);
   }
 
   private static Use useOfOperands(Term term, Use ofResult) {

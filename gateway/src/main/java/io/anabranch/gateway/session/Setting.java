@@ -28,8 +28,8 @@ public enum Setting {
       "notice",
       false,
       only(
-          "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning",
-          "error")),
+          "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice",
+          "warning", "error")),
   DATE_STYLE(
       "DateStyle",
       "ISO, MDY",
@@ -50,6 +50,7 @@ public enum Setting {
   INTEGER_DATETIMES("integer_datetimes", "on", true, null),
   INTERVAL_STYLE("IntervalStyle", "postgres", true, only("postgres", "iso_8601")),
   IS_SUPERUSER("is_superuser", "off", true, null),
+  JIT("jit", "off", false, value -> onOrOff(value).equals("off") ? "off" : null),
   LOADING("anabranch.loading", "off", false, Setting::onOrOff),
   LOCK_TIMEOUT("lock_timeout", "0", false, Setting::time),
   MAX_CONNECTIONS("max_connections", String.valueOf(Limits.CONNECTIONS), false, null),

@@ -40,7 +40,10 @@ public final class BinaryFormat {
           case NUMERIC -> parseNumeric(in);
           case REAL -> in.getFloat();
           case DOUBLE -> in.getDouble();
-          case TEXT, VARCHAR, CHAR, UNKNOWN -> Texts.fromUtf8(bytes, 0, bytes.length);
+          case TEXT, VARCHAR, CHAR, UNKNOWN ->
+              type.equals(Type.LETTER) && bytes.length == 1 && bytes[0] == 0
+                  ? ""
+                  : Texts.fromUtf8(bytes, 0, bytes.length);
           case JSON -> JsonText.validated(Texts.fromUtf8(bytes, 0, bytes.length));
           case INET -> Inet.ofBinary(bytes);
           case TIME -> {
@@ -73,6 +76,9 @@ public final class BinaryFormat {
 
   /** Prints a value. An integer that is too wide for the type is refused, never cut. */
   public static byte[] format(Type type, Object value) {
+    if (type.equals(Type.LETTER) && value.equals("")) {
+      return new byte[1];
+    }
     return switch (type.kind()) {
       case BOOLEAN, TEXT, VARCHAR, CHAR, UNKNOWN, JSON -> Values.encode(type, value).array();
       case INET -> ((Inet) value).binary();

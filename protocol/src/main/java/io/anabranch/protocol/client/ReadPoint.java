@@ -250,7 +250,8 @@ public final class ReadPoint implements AutoCloseable {
   SortedMap<Integer, Writers> recentWriters() {
     var writers = new TreeMap<Integer, Writers>();
     fences.forEach((shard, fence) -> {
-      if (fence.resultNow().writers() instanceof Writers named) {
+      Writers named = fence.resultNow().writers();
+      if (named != null) {
         writers.put(shard, named);
       }
     });

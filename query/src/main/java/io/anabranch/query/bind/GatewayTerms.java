@@ -59,6 +59,10 @@ final class GatewayTerms {
               new Term.Operator(
                   operator.symbol(),
                   operator.operands().stream().map(GatewayTerms::asOid).toList()));
+      case Term.Operator operator when isEquality(operator) && names.binding().readsCatalogs() -> {
+        inferLetter(operator.operands());
+        yield null;
+      }
       case Term.Form(Term.Form.Kind kind, List<Term> operands)
           when kind == Term.Form.Kind.IN && comparesOids(operands) ->
           binder.bind(new Term.Form(kind, operands.stream().map(GatewayTerms::asOid).toList()));
@@ -86,6 +90,17 @@ final class GatewayTerms {
 
   private static boolean isEquality(Term.Operator operator) {
     return operator.symbol().equals("=") || operator.symbol().equals("<>");
+  }
+
+  /** A driver that reads a catalog's letter as bytes must be able to pass it back. */
+  private void inferLetter(List<Term> operands) {
+    if (operands.getFirst() instanceof Term.Name column
+        && operands.getLast() instanceof Term.Parameter parameter
+        && binder.isUntyped(parameter)
+        && binder.bind(column).type().equals(Type.LETTER)) {
+      var _ =
+          names.binding().parameters().learn(new Expr.Parameter(Type.LETTER, parameter.index()));
+    }
   }
 
   private static boolean comparesOids(List<Term> operands) {
@@ -205,13 +220,15 @@ final class GatewayTerms {
               ? Exprs.constant(Type.TEXT, signature.replaceAll("^pg_catalog\\.|\\(.*", ""))
               : null;
       // A name stands for its number, to be compared; a number for its name, to be shown.
-      case String type when OBJECT_TYPES.contains(type) ->
-          call(
-              Term.Call.of(
-                  type + (isNumber(cast.operand()) ? "out" : "in"), List.of(cast.operand())));
+      case String type when OBJECT_TYPES.contains(type) -> {
+        Term operand = withoutRepeats(cast).operand();
+        yield call(Term.Call.of(type + (isNumber(operand) ? "out" : "in"), List.of(operand)));
+      }
       case "text", "varchar" ->
           cast.operand() instanceof Term.Cast object && findsObject(object)
-              ? binder.bind(new Term.Cast(new Term.Cast(object, object.type()), cast.type()))
+              ? binder.bind(
+                  new Term.Cast(
+                      Term.Call.of(object.type().name() + "out", List.of(object)), cast.type()))
               : null;
       default -> null;
     };
@@ -237,7 +254,13 @@ final class GatewayTerms {
 
   /** Returns whether the cast turns an object's name into its number. */
   private boolean findsObject(Term.Cast cast) {
-    return isObject(cast) && !isNumber(cast.operand());
+    return isObject(cast) && !isNumber(withoutRepeats(cast).operand());
+  }
+
+  private static Term.Cast withoutRepeats(Term.Cast cast) {
+    return cast.operand() instanceof Term.Cast inner && inner.type().equals(cast.type())
+        ? withoutRepeats(inner)
+        : cast;
   }
 
   private boolean isNumber(Term term) {

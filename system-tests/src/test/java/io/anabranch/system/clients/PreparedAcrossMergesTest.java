@@ -499,7 +499,7 @@ class PreparedAcrossMergesTest {
   }
 
   @Test
-  void jdbcRecoversFromADateThatIsNoMidnightInItsZone() throws Exception {
+  void jdbcRecoversFromADateThatIsNoMidnightInTheMergesZone() throws Exception {
     cluster.execute(
         PRODUCTION,
         "CREATE TABLE days (k int PRIMARY KEY, day date)",
@@ -512,13 +512,16 @@ class PreparedAcrossMergesTest {
       merge(
           "instants",
           "ALTER TABLE days ALTER day TYPE timestamptz USING day::timestamp AT TIME ZONE 'UTC'");
+      assertThat(query(connection, sql)).containsExactly("2024-01-31");
+
+      cluster.execute(PRODUCTION, "UPDATE days SET day = day + interval '1 hour'");
       Sql.assertFails("22003", "no longer fits", () -> query(connection, sql));
-      assertThat(query(connection, sql)).containsExactly("2024-01-30 19:00:00-05");
+      assertThat(query(connection, sql)).containsExactly("2024-01-30 20:00:00-05");
     }
   }
 
   @Test
-  void timesAreConvertedBackOnlyInTheZoneOfTheMerge() throws Exception {
+  void timesAreConvertedBackInTheZoneOfTheMerge() throws Exception {
     cluster.execute(
         PRODUCTION,
         "CREATE TABLE dues (id int PRIMARY KEY, due timestamp, paid timestamp)",
@@ -526,14 +529,29 @@ class PreparedAcrossMergesTest {
     try (var client = new RawClient(cluster.url(PRODUCTION))) {
       prepare(client, "read", "SELECT due, max(paid) FROM dues GROUP BY due");
       prepare(client, "find", "SELECT count(*) FROM dues WHERE due = $1");
+      prepare(client, "put", "INSERT INTO dues VALUES (2, $1) RETURNING due");
+      prepare(client, "day", "SELECT date_trunc('day', due) FROM dues WHERE id = 1");
+      prepare(client, "on", "SELECT count(*) FROM dues WHERE date_trunc('day', due) = $1");
+      prepare(client, "cut", "SELECT max(d) FROM (SELECT date_trunc('day', due) d FROM dues) t");
       merge(
           "berlin",
           "ALTER TABLE dues ALTER due TYPE timestamptz USING due AT TIME ZONE 'Europe/Berlin'",
           "SET timezone = 'Europe/Berlin'; ALTER TABLE dues ALTER paid TYPE timestamptz");
 
-      assertThat(run(client, "read")).isEqualTo("E 0A000");
-      assertThat(run(client, "find 2027-01-01T12:00")).isEqualTo("E 0A000");
+      assertThat(run(client, "read")).isEqualTo("2027-01-01 12:00:00|2027-07-01 12:00:00");
+      assertThat(run(client, "find 2027-01-01T12:00")).isEqualTo("1");
+      assertThat(run(client, "put 2027-02-01T12:00")).isEqualTo("2027-02-01 12:00:00");
+      assertThat(
+              cluster.query(
+                  PRODUCTION,
+                  "DELETE FROM dues WHERE id = 2 RETURNING (due AT TIME ZONE 'UTC')::text"))
+          .containsExactly("2027-02-01 11:00:00");
+      // The day is cut off in the connection's zone.
+      for (String computed : List.of("day", "on 2027-01-01", "cut")) {
+        assertThat(run(client, computed)).as(computed).isEqualTo("E 0A000");
+      }
       say(client, "Query SET timezone = 'Europe/Berlin'");
+      assertThat(run(client, "day")).isEqualTo("2027-01-01 00:00:00");
       assertThat(run(client, "read")).isEqualTo("2027-01-01 12:00:00|2027-07-01 12:00:00");
       assertThat(run(client, "find 2027-01-01T12:00")).isEqualTo("1");
     }
@@ -588,6 +606,37 @@ class PreparedAcrossMergesTest {
         var query = connection.prepareStatement("SELECT typtype, '{}'::jsonb #> ? FROM pg_type")) {
       assertThat(query.getParameterMetaData().getParameterTypeName(1)).isEqualTo("_text");
       assertThat(query.getMetaData().getColumnTypeName(1)).isEqualTo("char");
+    }
+  }
+
+  @Test
+  void whatAsyncpgSendsForItsLookupsWorks() throws Exception {
+    String classes =
+        "SELECT count(*) > 0 FROM pg_type WHERE typtype = ? AND CAST(?::regclass AS regclass) = 'pg_type'::regclass";
+    try (Connection connection = cluster.connect(PRODUCTION);
+        var query = connection.prepareStatement(classes)) {
+      assertThat(
+              query(connection, "SELECT current_setting('jit'), set_config('jit', 'off', false)"))
+          .containsExactly("off|off");
+      assertThat(query.getParameterMetaData().getParameterTypeName(1)).isEqualTo("char");
+      query.setString(1, "b");
+      query.setString(2, "pg_catalog.pg_type");
+      assertThat(Sql.rows(query.executeQuery())).containsExactly("t");
+      Sql.execute(connection, "CREATE TABLE looked_up (id int PRIMARY KEY)");
+      assertThat(query(connection, "SELECT 'looked_up'::regclass::regclass"))
+          .containsExactly("looked_up");
+    }
+  }
+
+  @Test
+  void aTransactionWithDdlSeesAColumnThatIsMergedIntoAnotherTable() throws Exception {
+    cluster.execute(
+        PRODUCTION, "CREATE TABLE noted (id int PRIMARY KEY)", "INSERT INTO noted VALUES (1)");
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      Sql.execute(connection, "BEGIN; CREATE TABLE beside_noted (id int PRIMARY KEY)");
+      merge("note", "ALTER TABLE noted ADD note text");
+      Sql.execute(connection, "UPDATE noted SET note = 'a'; COMMIT");
+      assertThat(query(connection, "SELECT note FROM noted")).containsExactly("a");
     }
   }
 
