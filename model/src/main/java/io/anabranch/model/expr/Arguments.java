@@ -107,12 +107,18 @@ final class Arguments {
 
   /** Returns an argument of any type as PostgreSQL prints it. */
   String printed(int index) {
+    frame.passElement(value(index));
     return TextFormat.format(type(index), value(index), zone());
   }
 
   /** Counts work beyond that of reading the arguments and making the result once. */
   void take(long steps) {
     frame.take(steps);
+  }
+
+  /** Lets the checks keep pace with work that no limit counts. */
+  void pass(long steps) {
+    frame.pass(steps);
   }
 
   void passElement(@Nullable Object element) {

@@ -113,6 +113,12 @@ public final class Frame {
     }
   }
 
+  void pass(long count) {
+    if (steps != null) {
+      steps.takeUnbounded(count);
+    }
+  }
+
   /** Counts it too, and its room until {@link #releaseTo}. */
   @Nullable Object held(@Nullable Object value) {
     if (steps != null) {

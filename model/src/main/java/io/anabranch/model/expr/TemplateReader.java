@@ -29,12 +29,12 @@ final class TemplateReader {
     this.text = text;
   }
 
-  static long read(String template, String text, boolean escapes) {
+  static long read(String template, String text, boolean escapes, Arguments call) {
     TemplateReader reader = new TemplateReader(text);
     // The whole template is checked, however little of it the text needs.
-    TimeTemplate.items(template, escapes).forEach(_ -> {});
+    TimeTemplate.items(template, escapes, call).forEach(_ -> {});
     PeekingIterator<MatchResult> items =
-        Iterators.peekingIterator(TimeTemplate.items(template, escapes).iterator());
+        Iterators.peekingIterator(TimeTemplate.items(template, escapes, call).iterator());
     reader.skipSpaces();
     while (items.hasNext() && reader.at < text.length()) {
       MatchResult item = Objects.requireNonNull(items.next());

@@ -202,7 +202,7 @@ final class TimeFunctions {
                     a.text(1),
                     DateTimes.localDateTime(DateTimes.toLocal(a.integer(0), zone.apply(a))),
                     a.sessionRevised(),
-                    a.revised())
+                    a.revised(), a)
                 : null);
     defineExtract(
         library, kind, zoned, a -> TimeFields.of(a, a.type(1), a.integer(1), zone.apply(a)));
@@ -264,8 +264,8 @@ final class TimeFunctions {
 
   private static long read(Arguments a) {
     return a.sessionRevised()
-        ? TemplateReader.read(a.text(1), a.text(0), a.revised())
-        : TimeTemplate.readOriginally(a.text(1), a.text(0));
+        ? TemplateReader.read(a.text(1), a.text(0), a.revised(), a)
+        : TimeTemplate.readOriginally(a.text(1), a.text(0), a);
   }
 
   private static long plusDays(long date, long days) {

@@ -52,7 +52,7 @@ final class TimeOfDayFunctions {
     library
         .define("date_part", DOUBLE, TEXT, TIME)
         .as(a -> TimeFields.ofTime(a.text(0), a.integer(1)).doubleValue());
-    library.define("to_char", TEXT, TIME, TEXT).stable().as(a -> format(a.text(1), a.integer(0)));
+    library.define("to_char", TEXT, TIME, TEXT).stable().as(a -> format(a.text(1), a.integer(0), a));
   }
 
   private static long plus(long time, long micros) {
@@ -65,13 +65,13 @@ final class TimeOfDayFunctions {
         a.integer(0), a.integer(1), micros <= DateTimes.MICROS_PER_MINUTE ? (long) micros : -1);
   }
 
-  private static @Nullable String format(String template, long time) {
+  private static @Nullable String format(String template, long time, Arguments call) {
     if (time == MICROS_PER_DAY) {
       throw SqlException.unsupported("to_char of the time 24:00");
     }
     LocalTime clock = LocalTime.ofNanoOfDay(time * 1000);
-    String text = TimeTemplate.format(template, ONE_DATE.atTime(clock), true, true);
-    if (!text.equals(TimeTemplate.format(template, OTHER_DATE.atTime(clock), true, true))) {
+    String text = TimeTemplate.format(template, ONE_DATE.atTime(clock), true, true, call);
+    if (!text.equals(TimeTemplate.format(template, OTHER_DATE.atTime(clock), true, true, call))) {
       throw SqlException.unsupported("to_char of a time with the fields of a date");
     }
     return template.isEmpty() ? null : text;

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 /** The templates of to_char, to_date and to_timestamp, such as {@code YYYY-MM-DD HH24:MI}. */
 final class TimeTemplate {
   private static final int NAME_WIDTH = 9;
+  private static final int STEPS_OF_AN_ITEM = 50;
 
   /** The patterns that stand for numbers. A longer name comes before its own prefix. */
   enum Digits {
@@ -93,11 +94,12 @@ final class TimeTemplate {
   }
 
   /** Returns a template's parts, and refuses those that PostgreSQL would split another way. */
-  static Stream<MatchResult> items(String template, boolean escapes) {
-    return (escapes ? ITEM : ITEM_WITHOUT_ESCAPES)
-        .matcher(template)
-        .results()
-        .map(item -> known(item, template));
+  static Stream<MatchResult> items(String template, boolean escapes, Arguments call) {
+    return split(escapes ? ITEM : ITEM_WITHOUT_ESCAPES, template, call).map(item -> known(item, template));
+  }
+
+  private static Stream<MatchResult> split(Pattern item, String template, Arguments call) {
+    return item.matcher(template).results().peek(_ -> call.pass(STEPS_OF_AN_ITEM));
   }
 
   private static MatchResult known(MatchResult item, String template) {
@@ -115,9 +117,9 @@ final class TimeTemplate {
     return item.group("digits") != null || item.group("name") != null;
   }
 
-  static String format(String template, LocalDateTime time, boolean revised, boolean escapes) {
+  static String format(String template, LocalDateTime time, boolean revised, boolean escapes, Arguments call) {
     var text = new StringBuilder();
-    (revised ? items(template, escapes) : ITEM_WITHOUT_ESCAPES.matcher(template).results())
+    (revised ? items(template, escapes, call) : split(ITEM_WITHOUT_ESCAPES, template, call))
         .forEach(item -> text.append(format(item, time)));
     return text.toString();
   }
@@ -189,10 +191,10 @@ final class TimeTemplate {
   /**
    * Reads as {@link TemplateReader} does, for expressions that have no {@link Revisions revision}.
    */
-  static long readOriginally(String template, String text) {
+  static long readOriginally(String template, String text, Arguments call) {
     Map<Digits, Integer> fields = new EnumMap<>(Digits.class);
     PeekingIterator<MatchResult> items =
-        Iterators.peekingIterator(ITEM_WITHOUT_ESCAPES.matcher(template).results().iterator());
+        Iterators.peekingIterator(split(ITEM_WITHOUT_ESCAPES, template, call).iterator());
     int at = 0;
     while (items.hasNext() && at < text.length()) {
       MatchResult item = Objects.requireNonNull(items.next());

@@ -2,6 +2,7 @@ package io.anabranch.model.expr;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Locale;
 import com.google.common.collect.Lists;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -65,7 +66,7 @@ class LongArgumentsTest {
           Exprs.constant(Type.INTEGER, (long) Integer.MAX_VALUE),
           Exprs.constant(Type.INTEGER, (long) Integer.MIN_VALUE));
 
-  private static final List<Type> PADDED =
+  static final List<Type> PADDED =
       List.of(Type.named("bpchar", List.of(10_000_000)), Type.named("numeric", List.of(1000, 999)));
 
   /** A cancel that came at once would stop most calls while their arguments are counted. */
@@ -104,6 +105,31 @@ class LongArgumentsTest {
             "value " + LONG.indexOf(value) + " to " + to,
             List.of(value),
             arguments -> Typing.cast(arguments.getFirst(), to));
+      }
+    }
+    assertThat(slow).isEmpty();
+  }
+
+  @Test
+  void aggregates() {
+    for (Aggregate.Function function : Aggregate.Function.values()) {
+      for (Expr.Constant value : LONG) {
+        long before = THREADS.getCurrentThreadCpuTime();
+        try {
+          List<Expr> arguments =
+              function == Aggregate.Function.STRING_AGG ? List.of(value, value) : List.of(value);
+          Accumulator state =
+              Aggregate.resolve(function.name().toLowerCase(Locale.ROOT), arguments, false)
+                  .newAccumulator();
+          state.add(read.computeIfAbsent(value, Exprs::value));
+          state.merge(state.state());
+          var _ = state.result();
+        } catch (SqlException _) {
+          // Most take only some of these types.
+        }
+        if (since(before).compareTo(MOST_TIME) > 0) {
+          slow.put(function + " of value " + LONG.indexOf(value), since(before));
+        }
       }
     }
     assertThat(slow).isEmpty();
