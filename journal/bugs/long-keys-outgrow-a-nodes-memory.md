@@ -28,6 +28,17 @@ give a partition room for eight whole ones. The builder's reader learned that fo
 
 The first try assumed that a block would then hold dozens of keys. It held three: a row's value repeats its key.
 
-**What is left.** The growth is much slower, not gone, as the last figure shows. Keys that are alike only in pairs share little, and gain only from the larger partitions. A family's first file is not packed, nor is that of a compaction which starts as the store opens.
+**Keys that are alike in pairs** gain nothing from packing, and still took the node further with each key. Such keys compress about 250 times, so one file held them all, and a compaction its whole index.
+Now such a family's top level is not pinned, and its files end at about 12 MB of index, going by the ratio in its present files.
 
-**Test.** `TablesTest.longKeysThatAreAlikeGetPackedIndexesWhichTheScanReads`, and the script.
+| keys of 120 KB on a node of 512MB, one run each | peak with 1,000, MB | 3,000 | 6,000 |
+| --- | --- | --- | --- |
+| in pairs, before | 544 | 865 | 1,395 |
+| smaller files, but `SmallFiles` joined them again | 519 | 742 | 993 at 5,000 |
+| **that join scaled with them** | 459 | 520 | 641 |
+| files with 4 MB of index | 464 | 633 | 646 |
+| all alike, before | 407 | 443 | 464 |
+
+**What is left.** Pairs still pass the limit, by a quarter. The last rise came at about 3,500 keys, near where an earlier run's table moved to a new family, whose first files have the usual options. We did not trace it further. RocksDB also keeps each file's first and last key.
+
+**Test.** `TablesTest.longKeysThatAreAlikeGetPackedIndexesWhichTheScanReads`, `LongKeysTest`, and the script. `long-keys-in-pairs-outgrow-a-nodes-memory.py` shows what is left.

@@ -202,7 +202,8 @@ final class TimeFunctions {
                     a.text(1),
                     DateTimes.localDateTime(DateTimes.toLocal(a.integer(0), zone.apply(a))),
                     a.sessionRevised(),
-                    a.revised(), a)
+                    a.revised(),
+                    a)
                 : null);
     defineExtract(
         library, kind, zoned, a -> TimeFields.of(a, a.type(1), a.integer(1), zone.apply(a)));

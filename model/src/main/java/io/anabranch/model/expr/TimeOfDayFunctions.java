@@ -52,7 +52,10 @@ final class TimeOfDayFunctions {
     library
         .define("date_part", DOUBLE, TEXT, TIME)
         .as(a -> TimeFields.ofTime(a.text(0), a.integer(1)).doubleValue());
-    library.define("to_char", TEXT, TIME, TEXT).stable().as(a -> format(a.text(1), a.integer(0), a));
+    library
+        .define("to_char", TEXT, TIME, TEXT)
+        .stable()
+        .as(a -> format(a.text(1), a.integer(0), a));
   }
 
   private static long plus(long time, long micros) {

@@ -95,7 +95,8 @@ final class TimeTemplate {
 
   /** Returns a template's parts, and refuses those that PostgreSQL would split another way. */
   static Stream<MatchResult> items(String template, boolean escapes, Arguments call) {
-    return split(escapes ? ITEM : ITEM_WITHOUT_ESCAPES, template, call).map(item -> known(item, template));
+    return split(escapes ? ITEM : ITEM_WITHOUT_ESCAPES, template, call)
+        .map(item -> known(item, template));
   }
 
   private static Stream<MatchResult> split(Pattern item, String template, Arguments call) {
@@ -117,7 +118,8 @@ final class TimeTemplate {
     return item.group("digits") != null || item.group("name") != null;
   }
 
-  static String format(String template, LocalDateTime time, boolean revised, boolean escapes, Arguments call) {
+  static String format(
+      String template, LocalDateTime time, boolean revised, boolean escapes, Arguments call) {
     var text = new StringBuilder();
     (revised ? items(template, escapes, call) : split(ITEM_WITHOUT_ESCAPES, template, call))
         .forEach(item -> text.append(format(item, time)));

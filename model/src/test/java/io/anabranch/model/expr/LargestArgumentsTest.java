@@ -2,7 +2,6 @@ package io.anabranch.model.expr;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.anabranch.model.type.Json;
 import com.google.common.collect.Lists;
 import com.sun.management.ThreadMXBean;
 import io.anabranch.base.SqlException;
@@ -11,6 +10,7 @@ import io.anabranch.model.RandomValues;
 import io.anabranch.model.row.RowLimits;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.type.ArrayValue;
+import io.anabranch.model.type.Json;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Values;
@@ -56,7 +56,10 @@ class LargestArgumentsTest {
           new Value("the largest integer", Type.INTEGER, (long) Integer.MAX_VALUE),
           read("a long number", Type.NUMERIC, "1e131071"),
           read("long numbers in JSON", Type.JSON, "[" + "1e131071,".repeat(LENGTH / 9) + "1]"),
-          read("deep JSON", Type.JSONB, "[".repeat(190) + "1,".repeat(LENGTH) + "1" + "]".repeat(190)),
+          read(
+              "deep JSON",
+              Type.JSONB,
+              "[".repeat(190) + "1,".repeat(LENGTH) + "1" + "]".repeat(190)),
           read("many letters", Type.TEXT.array(), "{" + "a,".repeat(LENGTH) + "NULL}"));
 
   private static final List<Value> LARGEST =
@@ -134,7 +137,8 @@ class LargestArgumentsTest {
             .counting(steps);
     try {
       Object result = Evaluator.compile(call.apply(parameters), NO_ROW).evaluate(frame);
-      if (Steps.of(result) > Math.max(LENGTH, steps.effort()) && values.stream().noneMatch(given -> given.value().equals(result))) {
+      if (Steps.of(result) > Math.max(LENGTH, steps.effort())
+          && values.stream().noneMatch(given -> given.value().equals(result))) {
         faults.add("%s%s does not pay for its result".formatted(what, values));
       }
       // A jsonb is refused only when it is printed.

@@ -2,7 +2,6 @@ package io.anabranch.model.expr;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Locale;
 import com.google.common.collect.Lists;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;

@@ -280,7 +280,7 @@ public final class Families {
   }
 
   private interface Join {
-    void run(RocksDB db, ColumnFamilyHandle family) throws RocksDBException;
+    void run(RocksDB db, ColumnFamilyHandle family, long fileBytes) throws RocksDBException;
   }
 
   private void joinInEach(Join join) {
@@ -288,7 +288,7 @@ public final class Families {
       rocks.run(db -> {
         synchronized (joining) {
           if (handles.containsKey(family)) {
-            join.run(db, handle(family));
+            join.run(db, handle(family), longKeys.fileBytes(family));
           }
         }
       });

@@ -17,7 +17,6 @@ import org.rocksdb.Status;
  * keys only rise, as in the change log, every flush would leave one more file open for good.
  */
 final class SmallFiles {
-  private static final long SMALL_BYTES = 1 << 20;
   private static final int SHORTEST_RUN = 4;
 
   /** Bounds the work of one call, for a store that has gathered many. */
@@ -26,7 +25,8 @@ final class SmallFiles {
   /** With one more at the top level, RocksDB merges them all with the level below. */
   private static final int MOST_FLUSHED_FILES = 3;
 
-  private static final long MOST_FLUSHED_BYTES = 8 << 20;
+  /** The flushed files that are joined take at most one part in so many of a full file. */
+  private static final int FLUSHED_PARTS = 8;
 
   /** That merge is put off while it would rewrite so many times their bytes. */
   private static final int TIMES_THEIR_BYTES = 10;
@@ -38,13 +38,14 @@ final class SmallFiles {
    * few of them would have a whole table rewritten for a handful of rows. RocksDB avoids that
    * itself only in a family of over 256 MB. Blocks.
    */
-  static void joinFlushed(RocksDB db, ColumnFamilyHandle family) throws RocksDBException {
+  static void joinFlushed(RocksDB db, ColumnFamilyHandle family, long fileBytes)
+      throws RocksDBException {
     if (Integer.parseInt(db.getProperty(family, "rocksdb.num-files-at-level0"))
         < MOST_FLUSHED_FILES) {
       return;
     }
     ColumnFamilyMetaData all = db.getColumnFamilyMetaData(family);
-    long room = Math.min(MOST_FLUSHED_BYTES, all.size() / TIMES_THEIR_BYTES);
+    long room = Math.min(fileBytes / FLUSHED_PARTS, all.size() / TIMES_THEIR_BYTES);
     List<String> newest = new ArrayList<>();
     for (SstFileMetaData file : all.levels().getFirst().files()) {
       room -= file.size();
@@ -58,19 +59,19 @@ final class SmallFiles {
   }
 
   /** Joins the first run of each level but the top one, which RocksDB keeps short. Blocks. */
-  static void join(RocksDB db, ColumnFamilyHandle family) throws RocksDBException {
+  static void join(RocksDB db, ColumnFamilyHandle family, long fileBytes) throws RocksDBException {
     for (LevelMetaData level : db.getColumnFamilyMetaData(family).levels()) {
-      List<String> run = firstRun(level.files());
+      List<String> run = firstRun(level.files(), fileBytes / LONGEST_RUN);
       if (level.level() > 0 && run.size() >= SHORTEST_RUN) {
         compact(db, family, run, level.level());
       }
     }
   }
 
-  private static List<String> firstRun(List<SstFileMetaData> files) {
+  private static List<String> firstRun(List<SstFileMetaData> files, long smallBytes) {
     List<String> run = new ArrayList<>();
     for (SstFileMetaData file : files) {
-      if (file.size() < SMALL_BYTES && !file.beingCompacted() && run.size() < LONGEST_RUN) {
+      if (file.size() < smallBytes && !file.beingCompacted() && run.size() < LONGEST_RUN) {
         run.add(file.fileName());
       } else if (run.size() >= SHORTEST_RUN) {
         break;

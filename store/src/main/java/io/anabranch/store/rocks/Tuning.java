@@ -22,6 +22,8 @@ public final class Tuning implements AutoCloseable {
 
   public static final int BLOCK_BYTES = 16 << 10;
 
+  static final long FILE_BYTES = 64 * MIB;
+
   static {
     RocksDB.loadLibrary();
   }
@@ -96,7 +98,7 @@ public final class Tuning implements AutoCloseable {
         .setArenaBlockSize(256 * KIB)
         .setMaxWriteBufferNumber(4)
         .setMaxBytesForLevelBase(256 * MIB)
-        .setTargetFileSizeBase(64 * MIB)
+        .setTargetFileSizeBase(FILE_BYTES)
         // Writes all over a table make files that span it. They are cut to overlap only this much,
         // or compacting one piece of the table would rewrite it all.
         .setMaxCompactionBytes(256 * MIB)
