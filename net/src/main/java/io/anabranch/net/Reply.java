@@ -44,7 +44,7 @@ public record Reply(boolean failed, Bytes body, @Nullable Mark mark) {
     Wire.prepare(Failure.class);
   }
 
-  static Reply of(Throwable thrown) {
+  public static Reply of(Throwable thrown) {
     Failure failure =
         switch (Futures.cause(thrown)) {
           case SqlException e -> new Sql(e.state(), e.getMessage(), e.detail(), e.hint());

@@ -66,6 +66,12 @@ public final class Services {
     return () -> histories.remove(group, history);
   }
 
+  /** Returns false for a request that is served and {@link OpenToRetired}. */
+  public boolean isForMembers(Envelope request) {
+    var route = handlers.get(new Key(request.group(), request.tag()));
+    return route == null || !OpenToRetired.class.isAssignableFrom(route.type);
+  }
+
   /** Runs a request's handler, and passes on exactly one reply. */
   public void answer(Peer caller, Envelope request, Consumer<Reply> replies) {
     var route = handlers.get(new Key(request.group(), request.tag()));

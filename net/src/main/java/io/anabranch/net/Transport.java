@@ -2,6 +2,7 @@ package io.anabranch.net;
 
 import io.anabranch.net.tcp.AddressBook;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,11 @@ public interface Transport {
 
   /** Lets in a shard node that joins the cluster, in place of any that once had its id. */
   default void admitAnew(Peer node, AddressBook.Entry address) {}
+
+  /** Returns the latest generation of each certified node of which this one has ever heard. */
+  default Map<NodeId, Integer> generations() {
+    return Map.of();
+  }
 
   /**
    * Sends a request, at most once. The future fails with a {@link CallException}, or with the

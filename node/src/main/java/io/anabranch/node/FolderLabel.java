@@ -15,9 +15,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Says whose a data folder is, and which builds may open it. */
 final class FolderLabel {
+  private static final Logger LOG = LoggerFactory.getLogger(FolderLabel.class);
+
   /** Either vouches for the folder, so that one bad block does not stop the node. */
   private static final List<String> COPIES = List.of("label", "label.copy");
 
@@ -78,8 +82,10 @@ final class FolderLabel {
   /**
    * Returns the node's gate. A folder in a format that this build no longer writes is closed to the
    * builds that do, but only once the trial has shown that this one reads it.
+   *
+   * @param holdsData if false, the node goes on without saving a version, and learns it again
    */
-  VersionGate openGate(Runnable trial) throws IOException {
+  VersionGate openGate(boolean holdsData, Runnable trial) throws IOException {
     int oldest = Release.VERSIONS.oldest();
     if (format < oldest) {
       trial.run();
@@ -90,12 +96,20 @@ final class FolderLabel {
     return new VersionGate(
         Release.VERSIONS,
         new VersionGate.Level(format, Math.clamp(used, oldest, format)),
-        this::save);
+        holdsData ? this::save : this::saveIfPossible);
   }
 
   /** Returns whether the folder is of a release in which the cluster file placed every replica. */
   boolean predatesMoves() {
     return format < FIRST_WITH_MOVES;
+  }
+
+  private void saveIfPossible(VersionGate.Level level) {
+    try {
+      save(level);
+    } catch (UncheckedIOException e) {
+      LOG.warn("Could not save the version; the other nodes will give it again", e);
+    }
   }
 
   private void save(VersionGate.Level level) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.anabranch.api.config.ClusterConfig;
 import io.anabranch.base.Futures;
 import io.anabranch.base.Scheduler;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,20 +47,33 @@ final class LayoutExchange {
   private static final Duration RETRY = Duration.ofMillis(100);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  /** A cluster is put back by a start, so the catalog is asked in every round at first. */
+  /**
+   * A cluster is put back by a start, so the catalog is asked in every round at first, and after it
+   * was silent.
+   */
   private static final int EAGER_ROUNDS = 30;
 
   private static final int ROUNDS_BETWEEN_CHECKS = 10;
 
+  private static final int FIRST_WITH_VERSIONS = 6;
+
   private final ClusterConfig cluster;
   private final LayoutFile file;
   private final TcpTransport transport;
+  private final VersionGate gate;
   private final Scheduler scheduler;
   private volatile @Nullable KnownLayout known;
   private volatile Optional<Strangers> strangers = Optional.empty();
+  private volatile CompletableFuture<Done> saving = CompletableFuture.completedFuture(Done.DONE);
+  private final AtomicInteger eagerRounds = new AtomicInteger(EAGER_ROUNDS);
 
   LayoutExchange(
-      ClusterConfig cluster, LayoutFile file, TcpTransport transport, Scheduler scheduler) {
+      ClusterConfig cluster,
+      LayoutFile file,
+      TcpTransport transport,
+      VersionGate gate,
+      Scheduler scheduler) {
+    this.gate = gate;
     this.cluster = cluster;
     this.file = file;
     this.transport = transport;
@@ -80,7 +95,8 @@ final class LayoutExchange {
     ClusterLayout layout = own.get();
     return new Later(
         layout.epoch() > request.after() ? layout.withReplacements(transport::addressOf) : null,
-        own.forgotten());
+        own.forgotten(),
+        VersionGate.allows(FIRST_WITH_VERSIONS) ? gate.level() : null);
   }
 
   /**
@@ -96,7 +112,7 @@ final class LayoutExchange {
           new LayoutSearch(
               new Peer(transport.self(), transport.kind()), founding, file.readInherited());
       scheduler
-          .await(search.run(informants(founding), node -> ask(node, -1)))
+          .await(search.run(informants(founding), node -> askMember(node, -1)))
           .ifPresentOrElse(
               found -> {
                 file.write(found);
@@ -115,6 +131,25 @@ final class LayoutExchange {
         (_, request) -> take(layout, request.layout()));
     askAround(layout, 0);
     return layout;
+  }
+
+  /** Holds a shard node's start while its replicas may be from before a move. */
+  void awaitStrangers(KnownLayout layout) {
+    List<NodeId> listed =
+        Placement.founding(cluster).machinesOf(transport.kind()).stream().map(Machine::id).toList();
+    new UnknownPeers(
+            layout,
+            new Peer(transport.self(), transport.kind()),
+            listed,
+            node ->
+                ask(node, layout.get().epoch())
+                    .thenApply(answer -> Optional.ofNullable(answer.layout())),
+            () -> {
+              checkWithCatalog(layout);
+              catchUp(layout);
+            },
+            scheduler)
+        .await();
   }
 
   private void begin(ClusterLayout first) {
@@ -143,15 +178,23 @@ final class LayoutExchange {
       }
     }
     admit(later);
+    // It must find the leaders even if its disk fails or hangs. After a restart that is an old
+    // disk.
+    saving = saving.thenCompose(_ -> scheduler.spawn("save-layout", () -> save(later)));
+    scheduler.await(CompletableFuture.anyOf(saving, scheduler.after(INTERVAL)));
+  }
+
+  private Done save(ClusterLayout layout) {
     try {
-      file.write(later);
+      file.write(layout);
     } catch (UncheckedIOException e) {
-      // It must still find the leaders. After a restart it is a node with an old disk.
       LOG.warn("Could not save the layout; the other nodes will give it again", e);
     }
+    return Done.DONE;
   }
 
   private void admit(ClusterLayout layout) {
+    transport.confine(layout.retired());
     layout
         .machines()
         .forEach(
@@ -162,7 +205,7 @@ final class LayoutExchange {
     learnFrom(informants(layout.get()).getFirst(), layout);
     strangers.ifPresent(Strangers::examineAll);
     if (layout.get().has(transport.self())
-        && (round < EAGER_ROUNDS
+        && (eagerRounds.getAndUpdate(left -> Math.max(0, left - 1)) > 0
             || round % ROUNDS_BETWEEN_CHECKS == 0
             || !layout.forgotten().isEmpty())) {
       checkWithCatalog(layout);
@@ -227,7 +270,9 @@ final class LayoutExchange {
   private void checkWithCatalog(KnownLayout layout) {
     Futures.successes(layout.get().catalog().stream().map(node -> learnFrom(node, layout)).toList())
         .thenAccept(answers -> {
-          if (!answers.isEmpty()) {
+          if (answers.isEmpty()) {
+            eagerRounds.set(EAGER_ROUNDS);
+          } else {
             layout.noteForgotten(
                 answers.stream().flatMap(answer -> answer.forgotten().stream()).toList());
           }
@@ -245,7 +290,7 @@ final class LayoutExchange {
   }
 
   private CompletableFuture<Later> learnFrom(NodeId node, KnownLayout layout) {
-    return ask(node, layout.get().epoch())
+    return askMember(node, layout.get().epoch())
         .thenCompose(answer ->
             answer.layout() == null
                 ? CompletableFuture.completedFuture(answer)
@@ -270,6 +315,20 @@ final class LayoutExchange {
         .stream()
         .map(Machine::id)
         .toList();
+  }
+
+  /** An empty or old folder also learns which version is in use, even while the catalog is down. */
+  private CompletableFuture<Later> askMember(NodeId node, long afterEpoch) {
+    return ask(node, afterEpoch)
+        .thenCompose(answer -> {
+          VersionGate.Level theirs = answer.versions();
+          return theirs == null || gate.level().max(theirs).equals(gate.level())
+              ? CompletableFuture.completedFuture(answer)
+              : scheduler.offload(() -> {
+                gate.raise(theirs);
+                return answer;
+              });
+        });
   }
 
   private CompletableFuture<Later> ask(NodeId node, long afterEpoch) {

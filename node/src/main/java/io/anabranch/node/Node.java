@@ -40,7 +40,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +54,7 @@ public final class Node implements java.io.Closeable {
   private final Instant startedAt = Instant.now();
   private final Closer parts = Closer.create();
   private volatile @Nullable Service service;
-  private volatile BooleanSupplier replaced = () -> false;
+  private volatile Supplier<Optional<String>> exclusion = Optional::empty;
   private volatile boolean stopping;
   private volatile String startingAs = STARTING;
 
@@ -113,14 +113,16 @@ public final class Node implements java.io.Closeable {
     VersionGate gate =
         folder
             .label()
-            .openGate(() -> UpgradeTrial.run(cluster, config, topology, folder, scheduler));
+            .openGate(
+                config.role() != NodeRole.GATEWAY,
+                () -> UpgradeTrial.run(cluster, config, topology, folder, scheduler));
     gate.install();
     Loop chores = scheduler.loop("chores");
     parts.register(chores::close);
     AddressBook addresses = folder.addressBook(cluster, credentials.authority(), chores);
     var transport = new TcpTransport(credentials, addresses, topology, scheduler, gate);
     parts.register(transport::close);
-    replaced = transport::isReplaced;
+    exclusion = () -> exclusionOf(transport);
     transport.serve(
         Topology.NODE_GROUP,
         CheckHealth.class,
@@ -143,7 +145,7 @@ public final class Node implements java.io.Closeable {
         Set.of(NodeKind.CATALOG),
         (_, _) -> CompletableFuture.completedFuture(place));
     Optional<ClusterLayout> saved = layoutFile.read();
-    var exchange = new LayoutExchange(cluster, layoutFile, transport, scheduler);
+    var exchange = new LayoutExchange(cluster, layoutFile, transport, gate, scheduler);
     transport.listen(config.listenAddress(config.port()));
 
     if (config.generation() > 1) {
@@ -157,6 +159,9 @@ public final class Node implements java.io.Closeable {
           monitor.start(Map::of);
         });
     startingAs = STARTING;
+    if (transport.kind().holdsShards()) {
+      exchange.awaitStrangers(layout);
+    }
     if (!folder.savedAuthority().equals(Optional.of(credentials.authority()))) {
       addresses.save();
     }
@@ -197,6 +202,17 @@ public final class Node implements java.io.Closeable {
     return credentials;
   }
 
+  /** A shard node that was drained has nothing left to do, and so lacks nothing. */
+  private Optional<String> exclusionOf(TcpTransport transport) {
+    if (transport.isReplaced()) {
+      return Optional.of("another machine has replaced this node");
+    }
+    return config.role() == NodeRole.GATEWAY && transport.isConfined()
+        ? Optional.of(
+            "was taken out of the cluster; to bring it back, run config apply with a file that has it")
+        : Optional.empty();
+  }
+
   private Health health() {
     long pid = ProcessHandle.current().pid();
     Service current = service;
@@ -220,9 +236,7 @@ public final class Node implements java.io.Closeable {
     return new Health(
         pid,
         config.dataDir().toString(),
-        replaced.getAsBoolean()
-            ? "another machine has replaced this node"
-            : current.problem().orElse(null),
+        exclusion.get().or(current::problem).orElse(null),
         current.refusal().orElse(null),
         current.warming(),
         replicas);

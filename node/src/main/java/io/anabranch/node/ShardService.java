@@ -148,8 +148,11 @@ record ShardService(
             () -> node.layout().get().catalog(),
             RaftTuning.DEFAULT,
             StagingLimits.DEFAULT);
-    return ShardServer.start(
-        config, node.transport(), node.scheduler(), storage, host -> role(node, host));
+    return HeldReplicas.refuseForgotten(
+        ShardServer.start(
+            config, node.transport(), node.scheduler(), storage, host -> role(node, host)),
+        node.layout(),
+        kind);
   }
 
   private static Optional<NodeId> preferredLeader(NodeRuntime node, int shard) {

@@ -71,7 +71,11 @@ final class Strangers {
   }
 
   /** A move that has only begun may be known to no catalog node but the one that posted it. */
-  private static List<ForgottenMove> judge(Peer stranger, ClusterLayout theirs, int catalogHeard) {
+  private List<ForgottenMove> judge(Peer stranger, ClusterLayout theirs, int catalogHeard) {
+    if (theirs.epoch() < known.get().epoch()) {
+      // This node was behind itself, and the stranger may have been drained since.
+      return List.of();
+    }
     int all = theirs.catalog().size();
     if (catalogHeard == all) {
       return movesTo(stranger, theirs, ShardLayout::holders);

@@ -10,13 +10,17 @@ import io.anabranch.api.config.NodeConfig;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Wire;
+import io.anabranch.base.version.Release;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Peer;
 import io.anabranch.net.Topology;
 import io.anabranch.net.tcp.AddressBook;
 import io.anabranch.net.tls.Identity;
+import io.anabranch.protocol.control.VersionRequests;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -173,10 +177,25 @@ class PlacementTest {
             .array());
     byte[] released = Files.readAllBytes(file);
     try (var data = DataFolder.open(node, Placement.of(config))) {
-      data.label().openGate(() -> assertThat(file).hasBinaryContent(released));
+      data.label().openGate(true, () -> assertThat(file).hasBinaryContent(released));
     }
     assertThat(Wire.decode(Label.class, Bytes.wrap(Files.readAllBytes(file))).format())
         .isEqualTo(5);
+  }
+
+  @Test
+  void aNodeThatCannotSaveAVersionSaysSoBeforeTheUpgradeUnlessItHoldsNoData() throws IOException {
+    ClusterConfig config = cluster(1, 3, 3);
+    try (var data = DataFolder.open(config.node("production-shard0"), Placement.of(config))) {
+      Files.createDirectories(data.resolve("version/in-the-way"));
+      VersionGate withData = data.label().openGate(true, () -> {});
+      VersionGate without = data.label().openGate(false, () -> {});
+      var newest = VersionGate.Level.of(Release.VERSIONS.newest());
+
+      assertThatThrownBy(() -> new VersionRequests.Raise(withData.level()).applyTo(withData))
+          .isInstanceOf(UncheckedIOException.class);
+      assertThat(new VersionRequests.Raise(newest).applyTo(without).level()).isEqualTo(newest);
+    }
   }
 
   @Test

@@ -89,6 +89,11 @@ public final class Router {
     return transport;
   }
 
+  /** Returns a shard's replicas by the latest layout. */
+  public List<NodeId> replicas(int shard) {
+    return routes.get(shard).replicas();
+  }
+
   public int shardCount() {
     return routes.size();
   }

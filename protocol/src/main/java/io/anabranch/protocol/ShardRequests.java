@@ -10,6 +10,7 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.net.Done;
 import io.anabranch.net.Mark;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.OpenToRetired;
 import io.anabranch.net.Request;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +25,7 @@ public final class ShardRequests {
    * Asks any replica whether it leads. One that does not may wait half a second, in case it soon
    * does. It takes the lane of statements, and so opens the connection that they need next.
    */
-  public record Locate() implements Request<Standing> {}
+  public record Locate() implements Request<Standing>, OpenToRetired {}
 
   /**
    * What a replica believes of itself. A deposed leader may not know yet, but its term is lower.

@@ -138,14 +138,18 @@ public final class HeldReplicas implements AutoCloseable {
   }
 
   private void refuseForgotten() {
-    List<ForgottenMove> moves = layout.forgotten();
-    servers.forEach((shard, server) ->
-        server.embargo(
-            moves.stream()
-                .filter(move -> move.shard() == shard && move.to().kind() == transport.kind())
-                .findFirst()
-                .map(ForgottenMove::describe)
-                .orElse(null)));
+    servers.values().forEach(server -> refuseForgotten(server, layout, transport.kind()));
+  }
+
+  /** Has a replica refuse all statements for as long as the layout lacks a move of its shard. */
+  public static ShardServer refuseForgotten(ShardServer server, KnownLayout layout, NodeKind kind) {
+    server.embargo(
+        layout.forgotten().stream()
+            .filter(move -> move.shard() == server.shard() && move.to().kind() == kind)
+            .findFirst()
+            .map(ForgottenMove::describe)
+            .orElse(null));
+    return server;
   }
 
   /** Returns whether the node now has just the replicas that it should. */

@@ -96,10 +96,11 @@ public final class ShardServer implements AutoCloseable {
     return status().caughtUp() && replica.store().settled() && replica.role().settled();
   }
 
-  /** Returns why this replica, as the leader, answers no statement of production's. Any thread. */
+  /** Returns why this replica answers no statement of production's. Any thread. */
   public Optional<String> refusal() {
     return Optional.ofNullable(replica.leader())
-        .map(leader -> leader.term().agreement().refusal(DatabaseId.PRODUCTION));
+        .map(leader -> leader.term().agreement().refusal(DatabaseId.PRODUCTION))
+        .or(() -> Optional.ofNullable(replica.embargo()));
   }
 
   /** Refuses all statements for this reason, until it is given none. Any thread. */

@@ -63,6 +63,13 @@ public final class VersionGate {
     return new VersionRange(level.bound, known.newest());
   }
 
+  /** Throws unless the node could save a later level, if it knows one. May block. */
+  public synchronized void requireRaisable() {
+    if (known.newest() > level.bound) {
+      saver.accept(level);
+    }
+  }
+
   /** Catches up with a level that the catalog has logged, if this build knows it. May block. */
   public void raise(Level logged) {
     if (known.contains(logged.bound) && !level.max(logged).equals(level)) {

@@ -21,10 +21,12 @@ import io.anabranch.net.layout.KnownLayout;
 import io.anabranch.net.layout.Machine;
 import io.anabranch.net.layout.ShardLayout;
 import io.anabranch.net.tcp.AddressBook;
+import io.anabranch.protocol.control.HealthRequests;
 import io.anabranch.protocol.control.LayoutRequests;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -110,8 +112,42 @@ public final class Layouts {
     }
   }
 
-  /** Plans for just these shard nodes, from where the replicas are now. */
-  public ClusterLayout plan(Draft draft, List<Machine> wanted) {
+  /**
+   * Returns the nodes, with their generations, that a cluster file lacks and that do not answer. A
+   * gateway that runs may only be newer than the file.
+   */
+  public Map<NodeId, Integer> departed(Set<NodeId> listed) {
+    ClusterLayout layout = latest();
+    var gone = new HashMap<>(transport.generations());
+    gone.entrySet()
+        .removeIf(node ->
+            listed.contains(node.getKey())
+                || layout.has(node.getKey())
+                || layout.retired().getOrDefault(node.getKey(), -1) >= node.getValue());
+    scheduler
+        .await(
+            Futures.successes(
+                gone.keySet().stream()
+                    .map(node ->
+                        transport
+                            .call(
+                                node,
+                                Topology.NODE_GROUP,
+                                new HealthRequests.CheckHealth(),
+                                TIMEOUT)
+                            .thenApply(_ -> node))
+                    .toList()))
+        .forEach(gone::remove);
+    return gone;
+  }
+
+  /**
+   * Plans for just these shard nodes, from where the replicas are now.
+   *
+   * @param listed all nodes of the cluster file
+   */
+  public ClusterLayout plan(
+      Draft draft, List<Machine> wanted, Set<NodeId> listed, Map<NodeId, Integer> departed) {
     ClusterLayout layout = in(draft.state());
     Set<NodeId> kept = ids(wanted);
     List<Machine> machines =
@@ -136,7 +172,7 @@ public final class Layouts {
               .toList();
       shards.addAll(new Planner(own, present).rebalance());
     }
-    ClusterLayout next = layout.next(machines, shards);
+    ClusterLayout next = layout.next(machines, shards).retiring(departed, listed);
     draft.add(new Edit.PutLayout(next));
     return next;
   }

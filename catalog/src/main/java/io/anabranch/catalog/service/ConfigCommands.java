@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Adding and draining shard nodes. */
@@ -73,6 +74,9 @@ final class ConfigCommands {
     if (!absent.isEmpty()) {
       throw Guards.refused("start the added nodes first; these do not answer: " + absent);
     }
+    Set<NodeId> listed =
+        config.nodes().stream().map(node -> new NodeId(node.id())).collect(Collectors.toSet());
+    Map<NodeId, Integer> departed = layouts.departed(listed);
     caller.once(
         term,
         draft -> {
@@ -80,8 +84,11 @@ final class ConfigCommands {
           Set<String> before =
               new TreeSet<>(names(layouts.latest().machines().stream().map(Machine::id)));
           Set<String> after = new TreeSet<>(names(wanted.stream().map(Machine::id)));
+          ClusterLayout next = layouts.plan(draft, wanted, listed, departed);
+          Set<String> retired =
+              new TreeSet<>(names(departed.keySet().stream().filter(next.retired()::containsKey)));
           sizing
-              .of(config, layouts.plan(draft, wanted).planned())
+              .of(config, next.planned())
               .refusalInPlaceOf(heap, draft.state())
               .ifPresent(reason -> {
                 throw Guards.refused("after these moves " + reason);
@@ -91,7 +98,8 @@ final class ConfigCommands {
               "config.apply",
               "cluster",
               "adds %s, drains %s"
-                  .formatted(Sets.difference(after, before), Sets.difference(before, after)));
+                      .formatted(Sets.difference(after, before), Sets.difference(before, after))
+                  + (retired.isEmpty() ? "" : ", retires " + retired));
           return 0;
         });
     return moves();
@@ -156,14 +164,14 @@ final class ConfigCommands {
         throw Guards.refused(id + " cannot change its cluster or its role; give it a new id");
       }
       if (node.role() == NodeRole.SHARD) {
-        var listed =
+        var given =
             new Machine(
                 id,
                 kind,
                 node.zone(),
                 new AddressBook.Entry(node.host(), node.port(), node.generation()),
                 false);
-        machines.add(old == null ? listed : listed.orLater(old.address()));
+        machines.add(old == null ? given : given.orLater(old.address()));
       }
     }
     return machines;

@@ -61,7 +61,7 @@ final class Upgrades {
           List<NodeId> lacking = lacking(builds, newest);
           if (!lacking.isEmpty()) {
             throw Guards.refused(
-                "every node must run a release that knows version %d, and these do not, or do not answer: %s"
+                "every node must run a release that knows version %d, and these do not, do not answer, or cannot write to their folders: %s"
                     .formatted(newest, lacking));
           }
           if (bind(draft, newest)) {

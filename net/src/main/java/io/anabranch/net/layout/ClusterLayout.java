@@ -1,14 +1,20 @@
 package io.anabranch.net.layout;
 
 import io.anabranch.base.EncodedOnce;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
 import io.anabranch.net.tcp.AddressBook;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param shards production's by number, and then the branch cluster's
  * @param founded true once every shard of production has had a leader. It is null until then, and
  *     before version 6.
+ * @param retirements by id, the last generation of each node that has left. It is null if none has
+ *     since version 6.
  */
 @EncodedOnce
 public record ClusterLayout(
@@ -28,7 +36,10 @@ public record ClusterLayout(
     List<Machine> machines,
     List<ShardLayout> shards,
     List<NodeId> catalog,
-    @Nullable Boolean founded) {
+    @Nullable Boolean founded,
+    @Nullable Map<NodeId, Integer> retirements) {
+  private static final int FIRST_WITH_RETIREMENTS = 6;
+
   public static ClusterLayout founding(Topology topology, List<Machine> machines) {
     return new ClusterLayout(
         0,
@@ -37,6 +48,7 @@ public record ClusterLayout(
             .map(ShardLayout::founding)
             .toList(),
         topology.catalog(),
+        null,
         null);
   }
 
@@ -71,23 +83,47 @@ public record ClusterLayout(
     return machines.stream().anyMatch(machine -> machine.id().equals(node));
   }
 
-  /** Returns the next layout, without the machines that have been drained. */
+  /** Returns the next layout, which retires the machines that have been drained. */
   public ClusterLayout next(List<Machine> newMachines, List<ShardLayout> newShards) {
     Set<NodeId> holding =
         newShards.stream().flatMap(shard -> shard.holders().stream()).collect(Collectors.toSet());
-    return new ClusterLayout(
-        epoch + 1,
+    List<Machine> staying =
         newMachines.stream()
             .filter(machine -> !machine.draining() || holding.contains(machine.id()))
-            .toList(),
-        List.copyOf(newShards),
+            .toList();
+    return new ClusterLayout(
+            epoch + 1, staying, List.copyOf(newShards), catalog, founded, retirements)
+        .retiring(
+            newMachines.stream()
+                .collect(Collectors.toMap(Machine::id, machine -> machine.address().generation())),
+            Set.of());
+  }
+
+  public Map<NodeId, Integer> retired() {
+    return Objects.requireNonNullElse(retirements, Map.of());
+  }
+
+  /** Returns this layout, in the same epoch, with more nodes retired. No member is, or stays so. */
+  public ClusterLayout retiring(Map<NodeId, Integer> generations, Set<NodeId> members) {
+    var all = new TreeMap<NodeId, Integer>(Comparator.comparing(NodeId::name));
+    all.putAll(retired());
+    if (VersionGate.allows(FIRST_WITH_RETIREMENTS)) {
+      generations.forEach((id, generation) -> all.merge(id, generation, Math::max));
+    }
+    all.keySet().removeAll(members);
+    machines.forEach(machine -> all.remove(machine.id()));
+    return new ClusterLayout(
+        epoch,
+        machines,
+        shards,
         catalog,
-        founded);
+        founded,
+        all.isEmpty() ? null : Collections.unmodifiableMap(all));
   }
 
   /** Returns the next layout, in which production has been founded. */
   public ClusterLayout nextAsFounded() {
-    return new ClusterLayout(epoch + 1, machines, shards, catalog, true);
+    return new ClusterLayout(epoch + 1, machines, shards, catalog, true, retirements);
   }
 
   /** Returns this layout, in the same epoch, with any later generations of its machines. */
@@ -99,7 +135,8 @@ public record ClusterLayout(
             .toList(),
         shards,
         catalog,
-        founded);
+        founded,
+        retirements);
   }
 
   /**

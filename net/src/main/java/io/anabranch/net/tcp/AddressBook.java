@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.tls.Identity;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -34,6 +35,7 @@ public final class AddressBook {
   private final Map<NodeId, Entry> entries;
   private final Map<NodeId, Integer> retired;
   private final Consumer<Map<NodeId, Entry>> changes;
+  private volatile Map<NodeId, Integer> confined = Map.of();
 
   public AddressBook(Map<NodeId, Entry> entries, Consumer<Map<NodeId, Entry>> changes) {
     this(entries, Map.of(), changes);
@@ -80,6 +82,25 @@ public final class AddressBook {
 
   boolean isRetired(Identity identity) {
     return identity.generation() <= retired.getOrDefault(identity.peer().id(), -1);
+  }
+
+  /**
+   * Returns whether the layout has retired a certificate, which then admits only to its last
+   * requests.
+   */
+  boolean isConfined(Identity identity) {
+    return identity.generation() <= confined.getOrDefault(identity.peer().id(), -1);
+  }
+
+  void confine(Map<NodeId, Integer> lastGenerations) {
+    confined = Map.copyOf(lastGenerations);
+  }
+
+  /** Returns the latest generation of each node of which this one has ever heard. */
+  Map<NodeId, Integer> generations() {
+    var all = new HashMap<>(retired);
+    entries.forEach((id, entry) -> all.merge(id, entry.generation, Math::max));
+    return all;
   }
 
   void admit(NodeId id, Entry address) {

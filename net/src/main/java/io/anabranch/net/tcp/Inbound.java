@@ -4,8 +4,10 @@ import com.google.common.collect.Maps;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Wire;
 import io.anabranch.base.version.VersionRange;
+import io.anabranch.net.CallException;
 import io.anabranch.net.Lane;
 import io.anabranch.net.Peer;
+import io.anabranch.net.Reply;
 import io.anabranch.net.tls.Identity;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -40,6 +42,14 @@ final class Inbound extends FrameHandler {
       close(context, REPLACED);
     } else if (frame.kind() == Frame.Kind.PING) {
       Connections.ping(context.channel());
+    } else if (endpoint.addresses().isConfined(caller)
+        && endpoint.services().isForMembers(frame.envelope())) {
+      if (frame.kind() == Frame.Kind.REQUEST) {
+        var refusal =
+            new CallException.NotDelivered(
+                caller.peer().id() + " has been taken out of the cluster");
+        context.writeAndFlush(Frame.of(frame.id(), Reply.of(refusal)));
+      }
     } else if (frame.kind() == Frame.Kind.MESSAGE) {
       endpoint.services().deliver(caller.peer(), frame.envelope());
     } else if (frame.kind() == Frame.Kind.REQUEST) {

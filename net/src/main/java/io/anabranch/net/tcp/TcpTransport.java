@@ -122,6 +122,24 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
     endpoint.noteFellow(node);
   }
 
+  /**
+   * Serves these nodes, through these generations, only what is {@link
+   * io.anabranch.net.OpenToRetired}.
+   */
+  public void confine(Map<NodeId, Integer> retired) {
+    endpoint.addresses().confine(retired);
+  }
+
+  /** Returns whether this node is one of those. */
+  public boolean isConfined() {
+    return endpoint.addresses().isConfined(endpoint.credentials().identity());
+  }
+
+  @Override
+  public Map<NodeId, Integer> generations() {
+    return endpoint.addresses().generations();
+  }
+
   /** Returns whether this node has been refused, because another machine has its place. */
   public boolean isReplaced() {
     return endpoint.replaced().get();

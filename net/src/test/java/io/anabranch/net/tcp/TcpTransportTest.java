@@ -19,6 +19,7 @@ import io.anabranch.net.Lane;
 import io.anabranch.net.Message;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
+import io.anabranch.net.OpenToRetired;
 import io.anabranch.net.Peer;
 import io.anabranch.net.Request;
 import io.anabranch.net.Topology;
@@ -448,6 +449,27 @@ class TcpTransportTest {
     assertThatThrownBy(() -> call(old)).isInstanceOf(CallException.class);
     assertThat(scheduler.await(server.call(CLIENT, 0, SMALL, PATIENCE)))
         .isEqualTo(Bytes.utf8("new"));
+  }
+
+  record LastWish() implements Request<Bytes>, OpenToRetired {}
+
+  @Test
+  void aRetiredNodeGetsOnlyItsLastRequestsThroughUntilItIsBack() throws IOException {
+    var server = echoServer();
+    server.serve(
+        0, LastWish.class, NodeKind.ANY, (_, _) -> CompletableFuture.completedFuture(Bytes.EMPTY));
+    var client = client();
+    call(client);
+
+    server.confine(Map.of(CLIENT, 1));
+    assertThatThrownBy(() -> call(client)).hasMessageContaining("taken out of the cluster");
+    assertThat(scheduler.await(client.call(SERVER, 0, new LastWish(), PATIENCE)))
+        .isEqualTo(Bytes.EMPTY);
+
+    server.confine(Map.of());
+    assertThat(call(client)).isEqualTo(SMALL.bytes());
+    server.confine(Map.of(CLIENT, 1));
+    assertThat(call(start(CLIENT, NodeKind.PRODUCTION_GATEWAY, 2))).isEqualTo(SMALL.bytes());
   }
 
   @Test

@@ -1,9 +1,11 @@
 package io.anabranch.protocol.control;
 
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.Done;
 import io.anabranch.net.Mark;
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.OpenToRetired;
 import io.anabranch.net.Request;
 import io.anabranch.net.layout.ClusterLayout;
 import io.anabranch.net.layout.ForgottenMove;
@@ -18,10 +20,22 @@ public final class LayoutRequests {
   private LayoutRequests() {}
 
   /** Asks any node for its layout, if that is later than an epoch. */
-  public record ReadLayout(long after) implements Request<Later> {}
+  public record ReadLayout(long after) implements Request<Later>, OpenToRetired {}
 
-  /** The layout is null if the node has none that is later. */
-  public record Later(@Nullable ClusterLayout layout, List<ForgottenMove> forgotten) {}
+  /**
+   * The answer.
+   *
+   * @param layout null if the node has none that is later
+   * @param versions how far it knows the upgrade to have come; null before version 6
+   */
+  public record Later(
+      @Nullable ClusterLayout layout,
+      List<ForgottenMove> forgotten,
+      VersionGate.@Nullable Level versions) {
+    public Later(@Nullable ClusterLayout layout, List<ForgottenMove> forgotten) {
+      this(layout, forgotten, null);
+    }
+  }
 
   /** Gives any node a layout that the catalog has logged. */
   public record PostLayout(ClusterLayout layout) implements Request<Done> {}
@@ -33,13 +47,13 @@ public final class LayoutRequests {
   public record Reconfigured(@Nullable Membership settled) {}
 
   /** Asks a shard's leader for its members, and whether it has all that a former one holds. */
-  public record ReadMembership(Mark lastEntry) implements Request<Members> {}
+  public record ReadMembership(Mark lastEntry) implements Request<Members>, OpenToRetired {}
 
   /** A group lacks a commit only if it was put back, or an operator has accepted a loss. */
   public record Members(Membership membership, boolean hasAll) {}
 
   /** Tells the catalog that the caller still has a shard's only replica, from before its move. */
-  public record OfferReplica(int shard, Machine holder) implements Request<Done> {}
+  public record OfferReplica(int shard, Machine holder) implements Request<Done>, OpenToRetired {}
 
   /** Asks a shard's only holder whether its folder is from before it got that shard. */
   public record IsPutBack(int shard) implements Request<PutBack> {}

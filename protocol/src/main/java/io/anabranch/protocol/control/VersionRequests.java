@@ -8,10 +8,14 @@ import io.anabranch.net.Request;
 public final class VersionRequests {
   private VersionRequests() {}
 
-  /** Tells a node what the catalog has logged. It answers once that is on its disk. */
+  /**
+   * Tells a node what the catalog has logged. It answers once that is on its disk, and only if the
+   * next step could be.
+   */
   public record Raise(VersionGate.Level level) implements Request<Build> {
     public Build applyTo(VersionGate gate) {
       gate.raise(level);
+      gate.requireRaisable();
       return new Build(Release.NAME, gate.spoken().newest(), gate.level());
     }
   }
