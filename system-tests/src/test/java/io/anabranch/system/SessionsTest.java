@@ -117,6 +117,26 @@ class SessionsTest {
   }
 
   @Test
+  void anIdleGatewaysCommitWaitsForTheParentOfAKeyThatCameMeanwhile() throws Exception {
+    try (Connection idle = TestCluster.connect(application);
+        Connection own = cluster.connect(PRODUCTION)) {
+      run(own, "CREATE TABLE children (parent int PRIMARY KEY)");
+      run(idle, "BEGIN; INSERT INTO children SELECT generate_series(1, 9)");
+      run(own, "SET anabranch.loading = on");
+      run(own, "ALTER TABLE children ADD FOREIGN KEY (parent) REFERENCES t");
+      run(own, "BEGIN; SELECT id FROM t WHERE id = 1 FOR UPDATE");
+      Thread.sleep(1100);
+      Future<String> commit = threads.submit(() -> run(idle, "COMMIT"));
+      Thread.sleep(1500);
+      run(own, "COMMIT");
+      var _ = commit.get();
+
+      assertThat(run(own, "SELECT count(*) FROM children")).isEqualTo("9");
+      run(own, "DROP TABLE children");
+    }
+  }
+
+  @Test
   void aWaitIsTracedToItsHolderWhoCanBeEnded() throws Exception {
     try (Connection holder = TestCluster.connect(application);
         Connection waiter = cluster.connect(PRODUCTION)) {

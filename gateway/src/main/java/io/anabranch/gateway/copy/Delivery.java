@@ -137,6 +137,7 @@ final class Delivery implements AutoCloseable {
   private boolean mayPassNextTime(SqlException error) {
     return triesLeft > 0
         && (StatementRequests.isTransactionLost(error)
+            || StatementRequests.metUndecidedSwap(error)
             || (error.state() == SqlState.SERIALIZATION_FAILURE
                 && session.database().refreshSchema().version() > triedAtVersion));
   }

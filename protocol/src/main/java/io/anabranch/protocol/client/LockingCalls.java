@@ -100,6 +100,7 @@ final class LockingCalls {
     Page page = session.database().pageOf(shard, answer.reply());
     Parts.Part part = parts.join(shard);
     part.token = answer.token();
+    part.answeredAtNanos = session.cluster().scheduler().nanos();
     part.lockWaitNanos = answer.lockWaitNanos();
     part.large |= answer.large();
     part.ahead = answer.ahead();

@@ -20,6 +20,7 @@ final class Parts {
     long lockWaitNanos;
     boolean large;
     boolean ahead;
+    long answeredAtNanos;
 
     /** The first step that wrote or locked something, or none. */
     int firstEffect = Integer.MAX_VALUE;

@@ -47,7 +47,7 @@ public final class Transaction {
     this.steps = new Steps(cluster, parts, notes, keys);
     this.ending = new Ending(session, parts, steps, notes);
     this.statements = new Statements(session, parts, steps, keys, ending);
-    this.keyChecks = new KeyChecks(session.database(), statements, parts, keys);
+    this.keyChecks = new KeyChecks(session, statements, parts, keys);
   }
 
   public Result execute(Plan plan, Map<Integer, Arguments> shards) {

@@ -38,6 +38,9 @@ public final class StatementRequests {
 
   private static final String KEYS_UNCHECKED = "foreign keys must be checked before the commit";
 
+  public static final String UNDECIDED =
+      "The write does not fit a schema that is being switched to, and the shard that decides the switch is out of reach.";
+
   private StatementRequests() {}
 
   /** Returns the answer to a commit of one shard that must first take a {@link Plan#CHECK_KEYS}. */
@@ -118,6 +121,11 @@ public final class StatementRequests {
   public static boolean isTransactionLost(SqlException error) {
     return error.state() == SqlState.SERIALIZATION_FAILURE
         && TRANSACTION_LOST.equals(error.getMessage());
+  }
+
+  /** Returns whether a commit failed only because a swap's outcome came too slowly. */
+  public static boolean metUndecidedSwap(SqlException error) {
+    return UNDECIDED.equals(error.detail());
   }
 
   /** Returns the error of a query whose remaining pages are gone. */

@@ -10,6 +10,7 @@ import io.anabranch.protocol.Router;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.protocol.SwitchRequests.Outcome;
+import io.anabranch.protocol.sql.StatementRequests;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.SwitchRecord;
@@ -236,9 +237,7 @@ final class Attempt {
             BLOCK_LIMIT,
             () -> {
               if (stage == Stage.ARMED) {
-                released.completeExceptionally(
-                    Carryover.overtaken(
-                        "The write does not fit a schema that is being switched to, and the shard that decides the switch is out of reach."));
+                released.completeExceptionally(Carryover.overtaken(StatementRequests.UNDECIDED));
               }
             });
     over.thenRun(() -> {
