@@ -8,6 +8,6 @@
 
 **Fix.** They take sequences, types and new tables from the transaction, as other statements do.
 
-On a branch, a pending `RESTART` above the branch's own start is still ignored until it commits (`Counters.floorOf`).
+On a branch, a pending `RESTART` above the branch's own start was ignored until [a later fix](first-insert-undoes-an-identitys-lower-start.md).
 
 **Test.** `OneInstantTest.copySeesItsTransactionsDdl`.

@@ -6,8 +6,8 @@
 
 **Cause.** The stale plan drew before any shard could refuse it, and its lease counted as the old start's use.
 
-**Fix.** Before a gateway first draws for a column whose counter does not begin at 1, it confirms the definition.
+**Fix.** Before a gateway first draws from a counter that does not begin at 1, it confirms the definition, with the transaction's own DDL on top. That replaces a check that branches made at every lease. Theirs lacked the own DDL, so a branch's `INSERT` ignored its transaction's `RESTART`.
 
-**Cost.** One read of the schema for each such column and gateway.
+**Cost.** One read of the schema for each such counter and gateway.
 
-**Test.** `DefinitionsTest.aLowerStartHoldsForAStalePlanAndANarrowerType`, and the script.
+**Test.** `DefinitionsTest.aLowerStartHoldsForAStalePlanAndANarrowerType` and `aBranchsInsertHeedsItsTransactionsRestart`, and the script.

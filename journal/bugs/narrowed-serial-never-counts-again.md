@@ -12,7 +12,7 @@ The gateway planned on its cached schema, and leased a block at the start for `b
 
 ## Fix
 
-Before each lease on a branch the gateway reads the schema, and takes the start of the column's present type if that is narrower. It costs one more round trip for each block of values on a branch.
+Before each lease on a branch the gateway reads the schema, and takes the start of the column's present type if that is narrower. It costs one more round trip for each block of values on a branch. It [now does so](first-insert-undoes-an-identitys-lower-start.md) only before its first lease by a definition.
 A counter that has really given out `bigint` values still has none for a narrower type.
 
 ## Tests

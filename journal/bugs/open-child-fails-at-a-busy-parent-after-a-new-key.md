@@ -8,8 +8,11 @@
 
 **Fix.** A commit's only shard now hands the check back, and the gateway runs it as an ordinary step. Before a commit on several shards, the gateway takes that step if it knows of a newer schema or another leader.
 
-What is left is a commit on several shards whose gateway has heard of neither. Closing that would cost every such commit a round trip.
+An idle gateway hears of neither by itself. So a transaction that has left a shard alone for a second now reads the schema before it commits, and its keep-alives find a new leader.
+
+**What is left** is a swap or an election in the last second before a commit on several shards. [A script](../../regressions/writes/commit-just-after-a-new-key-fails-at-a-busy-parent.py) shows it, and its control failed on 0.4.0.
+A round trip before every such commit would shorten that second and not close it, since a swap can always fall between the check and the vote. The other shards have then prepared, and cannot go back to being open. Waiting without a bound there is the hang that the 1 s ended.
 
 **Cost.** A round trip or two for a transaction that is open across a swap or a change of leader, in a schema with foreign keys.
 
-**Test.** `RowLocksTest.aCommitWaitsForTheParentOfAKeyThatCameMeanwhile`.
+**Test.** `RowLocksTest.aCommitWaitsForTheParentOfAKeyThatCameMeanwhile`, and `SessionsTest.anIdleGatewaysCommitWaitsForTheParentOfAKeyThatCameMeanwhile`.

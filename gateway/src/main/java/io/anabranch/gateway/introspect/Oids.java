@@ -121,9 +121,12 @@ public final class Oids {
 
   /** An array of an enum has a number only in the catalogs. The protocol describes it as text[]. */
   public static long of(Type type) {
-    return type.isArray() && type.scalar().isEnum()
-        ? ARRAYS_OF_ENUMS + type.scalar().oid()
-        : type.oid();
+    if (!type.isArray() || !type.scalar().isEnum()) {
+      return type.oid();
+    }
+    // An enum that its transaction creates has a high number already, and the sum must fit an int.
+    long element = type.scalar().oid();
+    return element + (element < ARRAYS_OF_ENUMS ? ARRAYS_OF_ENUMS : ARRAYS_OF_ENUMS / 2);
   }
 
   static long of(Check check) {

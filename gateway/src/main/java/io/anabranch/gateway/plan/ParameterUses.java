@@ -56,6 +56,10 @@ public final class ParameterUses {
   private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
 
   private final Function<RelationName, Table> tables;
+
+  /** Counts the mentions of each such column, but for those that store it in itself. */
+  private final Multiset<String> excludedElsewhere = HashMultiset.create();
+
   private final Multiset<Integer> mentions = HashMultiset.create();
   private final Set<Integer> besideNames = new HashSet<>();
 
@@ -140,17 +144,23 @@ public final class ParameterUses {
       conflict.target().forEach(this::other);
       other(conflict.targetWhere());
       assignments(table, conflict.assignments());
+      conflict.assignments().stream()
+          .filter(each -> each.value().equals(new Term.Name("excluded", each.column())))
+          .forEach(each -> excludedElsewhere.remove(each.column()));
       other(conflict.where());
     }
+    List<Column> columns = Defaults.columns(table, insert.columns());
     List<Use> targets =
-        Defaults.columns(table, insert.columns()).stream()
+        columns.stream()
             .map(column ->
                 storing(table, column).or(excluded.getOrDefault(column.name(), Use.PASSED_ON)))
             .toList();
     switch (insert.rows()) {
       case Write.Values values -> {
         for (List<Term> row : values.rows()) {
-          row.forEach(this::noteBesideName);
+          IntStream.range(0, row.size())
+              .filter(i -> !excludedElsewhere.contains(columns.get(i).name()))
+              .forEach(i -> noteBesideName(row.get(i)));
           IntStream.range(0, row.size()).forEach(i -> term(row.get(i), targets.get(i)));
         }
       }
@@ -223,7 +233,9 @@ public final class ParameterUses {
 
   private void source(Query.@Nullable Source source) {
     hasComputedNames |=
-        !(source == null || source instanceof Query.FromTable || source instanceof Query.Join);
+        source instanceof Query.Join join
+            ? join.natural() || !join.using().isEmpty()
+            : !(source == null || source instanceof Query.FromTable);
     switch (source) {
       case null -> {}
       case Query.FromTable _ -> {}
@@ -257,8 +269,10 @@ public final class ParameterUses {
     }
     switch (term) {
       case Term.Parameter(int index) -> parameters.merge(index, use, Use::or);
-      case Term.Name name when "excluded".equals(name.qualifier()) ->
-          excluded.merge(name.name(), use, Use::or);
+      case Term.Name name when "excluded".equals(name.qualifier()) -> {
+        excluded.merge(name.name(), use, Use::or);
+        excludedElsewhere.add(name.name());
+      }
       case Term.Subquery subquery -> subquery(subquery.query());
       case Term.Form form when form.kind() == Term.Form.Kind.CASE_OF ->
           term(Expansions.searchedCase(form), use);

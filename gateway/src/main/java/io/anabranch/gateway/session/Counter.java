@@ -145,6 +145,11 @@ public record Counter(
     return new Counter(Column.Identity.idOfEarly(id), name, false, range, 0, 1, stride, first, 1);
   }
 
+  /** Returns the value below which it gives none. */
+  long leastValue() {
+    return LongMath.saturatedAdd(origin, LongMath.saturatedMultiply(floor, unit));
+  }
+
   /** Returns whether the other is this counter or its early part, under any definition. */
   boolean includes(Counter other) {
     return other.id == id || other.id == Column.Identity.idOfEarly(id);

@@ -157,8 +157,18 @@ public final class Counters {
   /** Returns whether this gateway has drawn by this definition, and by no other since. */
   boolean isInUse(DatabaseId database, Counter counter) {
     Counter early = counter.early();
-    return blocks.containsKey(new Key(database, counter))
-        || (early != null && blocks.containsKey(new Key(database, early)));
+    return hasLeased(new Key(database, counter))
+        || (early != null && hasLeased(new Key(database, early)));
+  }
+
+  private boolean hasLeased(Key key) {
+    Block block = blocks.get(key);
+    if (block == null) {
+      return false;
+    }
+    synchronized (block) {
+      return block.size > 0;
+    }
   }
 
   /**
@@ -280,7 +290,7 @@ public final class Counters {
     long count = counter.countPast(size * stride);
     long leased;
     try {
-      leased = cluster.database(key.database()).lease(counter.id(), floorOf(key), count);
+      leased = cluster.database(key.database()).lease(counter.id(), counter.leastCount(), count);
     } catch (SqlException e) {
       // Near the end of bigint, a smaller block may still fit.
       if (size > 1 && e.state() == SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED) {
@@ -308,21 +318,5 @@ public final class Counters {
       block.heardAtLook = heardBefore;
     }
     return first;
-  }
-
-  /**
-   * The statement may be planned on a stale schema. A counter never goes back, so the start of a
-   * type that the column no longer has could leave it no value.
-   */
-  private long floorOf(Key key) {
-    long floor = key.counter().leastCount();
-    return key.database().equals(DatabaseId.PRODUCTION)
-        ? floor
-        : Counter.find(
-                key.database(),
-                key.counter().id(),
-                cluster.database(key.database()).refreshSchema())
-            .map(now -> Math.min(floor, now.leastCount()))
-            .orElse(floor);
   }
 }

@@ -53,27 +53,18 @@ public final class Draws {
    * @param isLate whether the statement has waited for its client since it began
    */
   public Counter newest(Counter planned, boolean isLate) {
-    if (!planned.isSequence()) {
-      return ofColumn(planned);
+    boolean mayGoOn =
+        isLate || session.isolation().transactionSchema() != null || session.work().mark() > 0;
+    if (planned.isSequence() && mayGoOn) {
+      return confirmed(planned);
     }
-    return isLate || session.isolation().transactionSchema() != null || session.work().mark() > 0
-        ? confirmed(planned)
-        : planned;
-  }
-
-  /**
-   * A column's counter changes only with its table, and the shard then refuses the plan. But a
-   * first lease at a start that has been lowered since could not be taken back.
-   */
-  private Counter ofColumn(Counter planned) {
-    if (planned.origin() <= 1
+    if (planned.leastValue() <= 1
         || session.services().counters().isInUse(session.databaseId(), planned)) {
       return planned;
     }
+    // A counter never goes back, so a first lease must not be at a start that has fallen since.
     Counter now = confirmed(planned);
-    return now.early() != null && now.range().maximum() <= planned.range().maximum()
-        ? now
-        : planned;
+    return now.leastValue() < planned.leastValue() ? now : planned;
   }
 
   private Counter confirmed(Counter counter) {

@@ -21,6 +21,9 @@ public final class Moves {
   /** It lists this many deletes, and as many other moves. Past that it remembers less. */
   static final int MAX_LISTED = 1024;
 
+  /** No account is charged for the list, so long keys end it sooner. */
+  static final int MAX_KEY_BYTES = 4 << 20;
+
   private static final int MAX_ROW_BYTES = 1024;
 
   /** A row that no longer has the key {@code from}. */
@@ -58,11 +61,14 @@ public final class Moves {
   private final MemoryAccount spare = new MemoryAccount();
   private final Set<TableId> withNewKeys = new LinkedHashSet<>(0);
   private int listedDeletes;
+  private long keyBytes;
   private boolean inherited;
 
   void add(int step, Move move) {
     boolean deletes = move instanceof Deleted;
-    if ((deletes ? listedDeletes : listed.size() - listedDeletes) < MAX_LISTED) {
+    if ((deletes ? listedDeletes : listed.size() - listedDeletes) < MAX_LISTED
+        && keyBytes < MAX_KEY_BYTES) {
+      keyBytes += keyBytesOf(move);
       listed.add(new InStep(step, move));
       listedDeletes += deletes ? 1 : 0;
     } else if (deletes) {
@@ -72,6 +78,10 @@ public final class Moves {
     } else {
       unlisted.add(move.table());
     }
+  }
+
+  private static long keyBytesOf(Move move) {
+    return move.from().length() + (move instanceof Rekeyed rekeyed ? rekeyed.to().length() : 0L);
   }
 
   /** Notes that a row took another key on this shard. Returns whether it is the table's first. */
@@ -125,7 +135,9 @@ public final class Moves {
 
   void undoAfter(int step) {
     while (!listed.isEmpty() && listed.getLast().step() > step) {
-      listedDeletes -= listed.removeLast().move() instanceof Deleted ? 1 : 0;
+      Move undone = listed.removeLast().move();
+      listedDeletes -= undone instanceof Deleted ? 1 : 0;
+      keyBytes -= keyBytesOf(undone);
     }
     if (step == 0) {
       unlistedDeletes.clear();

@@ -28,6 +28,19 @@ class MoveHistoryTest {
   private final MoveHistory history = new MoveHistory(START, () -> Long.MAX_VALUE);
 
   @Test
+  void aTransactionListsOnlyAFewMegabytesOfLongKeys() {
+    var moves = new Moves();
+    var table = new TableId(1);
+    Bytes key = Bytes.wrap(new byte[Moves.MAX_KEY_BYTES / 16]);
+    for (int step = 1; step <= 10; step++) {
+      moves.add(step, new Moves.Rekeyed(table, key, key));
+    }
+
+    assertThat(moves.listed()).hasSize(8);
+    assertThat(moves.unlisted()).containsExactly(table);
+  }
+
+  @Test
   void aRowIsFollowedThroughTheCommitsAfterItWasFound() {
     commit(11, rekeyed("a", "b"));
     commit(12, rekeyed("b", "c"));

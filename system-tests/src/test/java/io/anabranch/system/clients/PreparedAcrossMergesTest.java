@@ -524,12 +524,20 @@ class PreparedAcrossMergesTest {
   void timesAreConvertedBackInTheZoneOfTheMerge() throws Exception {
     cluster.execute(
         PRODUCTION,
-        "CREATE TABLE dues (id int PRIMARY KEY, due timestamp, paid timestamp)",
+        "CREATE TABLE dues (id int PRIMARY KEY, due timestamp, paid timestamp, seen timestamp)",
         "INSERT INTO dues VALUES (1, '2027-01-01 12:00', '2027-07-01 12:00')");
     try (var client = new RawClient(cluster.url(PRODUCTION))) {
       prepare(client, "read", "SELECT due, max(paid) FROM dues GROUP BY due");
       prepare(client, "find", "SELECT count(*) FROM dues WHERE due = $1");
-      prepare(client, "put", "INSERT INTO dues VALUES (2, $1) RETURNING due");
+      prepare(
+          client,
+          "put",
+          "INSERT INTO dues VALUES (2, $1) ON CONFLICT (id) DO UPDATE SET due = excluded.due RETURNING due");
+      prepare(
+          client,
+          "pass",
+          "INSERT INTO dues VALUES (1, $1) ON CONFLICT (id) DO UPDATE SET seen = excluded.due");
+      prepare(client, "pair", "SELECT 1 FROM dues FULL JOIN dues d USING (due) WHERE due = $1");
       prepare(client, "day", "SELECT date_trunc('day', due) FROM dues WHERE id = 1");
       prepare(client, "on", "SELECT count(*) FROM dues WHERE date_trunc('day', due) = $1");
       prepare(client, "cut", "SELECT max(d) FROM (SELECT date_trunc('day', due) d FROM dues) t");
@@ -547,7 +555,8 @@ class PreparedAcrossMergesTest {
                   "DELETE FROM dues WHERE id = 2 RETURNING (due AT TIME ZONE 'UTC')::text"))
           .containsExactly("2027-02-01 11:00:00");
       // The day is cut off in the connection's zone.
-      for (String computed : List.of("day", "on 2027-01-01", "cut")) {
+      for (String computed :
+          List.of("day", "on 2027-01-01", "cut", "pass 2027-01-01", "pair 2027-01-01")) {
         assertThat(run(client, computed)).as(computed).isEqualTo("E 0A000");
       }
       say(client, "Query SET timezone = 'Europe/Berlin'");
@@ -625,6 +634,9 @@ class PreparedAcrossMergesTest {
       Sql.execute(connection, "CREATE TABLE looked_up (id int PRIMARY KEY)");
       assertThat(query(connection, "SELECT 'looked_up'::regclass::regclass"))
           .containsExactly("looked_up");
+      Sql.execute(connection, "BEGIN; CREATE TYPE looked_up_mood AS ENUM ('glad')");
+      assertThat(query(connection, "SELECT max(typarray::bigint) < 2147483648 FROM pg_type"))
+          .containsExactly("t");
     }
   }
 

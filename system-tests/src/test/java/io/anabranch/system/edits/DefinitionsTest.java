@@ -187,6 +187,16 @@ class DefinitionsTest {
   }
 
   @Test
+  void aBranchsInsertHeedsItsTransactionsRestart() throws SQLException {
+    t.run(PRODUCTION, CREATE);
+    String branch =
+        t.branch(
+            "restart",
+            "BEGIN; ALTER SEQUENCE @_ids RESTART 2100000000; INSERT INTO @ (v) VALUES (1); COMMIT");
+    assertThat(t.read(branch, "SELECT id FROM @")).containsExactly("2100000000");
+  }
+
+  @Test
   void aNewTablesValueIsNotGivenAgainAfterASavepoint() throws SQLException {
     String insert = "INSERT INTO @ DEFAULT VALUES RETURNING id";
     t.run(
