@@ -1,7 +1,7 @@
 """A clone that nothing tells from its original runs while that is down, and writes into its backup.
 
 The clone is the same folders, so it has the same places. First its store takes only its log files, and later all.
-Right: once the original is back, the times that it offers restore to its own rows, and the clone's indexes are a gap
+Right: once the original is back, the times that it offers restore to its own rows, and each of the clone's runs is a gap
 in the audit log. In the control no clone runs.
 
 Status: fixed
@@ -74,7 +74,7 @@ def main():
     cluster.kill()
     require_own(first, 10)
     require_own(second, 20)
-    expect((len(gaps), earliest > first), (0, False) if CONTROL else (1, True), "the gaps, and whether earliest moved")
+    expect((len(gaps), earliest > first), (0, False) if CONTROL else (2, True), "the gaps, and whether earliest moved")
 
 
 run(main)

@@ -52,11 +52,10 @@ def main():
             time.sleep(0.02)
 
     threading.Thread(target=read, daemon=True).start()
-    for node in old:
-        if node.startswith("production"):
+    for role in ("production", "catalog"):
+        for node in filter(lambda name: name.startswith(role), old):
             threading.Thread(target=cluster.cli, args=("start-node", node), daemon=True).start()
-    time.sleep(12)
-    cluster.cli("up")
+        time.sleep(12)
     until(lambda: 2 in seen or "refused" in seen, 90, "neither rows nor a refusal")
     expect(seen.count(1), 0, "the answers with the old count")
 

@@ -3,6 +3,7 @@ package io.anabranch.backup;
 import io.anabranch.backup.archive.BackupId;
 import io.anabranch.backup.archive.Generation;
 import io.anabranch.backup.archive.LogEnd;
+import io.anabranch.backup.archive.LogFile;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
@@ -27,8 +28,14 @@ public final class BackupRequests {
     }
   }
 
-  /** Saves the change log from where it was left, through each of some later ends in turn. */
-  public record SendLog(BackupId backup, long run, LogEnd after, List<LogEnd> ends)
+  /**
+   * Saves the change log from where it was left, through each of some later ends in turn.
+   *
+   * @param stray a file that is there already, and whose end the log must pass through too; null
+   *     before version 6
+   */
+  public record SendLog(
+      BackupId backup, long run, LogEnd after, List<LogEnd> ends, @Nullable LogFile stray)
       implements Order {
     public long through() {
       return ends.getLast().position();

@@ -20,8 +20,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -231,25 +233,20 @@ public final class Archive {
     return needed;
   }
 
-  /**
-   * Deletes the files that go on from a position of a run's log. The last go first, so that a
-   * repeat finds the rest.
-   */
-  public void deleteLogAfter(int shard, long run, long position) {
-    var ends = new TreeSet<>(Set.of(position));
-    List<String> names = new ArrayList<>();
-    for (Long end = position; end != null; end = ends.higher(end)) {
+  /** Returns the furthest of the files that go on from a position of a run's log. */
+  public Optional<LogFile> logBeyond(int shard, long run, long position) {
+    var byEnd = new TreeMap<Long, LogFile>();
+    for (Long end = position; end != null; end = byEnd.higherKey(end)) {
       list(
           Names.log(shard) + Names.numbers(run) + "/" + Names.numbers(end + 1) + "-",
           name -> {
             List<Long> numbers = Names.numbersIn(Names.log(shard), name);
             if (numbers.size() == 3) {
-              names.add(name);
-              ends.add(numbers.getLast());
+              byEnd.put(numbers.get(2), new LogFile(shard, run, numbers.get(1), numbers.get(2)));
             }
           });
     }
-    names.reversed().forEach(this::delete);
+    return Optional.ofNullable(byEnd.lastEntry()).map(Map.Entry::getValue);
   }
 
   public void list(String folder, Consumer<String> names) {

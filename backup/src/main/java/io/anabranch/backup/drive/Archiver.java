@@ -293,13 +293,9 @@ public final class Archiver {
       if (index == null || generation.isEmpty()) {
         breakOff("the backup's last index or list of bases is missing or damaged");
       } else {
-        // Those may be of writes that this cluster does not have: it was put back, or has a copy.
-        scheduler.await(
-            replicas.onEachShard(shard -> {
-              archive.deleteLogAfter(shard, last.run(), index.saved().get(shard).position());
-              return Done.DONE;
-            }));
-        run = new Run(last.run(), backup, replicas, host, index.saved(), generation.get());
+        var present = new Run(last.run(), backup, replicas, host, index.saved(), generation.get());
+        present.noteStrays(archive);
+        run = present;
       }
     }
   }

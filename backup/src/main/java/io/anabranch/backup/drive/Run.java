@@ -6,8 +6,10 @@ import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BackupId;
 import io.anabranch.backup.archive.Generation;
 import io.anabranch.backup.archive.LogEnd;
+import io.anabranch.backup.archive.LogFile;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.CallException;
 import io.anabranch.protocol.Moment;
 import io.anabranch.protocol.MomentMaker;
@@ -36,6 +38,8 @@ final class Run {
   /** Starting a base again on another replica may cost hours. */
   private static final int BASE_TRIES = 10;
 
+  private static final int FIRST_WITH_STRAYS = 6;
+
   /** A generation, which serves the moments from a stamp on. */
   private record Fresh(Generation generation, long fromStamp) {}
 
@@ -47,6 +51,7 @@ final class Run {
   private final Senders baseSenders;
   private final Map<Integer, String> baseProblems = new ConcurrentHashMap<>();
   private final List<LogEnd> saved;
+  private final Map<Integer, LogFile> strays = new ConcurrentHashMap<>();
   private final Map<Integer, Long> lastSavedMoment = new ConcurrentHashMap<>();
   private @Nullable Generation generation;
   private @Nullable CompletableFuture<Fresh> next;
@@ -71,6 +76,19 @@ final class Run {
 
   long id() {
     return id;
+  }
+
+  /**
+   * Looks for log files that no index names. They may hold writes that this cluster lacks, if it
+   * was put back or a copy has run, and a restore would mix them with its own.
+   */
+  void noteStrays(Archive archive) {
+    replicas
+        .scheduler()
+        .await(
+            replicas.onEachShard(
+                shard -> archive.logBeyond(shard, id, saved.get(shard).position())))
+        .forEach(found -> found.ifPresent(file -> strays.put(file.shard(), file)));
   }
 
   List<LogEnd> saved() {
@@ -124,13 +142,21 @@ final class Run {
       }
       last = end;
     }
+    LogFile stray = strays.get(shard);
+    if (stray != null && stray.last() > last.position()) {
+      return Optional.of("shard " + shard + " " + BackupRequests.Gap.LOST_WRITES.reason());
+    }
     if (!later.isEmpty()
         && logSenders.carryOut(
-                shard, new BackupRequests.SendLog(backup, id, after, later), this::isWanted)
+                shard,
+                new BackupRequests.SendLog(
+                    backup, id, after, later, VersionGate.allows(FIRST_WITH_STRAYS) ? stray : null),
+                this::isWanted)
             instanceof BackupRequests.Gap(String reason)) {
       return Optional.of("shard " + shard + " " + reason);
     }
     saved.set(shard, last);
+    strays.remove(shard);
     return Optional.empty();
   }
 

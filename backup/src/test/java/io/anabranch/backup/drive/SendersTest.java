@@ -69,7 +69,7 @@ class SendersTest {
     return new Senders(new Replicas(router, scheduler, _ -> members), 1)
         .carryOut(
             0,
-            new BackupRequests.SendLog(backup, 1, END, List.of(END)),
+            new BackupRequests.SendLog(backup, 1, END, List.of(END), null),
             () -> asked.incrementAndGet() < 100);
   }
 }

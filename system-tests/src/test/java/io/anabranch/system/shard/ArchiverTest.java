@@ -10,6 +10,7 @@ import io.anabranch.backup.archive.Blob;
 import io.anabranch.backup.archive.Generation;
 import io.anabranch.backup.archive.Index;
 import io.anabranch.backup.archive.IndexFile;
+import io.anabranch.backup.archive.LogEnd;
 import io.anabranch.backup.archive.LogFile;
 import io.anabranch.backup.archive.ReadBack;
 import io.anabranch.backup.archive.Timeline;
@@ -20,6 +21,7 @@ import io.anabranch.backup.drive.Replicas;
 import io.anabranch.backup.store.Location;
 import io.anabranch.base.Bytes;
 import io.anabranch.net.NodeId;
+import io.anabranch.protocol.MomentRequests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +39,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Drives a backup of shards that can be put back while it runs. */
 class ArchiverTest extends ShardsFixture {
@@ -76,6 +79,8 @@ class ArchiverTest extends ShardsFixture {
       gaps.add(reason);
     }
   }
+
+  @RegisterExtension static final NewestVersion VERSION = new NewestVersion();
 
   private Host host = new Host();
   private Path store;
@@ -199,25 +204,42 @@ class ArchiverTest extends ShardsFixture {
   }
 
   @Test
-  void logFilesThatNoIndexNamesAreNotTakenOver() {
-    lastIndex = 1;
+  void logFilesThatNoIndexNamesStayAndAreAGapOnlyIfTheyAreOfOtherWrites() throws IOException {
+    sendLogPastTheLastIndex(3);
+    drive();
+    assertThat(host.gaps).isEmpty();
+
+    stopBackup();
+    save(0, "before");
+    LogFile lost = sendLogPastTheLastIndex(4);
+    putBack(0, "before");
+    t.insert(0, 5, 50).count(shards.session());
+    t.insert(0, 6, 60).count(shards.session());
+    drive();
+
+    assertThat(host.gaps).containsExactly("shard 0 has lost writes that the backup holds");
+    assertThat(Archive.ifSound(() -> Archive.of(backup).entries(lost))).isPresent();
+  }
+
+  /** Leaves the store as a leader does that dies between a round's log and its index. */
+  private LogFile sendLogPastTheLastIndex(int row) {
+    Archive archive = Archive.of(backup);
+    lastIndex = Timeline.read(archive).files().size() + 1;
     drive();
     stopBackup();
     lastIndex = Long.MAX_VALUE;
-    Archive archive = Archive.of(backup);
     Coverage held = archiver.coverage().orElseThrow();
+    LogEnd after = held.newest().saved().getFirst();
+    t.insert(0, row, 0).count(shards.session());
+    MomentRequests.Looked now = shards.catalog.ask(0, new MomentRequests.Look());
     long run = held.newestFile().run();
-    long end = held.newest().saved().getFirst().position();
-    List<LogFile> strays =
-        List.of(new LogFile(0, run, end + 1, end + 50), new LogFile(0, run, end + 51, end + 60));
-    strays.forEach(file -> archive.put(file, Bytes.utf8("of another history")));
-
-    t.insert(0, 3, 30).count(session);
-    drive();
-
-    assertThat(host.gaps).isEmpty();
-    assertThat(strays).noneMatch(file -> Archive.ifSound(() -> archive.entries(file)).isPresent());
-    archive.requireRestorable(archiver.coverage().orElseThrow().newestFile());
+    var order =
+        new BackupRequests.SendLog(
+            backup, run, after, List.of(new LogEnd(now.position(), now.checksum())), null);
+    var replicas = new Replicas(shards.catalog, shards.scheduler, shards::replicas);
+    shards.until(() ->
+        replicas.ask(shards.replicas(0).getFirst(), 0, order) instanceof BackupRequests.LogSent);
+    return archive.logBeyond(0, run, after.position()).orElseThrow();
   }
 
   @Test

@@ -159,7 +159,8 @@ class MomentTest extends ShardsFixture {
             backup,
             1,
             new LogEnd(base.position(), null),
-            List.of(LogEnd.allOf(moment).getFirst())));
+            List.of(LogEnd.allOf(moment).getFirst()),
+            null));
 
     try (var empty = new Shards(folder.resolve("empty"))) {
       assertThat(
