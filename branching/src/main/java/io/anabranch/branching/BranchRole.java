@@ -190,6 +190,14 @@ public final class BranchRole implements ShardRole {
   }
 
   @Override
+  public Set<DatabaseId> unlockedBranches() {
+    return data().entries().stream()
+        .filter(entry -> !entry.isLocked())
+        .map(BranchEntry::id)
+        .collect(Collectors.toSet());
+  }
+
+  @Override
   public long lastStep() {
     return data().entries().stream()
         .mapToLong(BranchEntry::step)

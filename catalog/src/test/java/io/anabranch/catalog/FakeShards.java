@@ -1,6 +1,7 @@
 package io.anabranch.catalog;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
@@ -76,6 +77,7 @@ final class FakeShards {
   final AtomicInteger armsToRefuse = new AtomicInteger();
   final AtomicInteger holdsToVoid = new AtomicInteger();
   final AtomicInteger listingsToCutShort = new AtomicInteger();
+  final Set<DatabaseId> locked = ConcurrentHashMap.newKeySet();
   final Set<DatabaseId> opened = ConcurrentHashMap.newKeySet();
   final Set<DatabaseId> summarized = ConcurrentHashMap.newKeySet();
   private final Map<Long, Outcome> decisions = new HashMap<>();
@@ -269,7 +271,18 @@ final class FakeShards {
                       .reduce(0L, Math::max),
                   Map.copyOf(Maps.filterKeys(names, branches::containsKey)),
                   Map.copyOf(lastSwaps),
-                  Map.of()));
+                  Map.of(),
+                  Set.copyOf(Sets.difference(branches.keySet(), locked))));
+      serve(
+          BranchRequests.Lock.class,
+          lock -> {
+            if (lock.locked()) {
+              locked.add(lock.branch());
+            } else {
+              locked.remove(lock.branch());
+            }
+            return true;
+          });
       serve(ShardRequests.ReadCounter.class, _ -> new ShardRequests.Leased(40_000));
       serve(ShardRequests.ReadMark.class, _ -> Mark.START);
       serve(ShardRequests.Witness.class, _ -> Done.DONE);

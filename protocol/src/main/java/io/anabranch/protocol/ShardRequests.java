@@ -15,6 +15,7 @@ import io.anabranch.net.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Small requests about a shard as a whole. Every one may be repeated. */
@@ -108,6 +109,7 @@ public final class ShardRequests {
    * @param branches the names of those that the shard was told to make, and not to drop
    * @param lastSwaps the id of the switch that gave each database its schema
    * @param refusals why the shard does not serve a database, for each that it does not
+   * @param unlocked the branches that it lets be written; null before version 6
    */
   public record CatalogMarks(
       long schemaVersion,
@@ -115,7 +117,8 @@ public final class ShardRequests {
       long highestNumber,
       Map<DatabaseId, String> branches,
       Map<DatabaseId, Long> lastSwaps,
-      Map<DatabaseId, String> refusals) {}
+      Map<DatabaseId, String> refusals,
+      @Nullable Set<DatabaseId> unlocked) {}
 
   /** Reads how far a shard's log has come, if it agrees with all others on the database. */
   public record ReadMark(DatabaseId database) implements Request<Mark> {}

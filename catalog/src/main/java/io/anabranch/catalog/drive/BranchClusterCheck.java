@@ -8,6 +8,7 @@ import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.Edit;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.HistoryId;
+import io.anabranch.catalog.state.Task;
 import io.anabranch.protocol.BranchRequests.BranchReport;
 import io.anabranch.protocol.BranchRequests.Inspect;
 import io.anabranch.protocol.BranchRequests.Rename;
@@ -76,6 +77,9 @@ final class BranchClusterCheck {
                 markForgotten(draft, id);
               }
             });
+        if (marks.unlocked() != null && before.lastNumber() == after.lastNumber()) {
+          marks.unlocked().forEach(id -> lockAgain(before, draft, id));
+        }
       }
     });
     return shards.size() == leader.branches().count();
@@ -106,6 +110,19 @@ final class BranchClusterCheck {
     if (!names.isEmpty()) {
       term.confirm();
       leader.branches().askWhoever(new Rename(names), patience);
+    }
+  }
+
+  /** A shard that was put back to before a lock has forgotten it. */
+  private static void lockAgain(CatalogState before, Draft draft, DatabaseId id) {
+    Branch branch = draft.state().branches().get(id);
+    if (branch != null
+        && branch.isLocked()
+        && !branch.isForgotten()
+        && before.queue(id).isEmpty()
+        && draft.state().queue(id).isEmpty()) {
+      draft.put(new Task("lock-" + draft.nextNumber(), branch, FINDER, new Task.SetLock(true)));
+      draft.audit(FINDER, "branch.lock", branch.name(), "the branch cluster had lost the lock");
     }
   }
 

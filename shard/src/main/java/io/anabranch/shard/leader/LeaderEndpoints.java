@@ -5,6 +5,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
@@ -332,7 +333,8 @@ public final class LeaderEndpoints {
             .reduce(Math.max(term.state().marker().cutId(), role.lastStep()), Math::max),
         role.branchNames(),
         lastSwaps,
-        term.agreement().refusals());
+        term.agreement().refusals(),
+        VersionGate.allows(6) ? role.unlockedBranches() : null);
   }
 
   private CompletableFuture<SwitchRequests.Sizes> measure(

@@ -43,6 +43,10 @@ public interface ShardRole extends AutoCloseable {
     return Map.of();
   }
 
+  default Set<DatabaseId> unlockedBranches() {
+    return Set.of();
+  }
+
   /** Returns the highest of the catalog's steps that it remembers. */
   default long lastStep() {
     return 0;

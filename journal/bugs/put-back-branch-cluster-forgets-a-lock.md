@@ -1,0 +1,11 @@
+# A branch cluster that was put back took writes to a locked branch
+
+Suspected by independent model-run testing of 70dcf0bd, and then seen: for as long as it was watched, writes passed while `branch status` said `locked`.
+
+**Cause.** The catalog told the shards of a lock once, and never compared.
+
+**Fix.** From version 6 the marks that it reads every 5 s name each shard's unlocked branches. It locks again one that it lists as locked, and audits that.
+
+**What stays.** Writes pass until that look. A lost `branch unlock` leaves the branch locked, until the command is run again.
+
+**Tests.** `LostLockTest`, and the script.
