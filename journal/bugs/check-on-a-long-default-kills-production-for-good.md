@@ -17,4 +17,5 @@ So a catalog that takes up a change which some shard lacks now measures it again
 
 **What failed.** Sharing the repeated constant when a definition is decoded and compiled was not enough: production's leader then ran out of heap while it encoded the definition.
 
-**Not cured.** A branch node logs the change before it places it, and still ends at each start. It needs one start with more memory.
+**Not cured.** A branch node logs the change before it places it, and still ends at each start. It needs one start with more memory. The script does that with the argument `way-back`: a start with 4GB, the drop of the column, and a start with 768MB, after which the branch takes DDL.
+A stack trace shows the node dying as it decodes the rule that it has just encoded, at 270 MB. The store keeps that encoding, so sharing the constant in memory cannot be enough. A form that refers back to a repeated constant would be, but 0.4.0 could not read it, and apply may not ask for the version. That was not built.

@@ -92,7 +92,7 @@ public record RowMapping(Layout from, Layout to, List<Expr> values) {
         "Merge the edits so far, then go on.");
   }
 
-  static boolean isSmall(Expr value) {
+  public static boolean isSmall(Expr value) {
     int nodes = 0;
     List<Expr> level = List.of(value);
     for (int depth = 1; !level.isEmpty(); depth++) {

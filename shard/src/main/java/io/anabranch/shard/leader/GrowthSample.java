@@ -19,6 +19,7 @@ import io.anabranch.store.Compression;
 import io.anabranch.store.Snapshot;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
@@ -75,20 +76,34 @@ final class GrowthSample {
     var before = new ByteArrayOutputStream();
     var after = new ByteArrayOutputStream();
     int count = 0;
+    long ofLongRows = 0;
+    long longBytes = 0;
     try (RowCursor rows = table.scan(KeyRange.ALL, fromTheEnd)) {
       while (count < ROWS_OF_AN_END
-          && before.size() + after.size() < BYTES_OF_AN_END
+          && longBytes + before.size() + after.size() < BYTES_OF_AN_END
           && (count == 0 || nanos.getAsLong() - startNanos < PATIENCE_NANOS)
           && rows.next()) {
         Bytes row = rows.value();
         LargeWork.expect(row.length());
-        before.writeBytes(row.array());
-        after.writeBytes(translated(translator, row).array());
+        Bytes grown = translated(translator, row);
+        if (Math.max(row.length(), grown.length()) > BYTES_OF_AN_END) {
+          ofLongRows += sizeOfLong(grown) - sizeOfLong(row);
+          longBytes += (long) row.length() + grown.length();
+        } else {
+          before.writeBytes(row.array());
+          after.writeBytes(grown.array());
+        }
         count++;
       }
     }
     int growth = Compression.sizeOf(after.toByteArray()) - Compression.sizeOf(before.toByteArray());
-    return (double) growth / Math.max(count, 1);
+    return (double) (growth + ofLongRows) / Math.max(count, 1);
+  }
+
+  /** Compresses only a row's start, since a few copies of all of it could fill the heap. */
+  private static long sizeOfLong(Bytes row) {
+    int sampled = Math.min(row.length(), BYTES_OF_AN_END);
+    return (long) Compression.sizeOf(Arrays.copyOf(row.array(), sampled)) * row.length() / sampled;
   }
 
   private Bytes translated(Translator translator, Bytes row) {

@@ -111,7 +111,15 @@ final class StoredExpressions {
   }
 
   private Expr stored(Expr expr) {
-    return RowMapping.bounded(Exprs.readLiterals(expr, environment));
+    Expr read = Exprs.readLiterals(expr, environment);
+    if (!RowMapping.isSmall(read)) {
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "this is too large an expression to be kept in a schema",
+          null,
+          "Keep a long list of values in a table.");
+    }
+    return read;
   }
 
   private static SqlException readsGenerated(Column column) {

@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.LargeWork;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.model.row.RowLimits;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
@@ -13,6 +14,12 @@ final class BuildMemory {
 
   /** Keys up to this length cost too little to count. */
   private static final int SHORT_KEY_BYTES = 1 << 10;
+
+  /** A row of the largest size may take all that one change may add, on any node. */
+  private static final long ONE_CHANGES_ROW_BYTES =
+      (long) RowLimits.STORED_BYTES + RowLimits.COMPUTED_BYTES;
+
+  private static final int COPIES_OF_A_ROW = 8;
 
   /** A task's buffers each grow to its largest entry, and it has about a dozen. */
   private final LargeWork largeEntries = new LargeWork(256 << 10, 320 << 20);
@@ -52,6 +59,17 @@ final class BuildMemory {
   /** Runs a task, which waits for its turn if it meets a large entry. */
   <T> T run(Supplier<T> task) {
     return largeEntries.run(task);
+  }
+
+  /** Fails a build that has grown a row past what its buffers can hold. */
+  static void requireRoomForRow(int before, int after, long heapBytes) {
+    if (after > before && after > Math.max(ONE_CHANGES_ROW_BYTES, heapBytes / COPIES_OF_A_ROW)) {
+      throw new SqlException(
+          SqlState.OUT_OF_MEMORY,
+          ("a row would grow to %d MB, which needs more memory than a shard node has;"
+                  + " shorten its values first")
+              .formatted(after >> 20));
+    }
   }
 
   Share share() {

@@ -85,6 +85,7 @@ final class Pipeline {
                 : task.sorted(output(member, Output.Kind.CANDIDATES)));
     Buffer row = new Buffer();
     Buffer newKey = new Buffer();
+    long heapBytes = Runtime.getRuntime().maxMemory();
     Buffer candidate = new Buffer();
     int work = workOfARow(definition);
     return rows -> {
@@ -93,8 +94,9 @@ final class Pipeline {
         worked(work);
         int key = rows.start(i);
         int keyLength = rows.keyLength(i);
+        int length = rows.start(i + 1) - key - keyLength;
         try {
-          translator.translate(data, key + keyLength, rows.start(i + 1) - key - keyLength, row);
+          translator.translate(data, key + keyLength, length, row);
           if (!keepsKey) {
             translator.key(newKey);
           }
@@ -102,6 +104,7 @@ final class Pipeline {
           misfits.add(rows.key(i, new Span()), Span.of(Reason.of(e)));
           continue;
         }
+        BuildMemory.requireRoomForRow(length, row.length(), heapBytes);
         if (keepsKey) {
           out.add(data, key, keyLength, row);
         } else {

@@ -8,6 +8,16 @@ import org.junit.jupiter.api.Test;
 
 class BuildMemoryTest {
   @Test
+  void onlyALargeHeapLetsARowGrowPastWhatOneChangeMayMake() {
+    BuildMemory.requireRoomForRow(8 << 20, 40 << 20, 100 << 20);
+    BuildMemory.requireRoomForRow(70 << 20, 70 << 20, 330 << 20);
+    BuildMemory.requireRoomForRow(40 << 20, 70 << 20, 1 << 30);
+
+    assertThatThrownBy(() -> BuildMemory.requireRoomForRow(40 << 20, 70 << 20, 330 << 20))
+        .hasMessageContaining("70 MB");
+  }
+
+  @Test
   void buildsShareTheRoomForLongKeysAndShortKeysNeedNone() {
     var memory = new BuildMemory(30_000);
     Bytes key = Bytes.wrap(new byte[20_000]);
