@@ -8,4 +8,7 @@
 
 **Fix.** `SharedStatement.confirmedPlan` plans on the newest schema. `PREPARE`, Parse, Describe and the errors of Bind all use it.
 
-**Test.** `PreparedAcrossMergesTest.anIdleGatewayTypesParametersByTheNewestSchema`.
+Planning, DDL, `EXPLAIN`, errors and writes that reached no shard each had a refresh of their own, and one blamed a transaction's DDL [before it refreshed](transaction-with-ddl-is-refused-a-merged-column.md). All now go through `Confirmation`, and a session has no other way to read the schema anew.
+Callers still say which of their answers no shard will see. Confirming every statement would need no such word, and would cost each a round trip.
+
+**Test.** `PreparedAcrossMergesTest.anIdleGatewayTypesParametersByTheNewestSchema`. `WaysIn` crosses each way in with each kind of DDL.

@@ -102,7 +102,7 @@ public final class CopyIn {
 
   /** Takes whether it is all of its transaction, which it then commits. */
   public CopyIn(Session session, Copy.In statement, boolean alone) {
-    this.schema = session.work().withOwnTypes(session.refreshSchema());
+    this.schema = session.work().withOwnTypes(session.confirmation().newest());
     this.session = session;
     this.options = statement.options();
     if (session.work().newTable(statement.table()).isPresent()) {

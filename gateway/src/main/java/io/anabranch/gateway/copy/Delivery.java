@@ -139,7 +139,7 @@ final class Delivery implements AutoCloseable {
         && (StatementRequests.isTransactionLost(error)
             || StatementRequests.metUndecidedSwap(error)
             || (error.state() == SqlState.SERIALIZATION_FAILURE
-                && session.database().refreshSchema().version() > triedAtVersion));
+                && session.confirmation().newest().version() > triedAtVersion));
   }
 
   private void sendAllAgain() {

@@ -112,8 +112,8 @@ public final class Exchange implements Execution.Host {
 
   /** Makes sure that the planned schema is the newest, if a write has ended without any shard. */
   public void requireSchemaOfWrite(long version) {
-    if (!askedShards && session.isolation().transactionPoint() == null) {
-      session.isolation().requireSchema(version);
+    if (!askedShards) {
+      session.confirmation().require(version);
     }
   }
 
@@ -155,7 +155,7 @@ public final class Exchange implements Execution.Host {
       session.isolation().requireSchema(Objects.requireNonNull(readPoint(execution)), version);
       schemaIsSure = true;
     } else if (!askedShards) {
-      session.isolation().requireSchema(version);
+      session.confirmation().require(version);
     }
   }
 

@@ -142,7 +142,7 @@ final class PlanRunner {
         error.state() == SqlState.QUERY_CANCELED || error.state() == SqlState.CANNOT_CONNECT_NOW;
     return (isAboutValues(error) || !(wasSent || interrupted))
         && plan.usesTables()
-        && session.refreshSchema().version() > plan.schemaVersion();
+        && session.confirmation().isStale(plan.schemaVersion());
   }
 
   private Portal.Started attempt(

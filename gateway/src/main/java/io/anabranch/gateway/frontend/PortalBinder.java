@@ -25,7 +25,7 @@ final class PortalBinder {
     try {
       check(portal, statement, plan);
     } catch (SqlException e) {
-      if (statement.confirmedPlan(session).schemaVersion() <= plan.schemaVersion()) {
+      if (!plan.usesTables() || !session.confirmation().isStale(plan.schemaVersion())) {
         throw e;
       }
       check(portal, statement, portal.typedStatement(session).plan(session));

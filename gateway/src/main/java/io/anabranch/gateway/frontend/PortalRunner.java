@@ -254,10 +254,6 @@ final class PortalRunner {
     if (Migration.makesEditOf(statement.statement(), session)) {
       return UpdateEdits.run(portal, session, plans, alone);
     }
-    // No shard sees an EXPLAIN, so none could say that its plan is stale.
-    if (statement.statement() instanceof SessionStatement.Explain) {
-      session.refreshSchema();
-    }
     return switch (statement.statement()) {
       case Copy.In copy -> copyIn(copy, alone);
       case Copy.TableOut copy -> copyOut(plans.start(portal, statement, alone), copy.options());

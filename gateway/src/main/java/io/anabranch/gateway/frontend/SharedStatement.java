@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -111,24 +112,15 @@ final class SharedStatement {
     };
   }
 
-  /**
-   * Plans on the cached schema. If that fails, the schema may be behind, so it is read again first.
-   */
+  /** Plans for a run, in which a shard refuses the plan if it is stale. */
   Planned plan(Session session) {
-    Schema cached = session.schema();
+    return plan(session, Planned::needsNewestSchema);
+  }
+
+  private Planned plan(Session session, Predicate<Planned> goesUnseen) {
     try {
-      Planned plan = planOn(cached, session);
-      if (plan.needsNewestSchema() && session.isolation().transactionSchema() == null) {
-        // No shard can say in time that the plan is stale.
-        session.refreshSchema();
-        return planOn(session.schema(), session);
-      }
-      return plan;
+      return session.confirmation().of(schema -> planOn(schema, session), goesUnseen);
     } catch (SqlException e) {
-      Schema newest = session.refreshSchema();
-      if (newest.version() > cached.version() && session.isolation().transactionSchema() == null) {
-        return plan(session);
-      }
       if ((e.state() == SqlState.UNDEFINED_TABLE || e.state() == SqlState.UNDEFINED_COLUMN)
           && !Migration.makesEditOf(statement(), session)) {
         session.work().requireNoDdl();
@@ -139,14 +131,7 @@ final class SharedStatement {
 
   /** Plans on the newest schema, for an answer that no shard will see and could find stale. */
   Planned confirmedPlan(Session session) {
-    Planned plan = plan(session);
-    boolean mayBeStale =
-        plan.usesTables()
-            && !plan.needsNewestSchema()
-            && session.isolation().transactionSchema() == null;
-    return mayBeStale && session.refreshSchema().version() > plan.schemaVersion()
-        ? plan(session)
-        : plan;
+    return plan(session, plan -> plan.usesTables() || plan.needsNewestSchema());
   }
 
   /** Returns the newest plan that is still kept, without looking at the schema. */

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param arrayParameters the parameters that are arrays of their type
  * @param columns the result's columns, or null if the statement gives no rows
  * @param verb what to call it when a read-only transaction refuses it
- * @param needsNewestSchema whether it uses a type or a sequence, or acts on a view's rows, before
- *     any shard sees it
+ * @param needsNewestSchema whether it is only explained, or uses a type or a sequence or acts on a
+ *     view's rows before any shard sees it
  * @param returnsDeleted whether its rows may be all that is left of rows that it deletes
  * @param heapBytes about what it takes beyond what follows from the length of its statement
  */

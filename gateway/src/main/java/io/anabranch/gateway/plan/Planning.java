@@ -28,6 +28,7 @@ import io.anabranch.query.run.SharedRows;
 import io.anabranch.sql.print.ViewSource;
 import io.anabranch.sql.syntax.Query;
 import io.anabranch.sql.syntax.RelationName;
+import io.anabranch.sql.syntax.SessionStatement;
 import io.anabranch.sql.syntax.Statement;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
@@ -269,6 +270,7 @@ final class Planning implements Database {
         usesTables,
         shards.tables(),
         readsSequences
+            || statement instanceof SessionStatement.Explain
             || (!usesTables
                 && (binding.namesEnums()
                     || parameterTypes.stream().anyMatch(type -> type.scalar().isEnum())))

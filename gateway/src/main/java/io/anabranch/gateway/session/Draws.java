@@ -73,7 +73,7 @@ public final class Draws {
         : Counter.find(
                 session.databaseId(),
                 counter.id(),
-                session.work().withOwnTypes(session.refreshSchema()))
+                session.work().withOwnTypes(session.confirmation().newest()))
             .orElse(counter);
   }
 

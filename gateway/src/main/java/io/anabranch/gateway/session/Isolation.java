@@ -64,11 +64,6 @@ public final class Isolation {
     shards.requireSchema(point, schemaVersion);
   }
 
-  /** Fails as stale if a switch from this version has finished. */
-  public void requireSchema(long schemaVersion) {
-    shards.requireSchema(schemaVersion);
-  }
-
   /** Refuses a command that works on the newest state, unless it is all of its transaction. */
   public void requireNoSnapshot(String command, boolean alone) {
     if (!alone && isRepeatable()) {

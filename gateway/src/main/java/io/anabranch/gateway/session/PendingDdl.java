@@ -162,16 +162,9 @@ final class PendingDdl {
    * Reading the schema takes as long as it is large, so only the first and a failing statement do.
    */
   private List<SqlNotice> check(Collected statement) {
-    Schema known = isEmpty() ? session.refreshSchema() : session.database().schema();
-    try {
-      return run(statement, known);
-    } catch (SqlException e) {
-      Schema newest = session.refreshSchema();
-      if (newest.version() == known.version()) {
-        throw e;
-      }
-      return run(statement, newest);
-    }
+    return isEmpty()
+        ? run(statement, session.confirmation().newest())
+        : session.confirmation().of(schema -> run(statement, schema), _ -> false);
   }
 
   private List<SqlNotice> run(Collected statement, Schema base) {
@@ -257,13 +250,13 @@ final class PendingDdl {
 
   boolean hasNamespace(String name) {
     return isEmpty()
-        ? session.refreshSchema().namespaces().contains(name)
+        ? session.confirmation().newest().namespaces().contains(name)
         : previewOn(session.database().schema()).editor().hasNamespace(name);
   }
 
   /** Returns the newest schema, as this DDL will leave it. */
   Schema preview() {
-    Schema schema = session.refreshSchema();
+    Schema schema = session.confirmation().newest();
     return isEmpty() ? schema : previewOn(schema).editor().change().applyTo(schema);
   }
 

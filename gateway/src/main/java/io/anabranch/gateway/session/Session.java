@@ -32,6 +32,7 @@ public final class Session {
   private final Cancellation cancellation;
   private final Work work;
   private final Isolation isolation;
+  private final Confirmation confirmation;
   private final AdvisoryLocks advisoryLocks;
   private final Draws draws = new Draws(this);
   private final ColumnNumbers columnNumbers = new ColumnNumbers();
@@ -57,6 +58,7 @@ public final class Session {
     this.cancellation = new Cancellation(shards, services.scheduler());
     this.advisoryLocks = new AdvisoryLocks(this, shards);
     this.isolation = new Isolation(this, shards);
+    this.confirmation = new Confirmation(this, shards);
     this.work = new Work(this, shards, settings);
   }
 
@@ -86,9 +88,8 @@ public final class Session {
     return database.id();
   }
 
-  /** Returns a schema that includes every finished switch. A cancel ends the wait. */
-  public Schema refreshSchema() {
-    return shards.refreshSchema();
+  public Confirmation confirmation() {
+    return confirmation;
   }
 
   /** Returns how swaps converted times to or from instants, or nothing if that is not known. */

@@ -91,14 +91,6 @@ public final class ShardSession {
     return database.refreshSchema(cancellation::await);
   }
 
-  /** Throws {@link StaleSchemaException} if a switch from this version has finished. */
-  public void requireSchema(long version) {
-    Schema newest = refreshSchema();
-    if (newest.version() > version) {
-      throw new StaleSchemaException(newest);
-    }
-  }
-
   /** Returns how swaps converted times to or from instants, or nothing if that is not known. */
   public List<Expr> timeConversions(long fromVersion, long toVersion) {
     var request = new ReadTimeConversions(database.id(), fromVersion, toVersion);

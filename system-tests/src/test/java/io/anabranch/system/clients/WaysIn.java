@@ -47,6 +47,23 @@ final class WaysIn {
               "ALTER DOMAIN ways_size ADD CONSTRAINT c CHECK (VALUE < 0)",
               "ALTER DOMAIN ways_size DROP CONSTRAINT c",
               "INSERT INTO ways (k, s) VALUES (1, 1) RETURNING s"),
+          altering("ALTER d SET NOT NULL", "ALTER TABLE ways ALTER d DROP NOT NULL", INSERT),
+          new Change(
+              "ALTER TABLE ways_parent ADD g int GENERATED ALWAYS AS (k + 1) STORED",
+              "ALTER TABLE ways_parent DROP g",
+              "INSERT INTO ways_parent VALUES (1) RETURNING *"),
+          new Change(
+              "CREATE TYPE ways_other AS ENUM ('new')",
+              "DROP TYPE ways_other",
+              "SELECT 'new'::ways_other"),
+          new Change(
+              "CREATE SCHEMA ways_schema; CREATE TABLE ways_schema.t (k int)",
+              "DROP TABLE ways_schema.t; DROP SCHEMA ways_schema",
+              "SELECT 1 FROM ways_schema.t"),
+          new Change(
+              "COMMENT ON TABLE ways IS 'said'",
+              "COMMENT ON TABLE ways IS NULL",
+              "SELECT obj_description('ways'::regclass, 'pg_class')"),
           new Change(
               "CREATE SEQUENCE ways_ids",
               "DROP SEQUENCE ways_ids",

@@ -1,0 +1,22 @@
+# Leads about writes and clients
+
+Independent model-run testing of 70dcf0bd suspected these, and had no script for them. "Ran" means on three replicas of three shards, beside PostgreSQL 15. Those that became bugs are under [bugs](bugs).
+
+| lead | what was done, and seen |
+| --- | --- |
+| A transaction lists 2,048 moved keys of any length outside its memory account | Right, by reading. The list now ends at 4 MB (`MoveHistoryTest`). No node was run out of memory. |
+| A cursor over own writes fails after a change of leader and unrelated DDL | Ran, with a clean stop: `40001`, because the node that held its rows was gone. The manual says so of a transaction that has written on that shard. A handover without a stop was not run. |
+| Each swap of its table restarts a long `DELETE`, and a swap restarts a statement whose transaction used another, changed table | Ran. A `DELETE` of 21,000 rows took 1.7 s beside 25 swaps of its table's default, and 0.3 s beside one. An `UPDATE` that waited through a merge of its transaction's other table changed each row once. By reading both are restarted, with no bound; the 199 s did not recur. |
+| A transaction that holds actions is not saved at a clean stop | Not run. It then gets `40001`, where it used to lose its cascade. |
+| `ON DELETE SET DEFAULT` reads an unindexed child once for each parent | Right, by reading: children must get their values in order. The manual now says so. |
+| A `WITH` that deletes a parent and inserts it again | Ran. `SET DEFAULT` gives `23503`, and `RESTRICT` passes a later child, both unlike PostgreSQL. Neither leaves an orphan. Not changed; the manual lists it. |
+| `PREPARE` takes no snapshot at REPEATABLE READ | Ran: the first `EXECUTE` takes it, and saw a row that PostgreSQL did not. Not changed, since it is still one snapshot. |
+| `DECLARE` runs the first row's `nextval` or `set_config` | Ran: it does. Not changed, since that row fixes the cursor's instant. The manual now says so. |
+| A statement prepared on a table that was rolled back shows a later table's columns under the old names | Ran: it does, if both have one name and neither was committed. PostgreSQL gives `0A000`. Not fixed. |
+| A stale view of constants gives `21000` | Ran: no longer. |
+| A new enum's `typarray` does not fit an `integer` in its transaction | Ran: it did not. Fixed. |
+| A branch's `INSERT` ignores its transaction's `RESTART` | Ran: it did. [Fixed](bugs/first-insert-undoes-an-identitys-lower-start.md). |
+| `client_min_messages = info` is refused | Fixed. |
+| PostgreSQL refuses the dump of a column `xmin`, or of a generated `array::text` | Ran: it refuses both tables, and Anabranch takes them. Refusing them would break schemas that work, so the manual lists them. |
+| An error's description can come from a stale plan | Not run. `WaysIn` compares descriptions after errors, and passes. |
+| `pg_dump` is quadratic in the number of tables; errors name no constraint or column in their fields | Not run, and not changed. |
