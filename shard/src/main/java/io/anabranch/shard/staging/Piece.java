@@ -55,9 +55,9 @@ public final class Piece {
     RowVersion present = versions.get(storedKey);
     present = present == null ? stored.latest(section, key) : present;
     RowVersion first = present != null && earlier.isWrite(present) ? present : null;
-    boolean anew = first == null || first.isUndoneInsert();
-    Bytes before = anew ? change.before() : first.before();
-    Bytes source = anew || first.source() == null ? change.source() : first.source();
+    RowVersion kept = first == null || first.isUndoneInsert() ? null : first;
+    Bytes before = kept == null ? change.before() : kept.before();
+    Bytes source = kept == null || kept.source() == null ? change.source() : kept.source();
     Bytes after = change.after();
     if (after != null && first != null && first.isDelete()) {
       // The delete stood for this lock, and stands for it again if this step is undone.
