@@ -7,6 +7,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDatabase;
+import io.anabranch.branching.legacy.GuessingDatabase;
 import io.anabranch.branching.branch.BranchDraft;
 import io.anabranch.branching.branch.ClashWatch;
 import io.anabranch.branching.branch.FollowedRows;
@@ -211,7 +212,7 @@ public final class BranchRole implements ShardRole {
         ? null
         : copier.guard(
             GuardedDatabase.of(
-                new BranchDatabase(branch, data().isWhole(), clashes), branch, data()),
+                GuessingDatabase.of(new BranchDatabase(branch, data().isWhole(), clashes), branch, data().history()), branch, data()),
             branch);
   }
 

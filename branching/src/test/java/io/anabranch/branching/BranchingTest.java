@@ -2,6 +2,7 @@ package io.anabranch.branching;
 
 import static io.anabranch.branching.ShardPair.PRODUCTION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.BranchRequests.Feeding;
@@ -89,6 +90,8 @@ final class BranchingTest {
     pair.branches.upgrade();
     pair.until(() -> pair.feeding(branch) == BranchRequests.Feeding.NEEDS_REBASE);
     assertThat(differences(branch)).containsExactly("2 CHANGED");
+    assertThatThrownBy(() -> pair.rows(branch)).hasMessageContaining("guessed");
+    pair.ddl(branch, "ALTER TABLE t ADD CHECK (n > 0)");
     pair.rebase(branch);
     assertHolds(branch, "1,30,a", "2,21,bb", "3,10,c");
   }

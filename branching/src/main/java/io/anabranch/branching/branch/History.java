@@ -48,6 +48,15 @@ public record History(NavigableMap<Long, SchemaChange> changes, Rules rules) {
     return Optional.of(undone);
   }
 
+  /** Returns whether a branch was fed across a change of a table that it can only guess back. */
+  public boolean isGuessedBy(Branch branch, TableId table) {
+    long anchored = branch.anchor().productionVersion();
+    long fedTo = Math.max(anchored, branch.base().productionVersion());
+    // Every read asks, and only the second span, which leaves out what was reverted, is costly.
+    return new Span(List.copyOf(changes.subMap(anchored, fedTo).values()), true)
+        .isUndoneByGuessing(table) && span(fedTo, anchored).isUndoneByGuessing(table);
+  }
+
   /** Returns a table as production stored it at a version, unless it has not changed since. */
   public Optional<Table> formerTable(TableId table, long version) {
     return changes.tailMap(version).values().stream()
