@@ -39,3 +39,17 @@ The scenario of `SlowCutSimulationTest`, in virtual time: two or three shards, 1
 ## What is left
 
 The window is as short as it was. A shard whose process stands still for 90 ms, or whose vote takes that long, still voids the cut. We did not trace which kind of slowness the 48 shards had, so these figures do not say how much of the 73 s is gone.
+
+## Waiting for calm
+
+Tries came about twice a second, blind to the shards, so they missed short calm spells and held commits in vain. Now, after a void cut, the catalog asks every shard to finish a round of its log, which holds nothing. It repeats that until all do so within 90 ms, for at most 3 s, and then holds at once.
+
+In the same simulation two machines' syncs took 250 ms, but for 450 ms in every 3 to 8 s. Four seeds made 48 cuts in all.
+
+| Clients | Tries, before and after | Seconds, before and after |
+| --- | --- | --- |
+| 48 | 319, 100 | 250, 166 |
+| 48, with probes for at most 0.4 s and shorter rests (not kept) | 319, 187 | 250, 164 |
+| 16 | 153, 91 | 113, 145 |
+
+So far fewer commits are held. With few clients a blind try often meets no vote on the slow shard, and the command now takes longer. The window is unchanged, and 48 machines were not run again. `SlowCutSimulationTest.cutsWaitForAMomentInWhichEveryShardIsQuick` has the first row's load.

@@ -23,11 +23,21 @@ final class CutMaker {
   /** A hold ends once a commit has waited 100 ms, so on a busy cluster this is for a void cut. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
+  /** A shard whose log takes longer for one round cannot settle while a hold lasts. */
+  private static final Duration CALM_ROUND = Duration.ofMillis(90);
+
+  /** A hold that no commit meets needs no calm, so a cut is then tried in any case. */
+  private static final Duration LONGEST_WAIT_FOR_CALM = Duration.ofSeconds(3);
+
+  /** No cut has this id, so a shard logs nothing, and answers once its proposals are applied. */
+  private static final CutRequests.Mark PROBE = new CutRequests.Mark(0);
+
   private static final Comparator<Answer<?>> BY_TIME = Comparator.comparingLong(Answer::atNanos);
 
   private final Leader leader;
   private final CutGuard guard;
   private final Turnstile turnstile;
+  private volatile boolean lastWasVoid;
 
   CutMaker(Leader leader, CutGuard guard) {
     this.leader = leader;
@@ -56,6 +66,9 @@ final class CutMaker {
       long cutId = leader.term().decide(Draft::nextOrder);
       leader.branches().askAll(announcement.apply(cutId));
       Failpoints.reach("catalog.cut.announced");
+      if (lastWasVoid) {
+        awaitCalm();
+      }
       Result result =
           guard
               .tryCut(() -> {
@@ -63,10 +76,22 @@ final class CutMaker {
                 return holdAndMark(cutId);
               })
               .orElse(new Missed("a swap of production's had not ended"));
+      lastWasVoid = result instanceof Missed;
       Metrics.counter("anabranch.catalog.cuts", "outcome", result instanceof Made ? "true" : "void")
           .increment();
       return result;
     });
+  }
+
+  /** A probe holds no commit, so probes can follow each other until every shard is quick. */
+  private void awaitCalm() {
+    long firstNanos = leader.scheduler().nanos();
+    long startNanos;
+    do {
+      startNanos = leader.scheduler().nanos();
+      leader.production().poll(PROBE, PATIENCE);
+    } while (leader.scheduler().nanos() - startNanos > CALM_ROUND.toNanos()
+        && leader.scheduler().nanos() - firstNanos < LONGEST_WAIT_FOR_CALM.toNanos());
   }
 
   /** Marks even after a failed hold, since that is what ends the other shards' holds. */

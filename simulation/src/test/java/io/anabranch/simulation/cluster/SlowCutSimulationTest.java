@@ -29,12 +29,40 @@ class SlowCutSimulationTest {
     Seeds.runInForks(SEEDS, Scenario.class, "cut");
   }
 
+  @Test
+  void cutsWaitForAMomentInWhichEveryShardIsQuick() {
+    Seeds.runInForks(1, Spells.class, "cut");
+  }
+
+  /** How many clients write, how long each may rest, and how many tries that may take. */
+  private record Load(int writers, Duration longestRest, int mostTries) {}
+
   private static final class Scenario implements Consumer<World> {
     @Override
     public void accept(World world) {
-      try (var cluster = new Cluster(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
-        world.run(Duration.ofMinutes(3), director -> new Play(world, cluster, director).run());
-      }
+      play(
+          world,
+          Duration.ofMinutes(3),
+          new Load(WRITERS, Duration.ofMillis(200), MOST_TRIES),
+          play -> play.slowDown(SYNC));
+    }
+  }
+
+  /** The log is mostly too slow for any cut, as that of one or another of many shards would be. */
+  private static final class Spells implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      play(
+          world,
+          Duration.ofMinutes(10),
+          new Load(3 * WRITERS, Duration.ofMillis(900), 4 * PAUSES),
+          play -> play.director.launch("spells", play::slowDownInSpells));
+    }
+  }
+
+  private static void play(World world, Duration limit, Load load, Consumer<Play> slowness) {
+    try (var cluster = new Cluster(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
+      world.run(limit, director -> new Play(world, cluster, director, load).run(slowness));
     }
   }
 
@@ -43,26 +71,26 @@ class SlowCutSimulationTest {
     private final Cluster cluster;
     private final SimulatedProcess director;
     private final Client client;
+    private final Load load;
     private int rows;
     private int tries;
 
-    Play(World world, Cluster cluster, SimulatedProcess director) {
+    Play(World world, Cluster cluster, SimulatedProcess director, Load load) {
+      this.load = load;
       this.world = world;
       this.cluster = cluster;
       this.director = director;
       client = new Client(world, cluster, director);
     }
 
-    void run() {
+    void run(Consumer<Play> slowness) {
       sql("CREATE TABLE entries (id int PRIMARY KEY, amount int)");
       client.finish(client.call(Endpoint.CREATE, BRANCH, new Messages.CreateBranch(false, null)));
       for (Machine machine : cluster.machines()) {
         machine.onFailpoint((_, step) -> count(step));
-        if (SLOW.contains(machine.id.name())) {
-          machine.process().slowDisk(SYNC);
-        }
       }
-      for (int i = 0; i < WRITERS; i++) {
+      slowness.accept(this);
+      for (int i = 0; i < load.writers(); i++) {
         director.launch("writer", this::transfer);
       }
       for (int i = 0; i < PAUSES; i++) {
@@ -76,10 +104,25 @@ class SlowCutSimulationTest {
       }
     }
 
+    void slowDown(Duration sync) {
+      cluster.machines().stream()
+          .filter(machine -> SLOW.contains(machine.id.name()))
+          .forEach(machine -> machine.process().slowDisk(sync));
+    }
+
+    void slowDownInSpells() {
+      while (true) {
+        slowDown(SYNC.multipliedBy(5));
+        director.sleep(world.between(Duration.ofSeconds(3), Duration.ofSeconds(8)));
+        slowDown(Duration.ZERO);
+        director.sleep(Duration.ofMillis(450));
+      }
+    }
+
     private void count(String step) {
       if (step.equals("catalog.cut.marked")) {
         world.count("try");
-        world.check(++tries <= MOST_TRIES, "few cuts are void", tries);
+        world.check(++tries <= load.mostTries(), "few cuts are void", tries);
       }
     }
 
@@ -87,7 +130,7 @@ class SlowCutSimulationTest {
       while (true) {
         rows += 2;
         sql("INSERT INTO entries VALUES (%1$d, %1$d), (%1$d + 1, -%1$d)".formatted(rows));
-        director.sleep(world.between(Duration.ofMillis(20), Duration.ofMillis(200)));
+        director.sleep(world.between(Duration.ofMillis(20), load.longestRest()));
       }
     }
 
