@@ -10,13 +10,14 @@ from lib import PORT, Cluster
 class Proxied(Cluster):
     """Production's shard nodes listen on 127.0.0.2, and are reached through 127.0.0.1.
 
-    `pace` is called with each piece that they send, and may sleep.
+    `pace` is called with each piece that they send, and may sleep. It may be a list, with one for each node.
     So may `hold`, before each piece that they receive. It gets their port and the sender's.
     """
 
     def __init__(self, pace, replicas=1, hold=None, **options):
         for port in range(PORT + 20, PORT + 20 + 2 * replicas):
-            threading.Thread(target=_forward, args=(_listen(port), port, pace, hold), daemon=True).start()
+            own = pace[(port - PORT - 20) // 2] if isinstance(pace, list) else pace
+            threading.Thread(target=_forward, args=(_listen(port), port, own, hold), daemon=True).start()
         super().__init__(replicas=replicas, **options)
 
     def must(self, *words, **options):

@@ -20,15 +20,12 @@ import org.slf4j.LoggerFactory;
  * Finds out whether another production follower would lend a seed sooner. Two replicas hold
  * different files, so leaving a lender means starting again on each table that has not arrived.
  * Only a trial can tell a slow lender or link from a slow receiver, so a long copy makes one as it
- * starts, and another whenever its speed has halved. One task uses it at a time.
+ * starts, another whenever its speed has halved, and more by a {@link TrialSchedule}. One task uses it at a time.
  */
 final class LenderTrial {
   private static final Logger LOG = LoggerFactory.getLogger(LenderTrial.class);
   private static final Duration RUN_UP = Duration.ofMillis(500);
   private static final Duration WINDOW = Duration.ofSeconds(1);
-
-  /** A trial costs production a flush, which a copy that is nearly done cannot repay. */
-  private static final double LEAST_SECONDS_LEFT = 6;
 
   /** Speeds measured over one second are rough, so a rival must win clearly. */
   private static final double MARGIN = 0.8;
@@ -36,7 +33,6 @@ final class LenderTrial {
   /** Writes feel a lender that has come to lead, so it is left unless that loses more than this. */
   private static final double MOST_SECONDS_LOST = 10;
 
-  private static final int MOST_IDLE_WINDOWS = 30;
   private static final int PATIENCE_PER_CHANGE = 8;
 
   private final Scheduler scheduler;
@@ -67,7 +63,7 @@ final class LenderTrial {
     do {
       scheduler.sleep(RUN_UP);
     } while (--runUps > 0 && copying.getAsBoolean());
-    int idleWindows = 0;
+    var schedule = new TrialSchedule();
     while (copying.getAsBoolean() && copier.bytesCopied() < total) {
       Optional<FeedRequests.Checkpoint> present = copier.awaitedCheckpoint();
       boolean fetching = copier.isFetching();
@@ -81,18 +77,13 @@ final class LenderTrial {
         continue;
       }
       double speed = alone.read(copier.bytesCopied());
-      idleWindows = speed > 0 ? 0 : idleWindows + 1;
       NodeId lender = present.get().holder();
       boolean sparesLeader =
           production.leads(lender)
               && copier.bytesNeededFrom(present.get()) - (total - copier.bytesCopied())
                   < MOST_SECONDS_LOST * speed;
-      boolean due =
-          sparesLeader || speed < speedOfLastWinner / 2 || idleWindows > MOST_IDLE_WINDOWS;
-      if (due
-          && copying.getAsBoolean()
-          && total - copier.bytesCopied() > LEAST_SECONDS_LEFT * speed) {
-        idleWindows = 0;
+      boolean prompted = sparesLeader || speed < speedOfLastWinner / 2;
+      if (schedule.isDue(speed, total - copier.bytesCopied(), prompted) && copying.getAsBoolean()) {
         speedOfLastWinner = speed;
         Optional<FeedRequests.Checkpoint> rival = production.leaseRival(lender);
         if (rival.isPresent() && (sparesLeader || wins(rival.get(), total, speed))) {
@@ -100,6 +91,7 @@ final class LenderTrial {
           changes++;
           return rival;
         }
+        rival.ifPresent(copier::dropTrial);
         rival.ifPresent(production::release);
       }
     }

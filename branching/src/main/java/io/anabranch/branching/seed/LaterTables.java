@@ -115,6 +115,10 @@ final class LaterTables {
     return position < 0 ? absentAtAdoption : store.absentTrees();
   }
 
+  boolean isLanding() {
+    return !landings.isEmpty();
+  }
+
   boolean haveCome() {
     return lacking().isEmpty() && landings.isEmpty();
   }

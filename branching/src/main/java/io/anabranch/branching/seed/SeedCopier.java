@@ -396,6 +396,13 @@ public final class SeedCopier implements AutoCloseable {
     return files.fetch(checkpoint.holder(), piece, () -> Priority.AWAITED, listener);
   }
 
+  /** Deletes what a trial has copied of a checkpoint that will not be used. Any thread. */
+  public void dropTrial(FeedRequests.Checkpoint checkpoint) {
+    arriving()
+        .ifPresent(
+            present -> Loan.later(present.seed, files, checkpoint).pieces().forEach(files::delete));
+  }
+
   /** Returns whether it has no seed's files left. Any thread. */
   public boolean settled() {
     return files.isEmpty();

@@ -298,9 +298,9 @@ final class SeedCopy {
     Loan old = later.loan();
     if (!old.equals(next)) {
       lenderFailures = 0;
-      old.pieces().stream()
-          .filter(piece -> piece.bytesLeft() > 0 && piece.bytesLeft() < piece.bytes)
-          .forEach(files::delete);
+      // Peers copy the first checkpoint's whole pieces, and a landing reads its own.
+      boolean keepsWhole = old.equals(first) || later.isLanding();
+      old.pieces().forEach(keepsWhole ? files::deletePartial : files::delete);
       if (!old.equals(first)) {
         lenders.release(old.checkpoint());
       }

@@ -145,6 +145,14 @@ public final class SeedFiles implements AutoCloseable {
     return transfer.delete(piece.folder);
   }
 
+  /** Removes what has come of a piece unless it is whole, also by a trial or before a crash. */
+  CompletableFuture<Done> deletePartial(Piece piece) {
+    if (piece.bytesLeft() > 0) {
+      piece.forget();
+    }
+    return transfer.deletePartial(piece.folder);
+  }
+
   /** Removes what a crash left behind, but for the given seeds. */
   CompletableFuture<Done> sweep(List<String> kept) {
     return host.scheduler()

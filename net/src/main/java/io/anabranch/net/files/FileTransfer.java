@@ -70,7 +70,10 @@ public final class FileTransfer {
     this(transport, scheduler, purpose, group, BYTES_WORTH_STREAMING);
   }
 
-  /** Leaves large files to the node's worker once so many bytes have been ordered in all. */
+  /**
+   * Leaves a folder's large files to the node's worker if it has so many bytes, together with the
+   * folders that were copied before. Fetches that were given up, or had nothing to do, do not count.
+   */
   public FileTransfer(
       Transport transport,
       Scheduler scheduler,
@@ -140,12 +143,13 @@ public final class FileTransfer {
       Supplier<Priority> priority,
       FetchListener listener) {
     var result = new CompletableFuture<Void>();
-    boolean streams = bytesUntilStreams.addAndGet(-manifest.totalBytes()) <= 0;
+    boolean streams = manifest.totalBytes() >= bytesUntilStreams.get();
     var source = new ChunkSource(transport, scheduler, group, sources, streams, result);
     var fetch = new FolderFetch(source, scheduler, manifest, folder, priority, listener, result);
     inTurn(folder, () -> scheduler.spawn("fetch", fetch::run))
-        .whenComplete((_, failure) -> {
+        .whenComplete((bytes, failure) -> {
           if (failure == null) {
+            bytesUntilStreams.addAndGet(-bytes);
             result.complete(null);
           } else {
             result.completeExceptionally(Futures.cause(failure));
@@ -179,7 +183,7 @@ public final class FileTransfer {
             }));
   }
 
-  private CompletableFuture<Done> inTurn(Path folder, Supplier<CompletableFuture<Done>> work) {
+  private <T> CompletableFuture<T> inTurn(Path folder, Supplier<CompletableFuture<T>> work) {
     var turn = new CompletableFuture<Void>();
     return Objects.requireNonNullElse(
             lastTurns.put(folder, turn), CompletableFuture.<Void>completedFuture(null))

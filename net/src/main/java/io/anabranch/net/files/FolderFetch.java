@@ -89,21 +89,24 @@ final class FolderFetch {
     remaining = new ConcurrentLinkedQueue<>(manifest.files());
   }
 
-  /** Copies until it is done, or the result is cancelled. */
-  Done run() {
+  /**
+   * Copies until it is done, or the result is cancelled. Returns the folder's bytes, or 0 if it was
+   * there already.
+   */
+  long run() {
     requireWanted();
     if (Files.exists(folder)) {
       listener.holds(manifest.totalBytes());
-    } else {
-      onDisk(this::prepare);
-      scheduler.await(
-          CompletableFuture.allOf(
-              IntStream.range(0, PARALLEL_FILES)
-                  .mapToObj(_ -> scheduler.spawn("fetch-files", this::copyFiles))
-                  .toArray(CompletableFuture<?>[]::new)));
-      onDisk(this::publish);
+      return 0;
     }
-    return Done.DONE;
+    onDisk(this::prepare);
+    scheduler.await(
+        CompletableFuture.allOf(
+            IntStream.range(0, PARALLEL_FILES)
+                .mapToObj(_ -> scheduler.spawn("fetch-files", this::copyFiles))
+                .toArray(CompletableFuture<?>[]::new)));
+    onDisk(this::publish);
+    return manifest.totalBytes();
   }
 
   private Done prepare() throws IOException {

@@ -85,6 +85,23 @@ class StreamedFilesTest {
   }
 
   @Test
+  void onlyFoldersThatWereCopiedCountTowardsStreaming() throws IOException {
+    write("a", 5 * MIB);
+    lend(FIRST, () -> false);
+    lend(SECOND, () -> true);
+    FileTransfer receiver = receiver(NodeKind.BRANCH_SHARD, 12 * MIB);
+    assertThatThrownBy(() -> fetch(receiver, "given-up", FIRST))
+        .isInstanceOf(FileTransfer.SourceGoneException.class);
+    for (String name : List.of("one", "one", "two")) {
+      fetch(receiver, name, SECOND);
+    }
+    assertThat(streamed).isEmpty();
+
+    fetch(receiver, "three", SECOND);
+    assertThat(streamed).containsOnly("a");
+  }
+
+  @Test
   void aLenderThatDiesInTheMiddleOfAFileCostsOnlyTime() throws IOException {
     write("a", 20 * MIB + 7);
     lend(FIRST, () -> true);
@@ -170,10 +187,18 @@ class StreamedFilesTest {
             () -> {});
   }
 
+  private FileTransfer receiver(NodeKind as, long bytesWorthStreaming) throws IOException {
+    TcpTransport transport = start(new NodeId("receiver"), as);
+    transport.delegateTo(worker);
+    return new FileTransfer(transport, scheduler, FileTransfer.Purpose.SEED, 0, bytesWorthStreaming);
+  }
+
   /** Fetches the folder, and checks the copy. */
   private void fetch(NodeKind as, NodeId... lenders) throws IOException {
-    TcpTransport receiver = start(new NodeId("receiver"), as);
-    receiver.delegateTo(worker);
+    fetch(receiver(as, 0), "copy", lenders);
+  }
+
+  private void fetch(FileTransfer receiver, String name, NodeId... lenders) throws IOException {
     var manifest = FileManifest.of("id", original);
     var listener =
         new FetchListener() {
@@ -188,10 +213,9 @@ class StreamedFilesTest {
             streamed.add(file.getFileName().toString());
           }
         };
-    Path copy = folder.resolve("copy");
+    Path copy = folder.resolve(name);
     scheduler.await(
-        new FileTransfer(receiver, scheduler, FileTransfer.Purpose.SEED, 0, 0)
-            .fetch(List.of(lenders), manifest, copy, () -> Priority.AWAITED, listener));
+        receiver.fetch(List.of(lenders), manifest, copy, () -> Priority.AWAITED, listener));
     for (FileManifest.Entry file : manifest.files()) {
       assertThat(Files.mismatch(copy.resolve(file.name()), original.resolve(file.name())))
           .isEqualTo(-1);
