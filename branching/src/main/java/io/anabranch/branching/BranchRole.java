@@ -7,7 +7,6 @@ import io.anabranch.base.SqlState;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.BranchDatabase;
-import io.anabranch.branching.legacy.GuessingDatabase;
 import io.anabranch.branching.branch.BranchDraft;
 import io.anabranch.branching.branch.ClashWatch;
 import io.anabranch.branching.branch.FollowedRows;
@@ -17,6 +16,7 @@ import io.anabranch.branching.feed.FeedBudget;
 import io.anabranch.branching.feed.Feeder;
 import io.anabranch.branching.feed.MirrorHost;
 import io.anabranch.branching.feed.ProductionLink;
+import io.anabranch.branching.legacy.GuessingDatabase;
 import io.anabranch.branching.mirror.BranchEntry;
 import io.anabranch.branching.mirror.LostRows;
 import io.anabranch.branching.mirror.MirrorCommand;
@@ -212,7 +212,12 @@ public final class BranchRole implements ShardRole {
         ? null
         : copier.guard(
             GuardedDatabase.of(
-                GuessingDatabase.of(new BranchDatabase(branch, data().isWhole(), clashes), branch, data().history()), branch, data()),
+                GuessingDatabase.of(
+                    new BranchDatabase(branch, data().isWhole(), clashes),
+                    branch,
+                    data().history()),
+                branch,
+                data()),
             branch);
   }
 

@@ -54,7 +54,8 @@ public record History(NavigableMap<Long, SchemaChange> changes, Rules rules) {
     long fedTo = Math.max(anchored, branch.base().productionVersion());
     // Every read asks, and only the second span, which leaves out what was reverted, is costly.
     return new Span(List.copyOf(changes.subMap(anchored, fedTo).values()), true)
-        .isUndoneByGuessing(table) && span(fedTo, anchored).isUndoneByGuessing(table);
+            .isUndoneByGuessing(table)
+        && span(fedTo, anchored).isUndoneByGuessing(table);
   }
 
   /** Returns a table as production stored it at a version, unless it has not changed since. */

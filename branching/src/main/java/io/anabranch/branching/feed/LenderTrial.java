@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
  * Finds out whether another production follower would lend a seed sooner. Two replicas hold
  * different files, so leaving a lender means starting again on each table that has not arrived.
  * Only a trial can tell a slow lender or link from a slow receiver, so a long copy makes one as it
- * starts, another whenever its speed has halved, and more by a {@link TrialSchedule}. One task uses it at a time.
+ * starts, another whenever its speed has halved, and more by a {@link TrialSchedule}. One task uses
+ * it at a time.
  */
 final class LenderTrial {
   private static final Logger LOG = LoggerFactory.getLogger(LenderTrial.class);

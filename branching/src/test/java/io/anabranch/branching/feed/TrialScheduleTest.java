@@ -11,7 +11,8 @@ class TrialScheduleTest {
 
   @Test
   void aLongCopyAtASteadySpeedTriesAgainAtGrowingIntervals() {
-    assertThat(trialsOfACopyOf(2500)).containsExactly(0, 11, 32, 73, 154, 315, 636, 1237, 1838, 2439);
+    assertThat(trialsOfACopyOf(2500))
+        .containsExactly(0, 11, 32, 73, 154, 315, 636, 1237, 1838, 2439);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.anabranch.api.Diff;
 import io.anabranch.api.MergeStatus;
@@ -10,14 +9,20 @@ import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.merge.ThreeWayMerge;
+import io.anabranch.model.change.TableChange;
+import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,66 +44,126 @@ public final class SharedMigrations {
       return;
     }
     droppedRewrite(state, branch, diff, own)
-        .or(() -> cancelledEdit(state, branch, diff, own))
-        .ifPresent(reason -> {
-          throw new Stopped(Failure.refused(reason));
-        });
+        .or(() -> cancelledEdit(state, branch, () -> diff, own))
+        .ifPresent(SharedMigrations::refuse);
+  }
+
+  /** Does so only for edits that cancel out, which leave a branch nothing to merge. */
+  public static void requireRecordable(
+      CatalogState state, Branch branch, Map<String, OwnHistory> histories) {
+    cancelledEdit(state, branch, () -> state.diff(branch), joined(histories))
+        .ifPresent(SharedMigrations::refuse);
+  }
+
+  private static void refuse(String reason) {
+    throw new Stopped(Failure.refused(reason));
   }
 
   private static Optional<String> cancelledEdit(
-      CatalogState state, Branch branch, MergeResult diff, OwnHistory own) {
-    Supplier<Set<String>> edited =
-        Suppliers.memoize(() -> editedObjects(state, branch.definition()));
-    for (Merge merge : state.merges().values()) {
-      OwnHistory theirs = joined(merge.review().histories());
-      if (merge.state() != MergeStatus.State.MERGED
-          || merge.branch().equals(branch.id())
-          || !(own.hasRunAny(theirs.listed()) || theirs.hasRunAny(own.listed()))) {
-        continue;
-      }
+      CatalogState state, Branch branch, Supplier<MergeResult> diffs, OwnHistory own) {
+    List<Merge> related =
+        state.merges().values().stream()
+            .filter(merge -> merge.state() == MergeStatus.State.MERGED)
+            .filter(merge -> !merge.branch().equals(branch.id()))
+            .filter(merge -> ended(merge).isAfter(branch.created().time()))
+            .filter(merge ->
+                own.hasRunAny(historyOf(merge).listed())
+                    || historyOf(merge).hasRunAny(own.listed()))
+            .toList();
+    if (related.isEmpty()) {
+      return Optional.empty();
+    }
+    long version = branch.definition().baseVersion();
+    Schema base = state.production().at(version);
+    Set<String> sinceBase =
+        objectsOf(ThreeWayMerge.script(base, state.production().since(version)));
+    List<MergeResult.Change> edits = ThreeWayMerge.script(base, branch.definition().edits());
+    MergeResult diff = diffs.get();
+    List<Merge> lower = new ArrayList<>();
+    for (Merge merge : related) {
       Set<Long> older = listedBefore(state, merge);
       Set<Long> ours = Sets.difference(own.listed(), older);
-      Set<Long> merged = Sets.difference(theirs.listed(), older);
-      // A branch that no longer lists a migration has undone it, or gone on from it as Alembic
-      // does.
-      boolean wentOn =
-          merge.proposal().changes().stream()
-              .map(Diff.Change::object)
-              .anyMatch(edited.get()::contains);
-      Optional<String> object = Optional.empty();
-      if (isStacked(ours, merged, wentOn && own.hasRun(merged))) {
-        object =
-            ThreeWayMerge.script(state.schema(branch.id()), diff.forBranch()).stream()
-                .filter(change ->
-                    merge
-                        .proposal()
-                        .changes()
-                        .contains(new Diff.Change(change.object(), change.sql())))
-                .map(MergeResult.Change::object)
-                .filter(name -> !edited.get().contains(name))
-                .findFirst();
-      } else if (isStacked(merged, ours, wentOn && theirs.hasRun(ours))) {
-        object = diff.changes().stream().map(MergeResult.Change::object).findFirst();
+      Set<Long> merged = Sets.difference(historyOf(merge).listed(), older);
+      // One that no longer lists a migration has undone it, or gone on from it as Alembic does.
+      boolean wentOn = !Collections.disjoint(objectsOf(merge), objectsOf(edits));
+      if (Collections.disjoint(objectsOf(merge), sinceBase)) {
+        continue;
       }
-      if (object.isPresent()) {
-        return Optional.of(
-            ("branch %s shares migrations with merge %d of branch %s, but only one of them has their edit of %s, so a later migration that undid it would count as run and do nothing."
-                    + " Run the migrations on a new branch")
-                .formatted(branch.name(), merge.id(), merge.branchName(), object.get()));
+      if (isStacked(ours, merged, wentOn && own.hasRun(merged))) {
+        lower.add(merge);
+      } else if (isStacked(merged, ours, wentOn && historyOf(merge).hasRun(ours))
+          && !diff.changes().isEmpty()) {
+        return Optional.of(unshared(branch, merge, diff.changes().getFirst().object()));
       }
     }
-    return Optional.empty();
+    if (lower.isEmpty()) {
+      return Optional.empty();
+    }
+    List<MergeResult.Change> gains =
+        ThreeWayMerge.script(state.schema(branch.id()), diff.forBranch());
+    // If production has changed nothing else, it is theirs whatever the branch calls its table.
+    boolean onlyThose =
+        lower.stream()
+            .flatMap(merge -> objectsOf(merge).stream())
+            .collect(Collectors.toSet())
+            .containsAll(sinceBase);
+    return lower.stream()
+        .flatMap(merge ->
+            Stream.concat(
+                    gainedStatement(merge, gains, edits).stream(),
+                    diff.forBranch().tables().stream()
+                        .flatMap(SharedMigrations::gainedColumns)
+                        .filter(column -> onlyThose || objectsOf(merge).contains(column)))
+                .map(object -> unshared(branch, merge, object)))
+        .findFirst();
+  }
+
+  /**
+   * Finds a statement of a merge's that a branch would get. What both made is made again under
+   * production's ids, so the branch's own statements do not count.
+   */
+  private static Optional<String> gainedStatement(
+      Merge merge, List<MergeResult.Change> gains, List<MergeResult.Change> own) {
+    return gains.stream()
+        .filter(gain -> !own.contains(gain))
+        .filter(
+            gain -> merge.proposal().changes().contains(new Diff.Change(gain.object(), gain.sql())))
+        .map(MergeResult.Change::object)
+        .findFirst();
+  }
+
+  private static Stream<String> gainedColumns(TableChange change) {
+    return change instanceof TableChange.Altered table
+        ? table.after().visibleColumns().stream()
+            .filter(column -> table.before().findColumn(column.name()).isEmpty())
+            .map(column -> "column " + table.after().name() + "." + column.name())
+        : Stream.empty();
+  }
+
+  private static String unshared(Branch branch, Merge merge, String object) {
+    return ("branch %s shares migrations with merge %d of branch %s, but only one of them has their edit of %s, so a later migration that undid it would count as run and do nothing."
+            + " Run the migrations on a new branch")
+        .formatted(branch.name(), merge.id(), merge.branchName(), object);
   }
 
   private static boolean isStacked(Set<Long> upper, Set<Long> lower, boolean wentOn) {
     return !lower.isEmpty() && !lower.containsAll(upper) && (wentOn || upper.containsAll(lower));
   }
 
-  private static Set<String> editedObjects(CatalogState state, Branch.Definition branch) {
-    return ThreeWayMerge.script(state.production().at(branch.baseVersion()), branch.edits())
-        .stream()
-        .map(MergeResult.Change::object)
-        .collect(Collectors.toSet());
+  private static Set<String> objectsOf(List<MergeResult.Change> script) {
+    return script.stream().map(MergeResult.Change::object).collect(Collectors.toSet());
+  }
+
+  private static Set<String> objectsOf(Merge merge) {
+    return merge.proposal().changes().stream().map(Diff.Change::object).collect(Collectors.toSet());
+  }
+
+  private static OwnHistory historyOf(Merge merge) {
+    return joined(merge.review().histories());
+  }
+
+  private static Instant ended(Merge merge) {
+    return Objects.requireNonNull(merge.standing().ended());
   }
 
   private static Optional<String> droppedRewrite(
@@ -124,17 +189,16 @@ public final class SharedMigrations {
       return false;
     }
     Set<Long> older = listedBefore(state, merge);
-    OwnHistory theirs = joined(merge.review().histories());
+    OwnHistory theirs = historyOf(merge);
     return !own.hasRun(Sets.difference(theirs.listed(), older))
         && !theirs.hasRun(Sets.difference(own.listed(), older));
   }
 
   private static Set<Long> listedBefore(CatalogState state, Merge merge) {
-    Instant merged = Objects.requireNonNull(merge.standing().ended());
     return state.merges().values().stream()
         .filter(other -> other.state() == MergeStatus.State.MERGED)
-        .filter(other -> Objects.requireNonNull(other.standing().ended()).isBefore(merged))
-        .flatMap(other -> joined(other.review().histories()).listed().stream())
+        .filter(other -> ended(other).isBefore(ended(merge)))
+        .flatMap(other -> historyOf(other).listed().stream())
         .collect(Collectors.toSet());
   }
 

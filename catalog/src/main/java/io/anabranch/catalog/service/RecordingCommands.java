@@ -9,6 +9,7 @@ import io.anabranch.api.Role;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.RankDriver;
+import io.anabranch.catalog.drive.SharedMigrations;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.CatalogTerm;
@@ -41,6 +42,7 @@ final class RecordingCommands {
     Branch branch = Guards.startedBranch(state, name);
     Summarize summarize = MigrationHistory.summarize(state, branch);
     List<Summary> shards = leader.branches().askAll(summarize);
+    SharedMigrations.requireRecordable(state, branch, Summary.histories(shards));
     var guard = new RowGuard(state, branch, shards);
     return MigrationHistory.of(
         state,

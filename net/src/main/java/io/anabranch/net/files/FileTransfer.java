@@ -72,7 +72,8 @@ public final class FileTransfer {
 
   /**
    * Leaves a folder's large files to the node's worker if it has so many bytes, together with the
-   * folders that were copied before. Fetches that were given up, or had nothing to do, do not count.
+   * folders that were copied before. Fetches that were given up, or had nothing to do, do not
+   * count.
    */
   public FileTransfer(
       Transport transport,

@@ -190,7 +190,8 @@ class StreamedFilesTest {
   private FileTransfer receiver(NodeKind as, long bytesWorthStreaming) throws IOException {
     TcpTransport transport = start(new NodeId("receiver"), as);
     transport.delegateTo(worker);
-    return new FileTransfer(transport, scheduler, FileTransfer.Purpose.SEED, 0, bytesWorthStreaming);
+    return new FileTransfer(
+        transport, scheduler, FileTransfer.Purpose.SEED, 0, bytesWorthStreaming);
   }
 
   /** Fetches the folder, and checks the copy. */

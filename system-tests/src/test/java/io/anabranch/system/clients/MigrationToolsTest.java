@@ -621,6 +621,34 @@ class MigrationToolsTest {
     release(upperFirst ? "upper" : "lower");
     assertThat(cluster.run("merge", "request", upperFirst ? "lower" : "upper").json().toString())
         .contains("column invoices." + shared, "on a new branch");
+
+    cluster.execute(branch("again"), "ALTER TABLE invoices ADD due int", ran(shared));
+    merge("again");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ALTER account SET DEFAULT 3, 'ALTER account DROP DEFAULT, ALTER account SET NOT NULL', false",
+    "ADD code int, DROP code; ALTER TABLE parts RENAME TO renamed, false",
+    "ADD code int, DROP code, false",
+    "'ADD kept int, ADD code int', 'DROP code, ADD memo int', false",
+    "ADD code int; CREATE INDEX ON parts (code), RENAME TO renamed, true"
+  })
+  void norIsItRecorded(String first, String second, boolean keepsIt) throws Exception {
+    cluster.execute(PRODUCTION, "CREATE TABLE parts (id int PRIMARY KEY, account int)", HISTORY);
+    for (String name : List.of("lower", "upper")) {
+      cluster.execute(branch(name), "ALTER TABLE parts " + first, ran(first + second));
+    }
+    cluster.execute("upper", "ALTER TABLE parts " + second, ran(second));
+    release("lower");
+    if (keepsIt) {
+      release("upper");
+    } else if (api.diff("upper").changes().isEmpty()) {
+      assertRefused("upper", "on a new branch");
+    } else {
+      assertThat(cluster.run("merge", "request", "upper").json().toString())
+          .contains("on a new branch");
+    }
   }
 
   @Test
