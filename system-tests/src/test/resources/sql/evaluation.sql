@@ -138,6 +138,7 @@ SELECT (SELECT count(*) FROM edues), (SELECT count(*) FROM eitems)
 UPDATE eclaims SET n = nextval('eonce') WHERE id < 9 RETURNING n = currval('eonce'), currval('eonce') - n
 UPDATE elines SET quantity = currval('eonce'), cents = nextval('eonce') RETURNING cents = quantity
 CREATE SEQUENCE eunused
+UPDATE eclaims SET n = nextval('eonce') WHERE id < 9 RETURNING (SELECT currval('eonce') - n), nextval('eonce') - n, (SELECT lastval() - n FROM ejobs WHERE job = id)
 UPDATE eclaims SET n = nextval('eonce') WHERE id < 9 RETURNING CASE WHEN id > 1 THEN currval('eonce') - n END, CASE WHEN id > 9 THEN currval('eunused') END
 UPDATE eclaims SET n = nextval('eonce') WHERE id < 9 RETURNING currval('eonce') - n, (SELECT done FROM ejobs WHERE job = id FOR UPDATE)
 SELECT DISTINCT generate_series(1, 2) + id FROM elines ORDER BY generate_series(1, 2) + elines.id

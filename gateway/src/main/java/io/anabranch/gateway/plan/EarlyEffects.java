@@ -1,19 +1,18 @@
 package io.anabranch.gateway.plan;
 
-import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.query.algebra.Definition;
 import io.anabranch.query.algebra.StoredRow;
-import io.anabranch.query.run.Formula;
+import io.anabranch.query.algebra.Variables;
 import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.ParameterSlots.Trait;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * An update computes the new values of all its rows before it returns one. So the calls on
@@ -28,12 +27,14 @@ record EarlyEffects(List<Definition> early, List<Expr> returned) {
       List<Expr> written,
       List<Operation.Assignment> assignments,
       StoredRow row,
-      ParameterSlots slots) {
+      Variables variables) {
+    ParameterSlots slots = variables.slots();
     if (written.stream().anyMatch(value -> slots.has(value, Trait.READS_SEQUENCE))
         && assignments.stream().map(Operation.Assignment::value).anyMatch(slots::hasEffect)) {
-      var calls = new Calls(new ArrayList<>(), row, slots);
-      List<Expr> returned = written.stream().map(value -> calls.take(value, true)).toList();
+      var calls = new Calls(new ArrayList<>(), new HashMap<>(), row, variables);
+      List<Expr> returned = written.stream().map(calls::take).toList();
       if (returned.stream().noneMatch(value -> slots.has(value, Trait.MOVES_SEQUENCE))) {
+        calls.reads().forEach(slots::prefer);
         return new EarlyEffects(calls.early(), returned);
       }
     }
@@ -46,9 +47,19 @@ record EarlyEffects(List<Definition> early, List<Expr> returned) {
         || value instanceof Expr.Compare;
   }
 
-  private record Calls(List<Definition> early, StoredRow row, ParameterSlots slots) {
-    /** Takes the calls out of a value, which is always computed or only in some branch. */
-    Expr take(Expr value, boolean always) {
+  /**
+   * The calls that are made early.
+   *
+   * @param reads those that only read a sequence and stay in their place, with their variables
+   */
+  private record Calls(
+      List<Definition> early,
+      Map<Expr.Parameter, Expr.Parameter> reads,
+      StoredRow row,
+      Variables variables) {
+    /** Takes the calls out of a value that is always computed. */
+    Expr take(Expr value) {
+      ParameterSlots slots = variables.slots();
       if (!slots.usesSequence(value)) {
         return value;
       }
@@ -56,38 +67,21 @@ record EarlyEffects(List<Definition> early, List<Expr> returned) {
           && slots.slotsIn(List.of(value)).stream()
               .filter(slots::hasEffect)
               .allMatch(slots::usesSequence)) {
-        if (always) {
-          return define(value);
-        }
-        if (value instanceof Expr.Parameter && !slots.has(value, Trait.MOVES_SEQUENCE)) {
-          return new Expr.Coalesce(value.type(), List.of(define(orNull(value)), value));
-        }
+        return define(value);
       }
-      return Exprs.mapChildren(value, part -> take(part, always && computesAllOperands(value)));
+      if (computesAllOperands(value)) {
+        return Exprs.mapChildren(value, this::take);
+      }
+      variables
+          .effectsWithin(List.of(value))
+          .filter(slots::onlyReadsSequence)
+          .forEach(read -> reads.put(read, define(slots.attempting(read))));
+      return value;
     }
 
-    private Expr define(Expr value) {
-      early.add(new Definition(slots.register(value.type()), value));
+    private Expr.Parameter define(Expr value) {
+      early.add(new Definition(variables.slots().register(value.type()), value));
       return early.getLast().variable();
-    }
-
-    /** A sequence that nothing has drawn from must fail only the branch that reads it. */
-    private Expr orNull(Expr read) {
-      var formula = new Formula(read);
-      return slots.withEffect(
-          read.type(),
-          List.of(formula),
-          Set.of(),
-          execution -> {
-            try {
-              return formula.evaluate(execution);
-            } catch (SqlException e) {
-              if (e.state() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
-                throw e;
-              }
-              return null;
-            }
-          });
     }
   }
 }

@@ -6,23 +6,27 @@ import io.anabranch.model.type.Type;
 import io.anabranch.query.algebra.Definition;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.StoredRow;
+import io.anabranch.query.algebra.Variables;
 import io.anabranch.query.run.Formula;
 import io.anabranch.query.run.ParameterSlots;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The parts of SET that take locks. As in PostgreSQL, they are computed before their row is locked,
- * and again if what they read of it has changed by then.
+ * The parts of SET that wait for row locks. As in PostgreSQL, they are computed before their row is
+ * locked, and again if what they read of it has changed by then. A mere try at a lock stays after
+ * the row's, since it may succeed only then.
  */
 final class EarlyLocks {
   private final StoredRow row;
+  private final Variables variables;
   private final ParameterSlots slots;
   private final List<Definition> early = new ArrayList<>();
 
-  EarlyLocks(StoredRow row, ParameterSlots slots) {
+  EarlyLocks(StoredRow row, Variables variables) {
     this.row = row;
-    this.slots = slots;
+    this.variables = variables;
+    this.slots = variables.slots();
   }
 
   /** Returns a new value as it is computed under the row's lock. */
@@ -30,7 +34,7 @@ final class EarlyLocks {
     if (!slots.hasEffect(value)) {
       return value;
     }
-    if (slots.usesSequence(value)) {
+    if (!variables.onlyWaitForRows(List.of(value))) {
       return EarlyEffects.computesAllOperands(value)
           ? Exprs.mapChildren(value, this::afterLock)
           : value;

@@ -85,7 +85,7 @@ final class JoinedWrite implements Planned.Command {
         written.stream()
             .sorted(Comparator.comparingInt(set -> row.table().position(set.column())))
             .toList();
-    var effects = EarlyEffects.of(wanted, assignments, row, slots);
+    var effects = EarlyEffects.of(wanted, assignments, row, planning.binding().variables());
     List<Expr> returned = effects.returned();
     Set<Expr.Parameter> read = slots.reads(returned);
     this.verb = assignments.isEmpty() ? "DELETE" : "UPDATE";
@@ -99,8 +99,12 @@ final class JoinedWrite implements Planned.Command {
             : Stream.concat(row.key().stream(), row.variables().stream().filter(read::contains))
                 .distinct()
                 .toList();
-    this.carried = read.stream().filter(variable -> !row.variables().contains(variable)).toList();
-    var locks = new EarlyLocks(row, slots);
+    this.carried =
+        Stream.concat(Definition.variables(effects.early()).stream(), read.stream())
+            .filter(variable -> !row.variables().contains(variable))
+            .distinct()
+            .toList();
+    var locks = new EarlyLocks(row, planning.binding().variables());
     List<Expr> sent =
         Node.concat(
             row.key(), assignments.stream().map(set -> locks.afterLock(set.value())).toList());

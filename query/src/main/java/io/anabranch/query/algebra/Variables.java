@@ -5,6 +5,7 @@ import io.anabranch.model.type.Type;
 import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.ParameterSlots.Trait;
 import io.anabranch.sql.bind.Binder;
+import io.anabranch.sql.syntax.Query;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.IdentityHashMap;
@@ -150,6 +151,43 @@ public final class Variables {
         || (atMostLockOnce(node.expressions())
             && !(node instanceof Node.Mention mention && !atMostLocks(mention.common().query()))
             && node.inputs().stream().allMatch(this::atMostLocks));
+  }
+
+  /** Returns the slots with effects in these expressions, and in their subqueries. */
+  public Stream<Expr.Parameter> effectsWithin(List<? extends Expr> exprs) {
+    return slots.slotsIn(exprs).stream()
+        .filter(slots::hasEffect)
+        .flatMap(slot -> {
+          Subquery subquery = subqueries.get(slot);
+          return subquery == null ? Stream.of(slot) : effectsWithin(subquery.query());
+        });
+  }
+
+  private Stream<Expr.Parameter> effectsWithin(Node node) {
+    return Stream.concat(
+        effectsWithin(node.expressions()), node.inputs().stream().flatMap(this::effectsWithin));
+  }
+
+  /** Returns whether their only effects are subqueries' row locks, none with SKIP LOCKED. */
+  public boolean onlyWaitForRows(List<? extends Expr> exprs) {
+    return slots.slotsIn(exprs).stream()
+        .filter(slots::hasEffect)
+        .map(subqueries::get)
+        .allMatch(found -> found != null && onlyWaitsForRows(found.query()));
+  }
+
+  private boolean onlyWaitsForRows(Node node) {
+    Node.Reading reading =
+        node instanceof Node.Lock lock
+            ? lock.locking()
+            : node instanceof Node.Scan scan ? scan.reading() : null;
+    return !hasEffect(node)
+        || (!(reading instanceof Node.Locking locking
+                && locking.mode().patience() == Query.Locking.Patience.SKIP_LOCKED)
+            && onlyWaitForRows(node.expressions())
+            && !(node instanceof Node.Mention mention
+                && !onlyWaitsForRows(mention.common().query()))
+            && node.inputs().stream().allMatch(this::onlyWaitsForRows));
   }
 
   private static boolean locks(Node node) {

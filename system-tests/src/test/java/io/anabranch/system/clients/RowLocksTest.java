@@ -181,6 +181,22 @@ class RowLocksTest {
         .contains("runs=1 ");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "pg_try_advisory_xact_lock(88)::int",
+        "(SELECT id FROM @ WHERE id = a.id - 1 FOR UPDATE SKIP LOCKED)"
+      })
+  void aTryAtALockComesAfterTheWaitForItsRow(String value) throws Exception {
+    run(first, "BEGIN", "SELECT pg_advisory_xact_lock(88)", "UPDATE @ SET v = 7 WHERE id < 3");
+    Future<String> writer = start(second, "UPDATE @ a SET v = " + value + " WHERE id = 2");
+    assertStillWaits(writer);
+    run(first, "COMMIT");
+
+    assertThat(writer.get(1, MINUTES)).isEqualTo("done");
+    assertThat(Sql.query(first, "SELECT v FROM " + table + " WHERE id = 2")).containsExactly("1");
+  }
+
   @Test
   void anArrayLocksAllItsRows() throws SQLException {
     run(
