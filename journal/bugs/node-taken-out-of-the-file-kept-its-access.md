@@ -11,4 +11,4 @@ on to peers, because one node on an old file would then shut a new gateway out e
 
 **Test.** `PlacementTest.aGatewayThatIsTakenOutOfTheFileIsRefusedUntilItIsPutBack`.
 
-**Left open.** A node learns it only when it restarts, and one with an empty disk does not know it. For a stolen key, `config replace` is still the way.
+**Later.** A node learned it only when it restarted, and one with an empty disk did not know it, which needed [another fix](retired-node-keeps-its-access.md).

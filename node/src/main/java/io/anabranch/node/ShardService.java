@@ -53,7 +53,7 @@ record ShardService(
     node.transport().delegateTo(storage.worker());
     Preloader.load("model", "protocol", "raft", "store", "shard", "branching");
     SharedMachine.connect(node);
-    scheduler.budget().buffers().stayWithin(MemoryAccount::spareBytes);
+    scheduler.budget().buffers().takeFrom(MemoryAccount::countBuffers, MemoryAccount::spareBytes);
     List<Integer> shards = Placement.shardsOn(node.config(), node.topology());
     scheduler.budget().turns().shareAmong(Math.max(1, shards.size()));
     Metrics.gauge("anabranch.background.processors", scheduler.budget(), Budget::processorsGranted);

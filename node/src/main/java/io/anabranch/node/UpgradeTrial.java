@@ -21,6 +21,7 @@ import io.anabranch.shard.ShardServer;
 import io.anabranch.store.Storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,8 @@ final class UpgradeTrial {
   private static final Duration STANDSTILL = Duration.ofSeconds(2);
 
   private static final Duration LAST_TASKS = Duration.ofSeconds(30);
+
+  private static final Pattern TABLE = Pattern.compile("[.]sst([.]trash)?$");
 
   private UpgradeTrial() {}
 
@@ -152,14 +156,22 @@ final class UpgradeTrial {
       try (Stream<Path> all = Files.walk(from, FileVisitOption.FOLLOW_LINKS)) {
         for (Path source : all.toList()) {
           Path target = to.resolve(from.relativize(source));
-          if (source.toString().endsWith(".sst")) {
-            Files.createLink(target, source);
-          } else {
+          if (!TABLE.matcher(source.toString()).find() || !links(target, source)) {
             Files.copy(source, target);
           }
         }
       }
     }
     return to;
+  }
+
+  /** A replica's folder may itself be a link to another disk. */
+  private static boolean links(Path target, Path source) throws IOException {
+    try {
+      Files.createLink(target, source);
+      return true;
+    } catch (FileSystemException _) {
+      return false;
+    }
   }
 }

@@ -133,7 +133,17 @@ final class Replica implements ShardHost, LocalShard {
 
   /** Runs on the loop, so that nothing else meets a replica that is half made. */
   void start(Function<ShardHost, ShardRole> roles, RaftOpener opener) {
-    role = roles.apply(this);
+    ShardRole made = roles.apply(this);
+    role = made;
+    try {
+      open(made, opener);
+    } catch (RuntimeException e) {
+      made.close();
+      throw e;
+    }
+  }
+
+  private void open(ShardRole role, RaftOpener opener) {
     applier =
         new Applier(
             state,
@@ -584,7 +594,7 @@ final class Replica implements ShardHost, LocalShard {
   private CompletableFuture<Void> asLeader(Function<Leader, CompletableFuture<?>> work) {
     Leader present = leader;
     if (present == null) {
-      return CompletableFuture.failedFuture(new CallException.NotLeader(raft().status().leader()));
+      return CompletableFuture.failedFuture(notLeading());
     }
     CompletableFuture<?> working = work.apply(present);
     var result = new CompletableFuture<Void>();

@@ -64,10 +64,23 @@ public final class ShardServer implements AutoCloseable {
       Function<ShardHost, ShardRole> roles,
       RaftOpener opener) {
     Loop loop = scheduler.loop("shard-" + config.shard());
-    var replica =
-        new Replica(
-            config, transport, scheduler, loop, new StoreFolders(config.folder(), storage, loop));
-    scheduler.await(CompletableFuture.runAsync(() -> replica.start(roles, opener), loop));
+    Replica replica;
+    try {
+      replica =
+          new Replica(
+              config, transport, scheduler, loop, new StoreFolders(config.folder(), storage, loop));
+    } catch (RuntimeException e) {
+      loop.close();
+      throw e;
+    }
+    try {
+      scheduler.await(CompletableFuture.runAsync(() -> replica.start(roles, opener), loop));
+    } catch (RuntimeException e) {
+      // A move tries again, and needs the store.
+      loop.close();
+      replica.store().close();
+      throw e;
+    }
     var server = new ShardServer(replica);
     server.serveAsReplica(transport, Set.of(config.kind()));
     server.serveMoves(transport, config.kind());

@@ -1,10 +1,12 @@
 package io.anabranch.backup.store;
 
+import io.anabranch.base.Futures;
 import io.anabranch.net.Done;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -31,11 +33,19 @@ public final class S3Store implements ObjectStore {
   }
 
   public S3Store(Location.S3 location, AwsCredentialsProvider keys) {
+    this(location, keys, UrlConnectionHttpClient.builder(), PATIENCE);
+  }
+
+  S3Store(
+      Location.S3 location,
+      AwsCredentialsProvider keys,
+      UrlConnectionHttpClient.Builder http,
+      Duration patience) {
     bucket = location.bucket();
     root = location.prefix().isEmpty() ? "" : location.prefix() + "/";
     client =
         S3Client.builder()
-            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .httpClientBuilder(http)
             .defaultsMode(DefaultsMode.STANDARD)
             .credentialsProvider(keys)
             .region(Region.of(location.region()))
@@ -44,15 +54,22 @@ public final class S3Store implements ObjectStore {
             // SeaweedFS now and then misreads a checksum that trails the body, so it goes in a
             // header.
             .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
-            .overrideConfiguration(limits -> limits.apiCallTimeout(PATIENCE))
+            .overrideConfiguration(limits -> limits.apiCallTimeout(patience))
             .build();
   }
 
+  /**
+   * The client ends a late call by interrupting its thread and closing its socket. With TLS the
+   * closing waits for a blocked write, and only a virtual thread's write heeds the interrupt.
+   */
   @Override
   public void put(String name, byte[] content) throws IOException {
+    RequestBody body = RequestBody.fromBytes(content);
     call(() ->
-        client.putObject(
-            put -> put.bucket(bucket).key(root + name), RequestBody.fromBytes(content)));
+        Futures.join(
+            CompletableFuture.supplyAsync(
+                () -> client.putObject(put -> put.bucket(bucket).key(root + name), body),
+                Thread::startVirtualThread)));
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -55,7 +56,10 @@ public final class Buffers {
   private final long mostBytes;
   private final long mostReaders;
   private final Deque<CompletableFuture<Void>> waiting = new ArrayDeque<>();
-  private LongSupplier spareBytes = () -> Long.MAX_VALUE;
+  private LongSupplier spareBytes = () -> Integer.MAX_VALUE;
+  private LongConsumer charge = _ -> {};
+  private long chargedBytes;
+  private int loans;
   private long lentBytes;
   private int readers;
 
@@ -66,10 +70,13 @@ public final class Buffers {
   }
 
   /**
-   * Keeps the loans within what clients' work leaves of its own budget. One is always granted, and
-   * none is charged to that budget, so that a store which hangs refuses no transaction.
+   * Takes the loans from the account of clients' work, as far as that has room. A lone one is
+   * always granted and is not charged, like the large row that a client has in work.
+   *
+   * @param account counts more bytes, or fewer if negative
    */
-  public synchronized void stayWithin(LongSupplier spare) {
+  public synchronized void takeFrom(LongConsumer account, LongSupplier spare) {
+    charge = account;
     spareBytes = spare;
   }
 
@@ -117,8 +124,12 @@ public final class Buffers {
   private synchronized void adjust(int moreReaders, long moreBytes) {
     readers += moreReaders;
     lentBytes += moreBytes;
-    long room = Math.clamp(spareBytes.getAsLong(), 1, mostBytes);
-    while (!waiting.isEmpty() && readers < mostReaders && lentBytes < room) {
+    loans += Long.signum(moreBytes);
+    long room = Math.clamp(spareBytes.getAsLong() + chargedBytes, 0, mostBytes);
+    long due = loans > 1 ? Math.min(lentBytes, room) : 0;
+    charge.accept(due - chargedBytes);
+    chargedBytes = due;
+    while (!waiting.isEmpty() && readers < mostReaders && lentBytes < Math.max(1, room)) {
       readers++;
       waiting.remove().complete(null);
     }

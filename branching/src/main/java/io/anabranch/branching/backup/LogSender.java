@@ -1,6 +1,5 @@
 package io.anabranch.branching.backup;
 
-import com.google.common.collect.Iterables;
 import io.anabranch.backup.BackupRequests;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.LogEnd;
@@ -60,7 +59,7 @@ record LogSender(int shard, Buffers buffers) implements Job.Work<BackupRequests.
   private Optional<LogEnd> endOf(Archive archive, LogFile file, Runnable heed) {
     return Archive.ifSound(() -> {
       try (var run = buffers.read(() -> archive.entries(file), Bytes::length, heed)) {
-        LogEntry last = Iterables.getLast(new LogRun(run.value()).entries());
+        LogEntry last = new LogRun(run.value()).entries().getLast();
         return new LogEnd(last.position(), last.tail().checksum());
       }
     });

@@ -8,7 +8,6 @@ import io.anabranch.base.SqlState;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
-import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Peer;
 import io.anabranch.net.Request;
@@ -521,22 +520,11 @@ public final class LeaderEndpoints {
     };
   }
 
-  /** A node of a forgotten move may lead, to which no caller knows the way. */
-  private RuntimeException notLeading() {
-    NodeId other = shard.raft().status().leader();
-    String embargo = shard.embargo();
-    return embargo == null
-            || other == null
-            || shard.router().replicas(shard.shard()).contains(other)
-        ? new CallException.NotLeader(other)
-        : new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, embargo);
-  }
-
   private <R, Q extends Request<R>> void start(
       Q request, BiFunction<Leader, Q, CompletableFuture<R>> handler, CompletableFuture<R> answer) {
     Leader present = leader.get();
     if (present == null) {
-      answer.completeExceptionally(notLeading());
+      answer.completeExceptionally(shard.notLeading());
     } else {
       if (beginsWork(request)) {
         present.transactions.stager().noteSmallRequest();

@@ -77,6 +77,11 @@ public final class MemoryAccount implements AutoCloseable {
     }
   }
 
+  /** Counts more bytes that background work holds, or fewer if negative. Any thread. */
+  public static void countBuffers(long bytes) {
+    RESERVED.addAndGet(bytes);
+  }
+
   /** Returns what large work could still take. Any thread. */
   public static long spareBytes() {
     return LARGE_BUDGET_BYTES - RESERVED.get();
