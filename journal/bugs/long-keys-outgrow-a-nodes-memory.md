@@ -37,8 +37,10 @@ Now such a family's top level is not pinned, and its files end at about 12 MB of
 | smaller files, but `SmallFiles` joined them again | 519 | 742 | 993 at 5,000 |
 | **that join scaled with them** | 459 | 520 | 641 |
 | files with 4 MB of index | 464 | 633 | 646 |
+| a moved table's new family inherits those options (dropped) | 472 | 538 | 686 |
 | all alike, before | 407 | 443 | 464 |
+| all alike, now | 424 | 469 | 482 |
 
-**What is left.** Pairs still pass the limit, by a quarter. The last rise came at about 3,500 keys, near where an earlier run's table moved to a new family, whose first files have the usual options. We did not trace it further. RocksDB also keeps each file's first and last key.
+**What is left.** Pairs still pass the limit, by a quarter. The last rise comes at about 3,500 keys, and stays. We suspected the move to a new family, whose first files have the usual options, but passing the options on changed nothing. It was not traced further. RocksDB also keeps each file's first and last key.
 
 **Test.** `TablesTest.longKeysThatAreAlikeGetPackedIndexesWhichTheScanReads`, `LongKeysTest`, and the script. `long-keys-in-pairs-outgrow-a-nodes-memory.py` shows what is left.
