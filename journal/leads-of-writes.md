@@ -20,3 +20,5 @@ Independent model-run testing of 70dcf0bd suspected these, and had no script for
 | PostgreSQL refuses the dump of a column `xmin`, or of a generated `array::text` | Ran: it refuses both tables, and Anabranch takes them. Refusing them would break schemas that work, so the manual lists them. |
 | An error's description can come from a stale plan | Not run. `WaysIn` compares descriptions after errors, and passes. |
 | `pg_dump` is quadratic in the number of tables; errors name no constraint or column in their fields | Not run, and not changed. |
+
+Printed definitions were also checked by behaviour, once: 1,153 generated expressions, as views, generated columns, defaults and indexes. Anabranch printed 2,615 definitions. PostgreSQL refuses 22 generated columns as they were written. The other views and columns gave the same values in both when printed, and the indexes that both take loaded.
