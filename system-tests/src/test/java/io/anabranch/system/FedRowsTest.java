@@ -171,13 +171,12 @@ class FedRowsTest {
     String t = "undone" + rows;
     create(t, false);
     cluster.execute(t, "CREATE INDEX ON %s (code)".formatted(t));
-    String many = "INSERT INTO %s SELECT %d, n, 0, 0 FROM generate_series(1, %d) n";
     try (Connection holder =
         open(t, "INSERT INTO %s SELECT 1, n, 0, 0 FROM generate_series(5, 9) n".formatted(t))) {
       execute(
           holder,
           "DELETE FROM %s WHERE a = 1 AND id IN (5, 6)".formatted(t),
-          many.formatted(t, 2, rows),
+          "INSERT INTO %s SELECT 2, n, 0, 0 FROM generate_series(1, %d) n".formatted(t, rows),
           "DELETE FROM %s WHERE a = 1 AND id > 6".formatted(t));
       cluster.execute(
           PRODUCTION,
