@@ -87,7 +87,7 @@ final class Replay {
 
   /** Returns whether the target's column is the merged one as it stands. */
   private boolean targetHas(ColumnId column) {
-    return target.has(column) && author.has(column) && target.addsOrConverts(column);
+    return target.has(column) && author.has(column) && target.addsOrConverts(column) && !ModelNames.areSetApart(target, author, column);
   }
 
   private boolean isStale(Column column) {
@@ -192,7 +192,7 @@ final class Replay {
     if (!target.has(column)) {
       throw target.dropped(column);
     }
-    if (!target.holds(author, version)) {
+    if (!target.holds(author, version) && !ModelNames.areSetApart(target, author, column)) {
       throw target.rewrote(column);
     }
     return target.table().column(column).reference();

@@ -578,6 +578,27 @@ class MigrationToolsTest {
   }
 
   @Test
+  void renamesOfDifferentModelsMergeSideBySide() throws Exception {
+    String rename = "UPDATE django_content_type SET model = '%s' WHERE django_content_type.id = %d";
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE django_content_type (id serial PRIMARY KEY, app_label varchar(100) NOT NULL, model varchar(100) NOT NULL, UNIQUE (app_label, model))",
+        "INSERT INTO django_content_type VALUES (1, 'shop', 'invoice'), (2, 'shop', 'client')");
+    String migrating = "SET anabranch.migration = on";
+    cluster.execute(branch("bills"), migrating, rename.formatted("bill", 1));
+    cluster.execute(branch("charges"), migrating, rename.formatted("charge", 1));
+    cluster.execute(
+        branch("buyers"), migrating, rename.formatted("customer", 2), rename.formatted("buyer", 2));
+    merge("bills");
+    assertThat(api.diff("charges").conflicts()).hasSize(1);
+    merge("buyers");
+    for (String database : List.of(PRODUCTION, "buyers")) {
+      assertThat(cluster.query(database, "SELECT model FROM django_content_type ORDER BY id"))
+          .containsExactly("bill", "buyer");
+    }
+  }
+
+  @Test
   void theContentTypesAndPermissionsThatDjangoInsertedReachProduction() throws Exception {
     cluster.execute(
         PRODUCTION,
