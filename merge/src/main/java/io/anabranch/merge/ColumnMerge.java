@@ -61,7 +61,10 @@ final class ColumnMerge {
     ColumnId id = base.id();
     Column ours = production.table().column(id);
     Column theirs = branch.table().column(id);
-    if (production.converts(id) && branch.converts(id) && !production.agreesWith(branch, id) && !ModelNames.areSetApart(production, branch, id)) {
+    if (production.converts(id)
+        && branch.converts(id)
+        && !production.agreesWith(branch, id)
+        && !ModelNames.areSetApart(production, branch, id)) {
       throw new Clash(
           "Production and the branch each converted it, to different types or values.",
           Clash.START_AGAIN);

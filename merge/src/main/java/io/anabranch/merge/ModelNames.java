@@ -17,7 +17,9 @@ import java.util.Optional;
 final class ModelNames {
   private ModelNames() {}
 
-  /** Returns whether each side has only given some rows a constant there, and never the same row. */
+  /**
+   * Returns whether each side has only given some rows a constant there, and never the same row.
+   */
   static boolean areSetApart(Side one, Side other, ColumnId column) {
     if (!one.base().name().equals(MigrationTables.CONTENT_TYPES)) {
       return false;

@@ -87,7 +87,10 @@ final class Replay {
 
   /** Returns whether the target's column is the merged one as it stands. */
   private boolean targetHas(ColumnId column) {
-    return target.has(column) && author.has(column) && target.addsOrConverts(column) && !ModelNames.areSetApart(target, author, column);
+    return target.has(column)
+        && author.has(column)
+        && target.addsOrConverts(column)
+        && !ModelNames.areSetApart(target, author, column);
   }
 
   private boolean isStale(Column column) {

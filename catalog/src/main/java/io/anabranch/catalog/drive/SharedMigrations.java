@@ -86,6 +86,13 @@ public final class SharedMigrations {
       Set<Long> merged = Sets.difference(historyOf(merge).listed(), older);
       // One that no longer lists a migration has undone it, or gone on from it as Alembic does.
       boolean wentOn = !Collections.disjoint(objectsOf(merge), objectsOf(edits));
+      if (!merged.isEmpty() && ours.containsAll(merged)) {
+        // Production has undone a shared edit if the branch would make that again.
+        Optional<String> again = statementOf(merge, diff.changes().stream());
+        if (again.isPresent()) {
+          return Optional.of(unshared(branch, merge, again.get()));
+        }
+      }
       if (Collections.disjoint(objectsOf(merge), sinceBase)) {
         continue;
       }
@@ -99,8 +106,11 @@ public final class SharedMigrations {
     if (lower.isEmpty()) {
       return Optional.empty();
     }
+    // What both made is made again under production's ids, so its own statements do not count.
     List<MergeResult.Change> gains =
-        ThreeWayMerge.script(state.schema(branch.id()), diff.forBranch());
+        ThreeWayMerge.script(state.schema(branch.id()), diff.forBranch()).stream()
+            .filter(gain -> !edits.contains(gain))
+            .toList();
     // If production has changed nothing else, it is theirs whatever the branch calls its table.
     boolean onlyThose =
         lower.stream()
@@ -110,7 +120,7 @@ public final class SharedMigrations {
     return lower.stream()
         .flatMap(merge ->
             Stream.concat(
-                    gainedStatement(merge, gains, edits).stream(),
+                    statementOf(merge, gains.stream()).stream(),
                     diff.forBranch().tables().stream()
                         .flatMap(SharedMigrations::gainedColumns)
                         .filter(column -> onlyThose || objectsOf(merge).contains(column)))
@@ -118,16 +128,11 @@ public final class SharedMigrations {
         .findFirst();
   }
 
-  /**
-   * Finds a statement of a merge's that a branch would get. What both made is made again under
-   * production's ids, so the branch's own statements do not count.
-   */
-  private static Optional<String> gainedStatement(
-      Merge merge, List<MergeResult.Change> gains, List<MergeResult.Change> own) {
-    return gains.stream()
-        .filter(gain -> !own.contains(gain))
+  /** Returns the object of the first of these statements that a merge has run. */
+  private static Optional<String> statementOf(Merge merge, Stream<MergeResult.Change> statements) {
+    return statements
         .filter(
-            gain -> merge.proposal().changes().contains(new Diff.Change(gain.object(), gain.sql())))
+            each -> merge.proposal().changes().contains(new Diff.Change(each.object(), each.sql())))
         .map(MergeResult.Change::object)
         .findFirst();
   }

@@ -673,6 +673,19 @@ class MigrationToolsTest {
   }
 
   @Test
+  void aStackedBranchDoesNotBringBackWhatProductionHasDropped() throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HISTORY);
+    migrate(branch("lower"), "mistake");
+    migrate(branch("upper"), "mistake");
+    migrate("upper", "remark");
+    release("lower");
+    cluster.execute(branch("hotfix"), "ALTER TABLE invoices DROP mistake", ran("hotfix"));
+    release("hotfix");
+    assertThat(cluster.run("merge", "request", "upper").json().toString())
+        .contains("column invoices.mistake", "on a new branch");
+  }
+
+  @Test
   void anUpdateThatAStackedAlembicBranchSharesRunsOnce() throws Exception {
     cluster.execute(
         PRODUCTION,
