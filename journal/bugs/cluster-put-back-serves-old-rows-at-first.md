@@ -14,7 +14,7 @@ A shard served from its start, and refused only once the added node had called t
 
 The cluster file is not put back with the data. A shard node whose file has a node that its layout neither has nor has retired asks that node first. If it holds replicas, the start waits for a later layout or the catalog's verdict, for at most 30 s. An added node also calls the catalog each second after that has been silent.
 
-With three replicas the script then got neither rows nor a reason. The added node had become the leader of the copies, and gateways knew no way to it. Its followers now give the reason, and so does their status.
+With three replicas the script then got neither rows nor a reason. The added node had become the leader of the copies, and gateways knew no way to it. The followers' status now gives the reason, and clients get `57P03`. Having the followers give clients the reason was tried three times and taken out: a gateway's request is turned away by Raft's check of its history, before the shard sees it.
 
 No fix is possible where the file is old too, or the added node is down: such a cluster has exactly the state of one that was only stopped at that moment, which must serve. The same goes for one that has since made further moves, and whose later rows are set aside.
 

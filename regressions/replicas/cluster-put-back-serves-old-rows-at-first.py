@@ -2,7 +2,7 @@
 
 Trigger: a replica moves to an added node, which runs on. All other nodes get their old folders back, and keep the new
 cluster file. The catalog starts 12 s after production. A client reads all the while.
-Right: it never gets the old count. The control puts nothing back.
+Right: it never gets the old count, and `status` says why. The control puts nothing back.
 
 Status: fixed
 """
@@ -43,12 +43,8 @@ def main():
 
     def read():
         while True:
-            try:
-                with contextlib.closing(cluster.connect()) as connection:
-                    seen.append(rows(connection, "SELECT count(*) FROM t")[0][0])
-            except psycopg2.Error as error:
-                if f"was moved to {ADDED}" in str(error):
-                    seen.append("refused")
+            with contextlib.suppress(psycopg2.Error), contextlib.closing(cluster.connect()) as connection:
+                seen.append(rows(connection, "SELECT count(*) FROM t")[0][0])
             time.sleep(0.02)
 
     threading.Thread(target=read, daemon=True).start()
@@ -56,7 +52,8 @@ def main():
         for node in filter(lambda name: name.startswith(role), old):
             threading.Thread(target=cluster.cli, args=("start-node", node), daemon=True).start()
         time.sleep(12)
-    until(lambda: 2 in seen or "refused" in seen, 90, "neither rows nor a refusal")
+    until(lambda: 2 in seen or f"was moved to {ADDED}" in str(cluster.nodes()), 90, "neither rows nor a reason")
+    time.sleep(5)
     expect(seen.count(1), 0, "the answers with the old count")
 
 

@@ -89,11 +89,6 @@ public final class Router {
     return transport;
   }
 
-  /** Returns a shard's replicas by the latest layout. */
-  public List<NodeId> replicas(int shard) {
-    return routes.get(shard).replicas();
-  }
-
   public int shardCount() {
     return routes.size();
   }

@@ -594,7 +594,7 @@ final class Replica implements ShardHost, LocalShard {
   private CompletableFuture<Void> asLeader(Function<Leader, CompletableFuture<?>> work) {
     Leader present = leader;
     if (present == null) {
-      return CompletableFuture.failedFuture(notLeading());
+      return CompletableFuture.failedFuture(new CallException.NotLeader(raft().status().leader()));
     }
     CompletableFuture<?> working = work.apply(present);
     var result = new CompletableFuture<Void>();

@@ -524,7 +524,7 @@ public final class LeaderEndpoints {
       Q request, BiFunction<Leader, Q, CompletableFuture<R>> handler, CompletableFuture<R> answer) {
     Leader present = leader.get();
     if (present == null) {
-      answer.completeExceptionally(shard.notLeading());
+      answer.completeExceptionally(new CallException.NotLeader(shard.raft().status().leader()));
     } else {
       if (beginsWork(request)) {
         present.transactions.stager().noteSmallRequest();

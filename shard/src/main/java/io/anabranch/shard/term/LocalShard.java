@@ -4,8 +4,6 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
-import io.anabranch.net.CallException;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Transport;
 import io.anabranch.protocol.Router;
@@ -25,18 +23,6 @@ public interface LocalShard {
 
   /** Returns why no database may be served from this copy of the shard, if so. Any thread. */
   @Nullable String embargo();
-
-  /**
-   * Returns a follower's answer. A node of a forgotten move may lead, to which no caller knows the
-   * way.
-   */
-  default RuntimeException notLeading() {
-    NodeId other = raft().status().leader();
-    String embargo = embargo();
-    return embargo == null || other == null || router().replicas(shard()).contains(other)
-        ? new CallException.NotLeader(other)
-        : new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, embargo);
-  }
 
   Loop loop();
 
