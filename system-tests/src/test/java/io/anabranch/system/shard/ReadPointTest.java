@@ -41,6 +41,8 @@ class ReadPointTest extends ShardsFixture {
 
   @RegisterExtension static final NewestVersion VERSION = new NewestVersion();
 
+  private int readers;
+
   @Test
   void aShardThatWasTooLateForAnInstantIsAwaitedForTheNext() {
     long version = shards.schema().version();
@@ -113,30 +115,38 @@ class ReadPointTest extends ShardsFixture {
   }
 
   @Test
-  void aCommitGoesOnWithoutAGatewayThatIsCutOff() {
+  void aCommitGoesOnWithoutAGatewayThatIsCutOffAndAQueryLearnsOfThat() {
     ShardSession first = sessionOn(FIRST.name());
     ShardSession second = sessionOn(SECOND.name());
     ShardSession introducer =
         readerThatBetweenItsFences(() -> {
-          t.set(0, 2, "v", "21").count(first);
-          t.set(1, 2, "v", "21").count(second);
+          t.set(0, 2, "v", "20").count(first);
+          t.set(1, 2, "v", "20").count(second);
         });
     introducer.snapshot().point().close();
-    shards.isolate(SECOND);
-    first.snapshot().point().close();
+    ShardSession reader =
+        readerThatBetweenItsFences(() -> {
+          shards.isolate(SECOND);
+          assertThat(t.set(0, 1, "v", "11").count(first)).isOne();
+          shards.heal();
+          t.set(1, 1, "v", "11").count(second);
+        });
 
-    assertThat(t.set(0, 1, "v", "11").count(first)).isOne();
+    try (ReadPoint point = reader.snapshot().point()) {
+      assertThat(scan(reader, 0, point)).containsExactly("1|11", "2|20");
+      assertThat(scan(reader, 1, point)).containsExactly("1|11", "2|20");
+    }
   }
 
   /** The work runs once, after shard 0 has fenced the stamp and before shard 1 has. */
   private ShardSession readerThatBetweenItsFences(Runnable work) {
-    Router fencer = shards.router(new NodeId("fencer"), NodeKind.PRODUCTION_GATEWAY);
+    Router fencer = shards.router(new NodeId("fencer" + ++readers), NodeKind.PRODUCTION_GATEWAY);
     var between = new AtomicBoolean();
     var fences = new AtomicInteger();
     ShardSession reader =
         shards
             .watchedGateway(
-                new NodeId("reader"),
+                new NodeId("reader" + readers),
                 request -> {
                   if (request instanceof Fence fence
                       && fences.incrementAndGet() > 1
