@@ -12,7 +12,7 @@ Independent model-run testing of 70dcf0bd suspected these, and had no script for
 | A `WITH` that deletes a parent and inserts it again | Ran. `SET DEFAULT` gives `23503`, and `RESTRICT` passes a later child, both unlike PostgreSQL. Neither leaves an orphan. Not changed; the manual lists it. |
 | `PREPARE` takes no snapshot at REPEATABLE READ | Ran: the first `EXECUTE` takes it, and saw a row that PostgreSQL did not. Not changed, since it is still one snapshot. |
 | `DECLARE` runs the first row's `nextval` or `set_config` | Ran: it does. Not changed, since that row fixes the cursor's instant. The manual now says so. |
-| A statement prepared on a table that was rolled back shows a later table's columns under the old names | Ran: it does, if both have one name and neither was committed. PostgreSQL gives `0A000`. Not fixed. |
+| A statement prepared on a table that was rolled back shows a later table's columns under the old names | Ran: it did, since such columns went by position. They now go by name too (`PreparedAcrossMergesTest.aRolledBackTablesColumnsAreNotTakenForALaterOnes`). |
 | A stale view of constants gives `21000` | Ran: no longer. |
 | A new enum's `typarray` does not fit an `integer` in its transaction | Ran: it did not. Fixed. |
 | A branch's `INSERT` ignores its transaction's `RESTART` | Ran: it did. [Fixed](bugs/first-insert-undoes-an-identitys-lower-start.md). |

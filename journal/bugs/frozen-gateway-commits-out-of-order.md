@@ -21,4 +21,6 @@ The question also tells a gateway whom to tell, so the list of gateways is gone,
 
 **Cost.** A plain query over several shards sends its fence before its reads, which is one round trip more. Beside writes it takes one more round that confirms the leaders, and beside the writes of several gateways one to those. Commits pay what they did, but only for gateways that write beside such queries.
 
-**Tests.** `CommitOrderSimulationTest`, which fails in 2 of 4 seeds without the question, `ReadPointTest.twoGatewaysCommitsBetweenTwoShardsFencesKeepTheirOrder`, and the script. That test used to list its gateways and wait a minute for them. It now lists none, and expects the later instant.
+On three gateways and three replicas, 5,854 such queries beside 38,000 commits kept the order and got no error, while a gateway was frozen and killed and a leader was killed. The slowest took 343 ms on an overloaded machine.
+
+**Tests.** `CommitOrderSimulationTest`, which fails in 2 of 4 seeds without the question, `ReadPointTest.twoGatewaysCommitsBetweenTwoShardsFencesKeepTheirOrder`, and the script. `aCommitGoesOnWithoutAGatewayThatIsCutOffAndAQueryLearnsOfThat` fails if a gateway forgets whom it passed over, which 8 seeds of the simulation did not notice. The first used to list its gateways and wait a minute for them. It now lists none, and expects the later instant.

@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * shards check its constraints at the commit.
  */
 final class NewTablePlanner {
+  /** More than a table has columns. */
+  private static final int POSITIONS = 2048;
+
   /** Records a statement's changes, and reports each row once it is in the registers. */
   private interface Changer {
     void run(Execution execution, NewTables.Change change, Runnable changed);
@@ -209,17 +212,23 @@ final class NewTablePlanner {
             .computed(column.type(), execution -> held(execution).next(table, column));
   }
 
+  /**
+   * Their places go by name as well as position. A table of the same name may come after a
+   * rollback, and a prepared statement must not take its columns for these.
+   */
   static List<ResultColumn> columns(Table table) {
-    return table.columns().stream()
-        .map(column -> new ResultColumn(column.name(), column.type()))
+    return IntStream.range(0, table.columns().size())
+        .mapToObj(position -> {
+          Column column = table.columns().get(position);
+          return new ResultColumn(column.name(), column.type())
+              .placedAt(column.name().hashCode() * POSITIONS + position);
+        })
         .toList();
   }
 
   /** A prepared statement must find them where a stored table's will be. */
   private static List<ResultColumn> asFirstItem(List<ResultColumn> columns) {
-    return IntStream.range(0, columns.size())
-        .mapToObj(i -> columns.get(i).placedAt(i).within(0))
-        .toList();
+    return columns.stream().map(column -> column.within(0)).toList();
   }
 
   private static NewTables held(Execution execution) {

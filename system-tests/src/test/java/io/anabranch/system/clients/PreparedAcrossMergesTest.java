@@ -600,6 +600,22 @@ class PreparedAcrossMergesTest {
   }
 
   @Test
+  void aRolledBackTablesColumnsAreNotTakenForALaterOnes() throws Exception {
+    String create = "Query BEGIN; CREATE TABLE tried (%s); INSERT INTO tried VALUES (1, 2)";
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      say(client, create.formatted("a int PRIMARY KEY, b int"));
+      prepare(client, "all", "SELECT * FROM tried");
+      assertThat(run(client, "all")).isEqualTo("1|2");
+      say(client, "Query ROLLBACK");
+      say(client, create.formatted("b int PRIMARY KEY, a int"));
+      assertThat(run(client, "all")).isEqualTo("2|1");
+      say(client, "Query ROLLBACK");
+      say(client, create.formatted("x int PRIMARY KEY, y int"));
+      assertThat(run(client, "all")).isEqualTo("E 0A000");
+    }
+  }
+
+  @Test
   void aLiteralKeepsTheZoneInWhichItWasPrepared() throws Exception {
     try (var client = new RawClient(cluster.url(PRODUCTION))) {
       prepare(client, "noon", "SELECT '2027-01-01 12:00'::timestamptz");
