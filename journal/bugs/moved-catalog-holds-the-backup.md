@@ -16,4 +16,4 @@ Those of shard 0's nodes do too. A cluster that moves all of both at once, while
 
 ## Tests
 
-`CopyGuardTest.aCatalogThatMovesWithoutProductionGoesOn`
+`CopyGuardTest.aCatalogThatMovesWithoutProductionGoesOn`. `BackupLifeTest` made its copy by moving only the catalog, and now moves every node.

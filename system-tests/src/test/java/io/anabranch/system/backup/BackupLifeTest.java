@@ -76,9 +76,10 @@ class BackupLifeTest {
     Files.writeString(index, "damage");
     assertThat(CLUSTER.run("backup", "verify").exitCode()).isEqualTo(4);
     CLUSTER.ok("down");
-    Path catalog = CLUSTER.folder().resolve("data/catalog-1");
-    Path elsewhere = Files.move(catalog, catalog.resolveSibling("elsewhere"));
-    Files.createSymbolicLink(catalog, elsewhere.getFileName());
+    for (Path node : Folders.list(CLUSTER.folder().resolve("data"))) {
+      Path elsewhere = Files.move(node, node.resolveSibling(node.getFileName() + "-elsewhere"));
+      Files.createSymbolicLink(node, elsewhere.getFileName());
+    }
     byte[] latest = Files.readAllBytes(Path.of(location, "latest"));
 
     CLUSTER.up();
