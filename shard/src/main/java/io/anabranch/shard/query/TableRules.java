@@ -66,6 +66,10 @@ public final class TableRules {
   private final RowCodec codec;
   private final Steps steps;
   private final int nanosPerStep;
+
+  /** These are left out of the count, since the row's write counts its entries. */
+  private long stepsOfFinding;
+
   private final List<Encoder> slow;
   private final Frame frame;
   private final RowView view;
@@ -152,7 +156,7 @@ public final class TableRules {
 
   /** Returns about how long all its expressions have taken so far, by their count of steps. */
   public long countedNanos() {
-    return steps.total() * nanosPerStep;
+    return (steps.total() - stepsOfFinding) * nanosPerStep;
   }
 
   /** Returns likewise what a commit will spend on the expressions of a row's index entries. */
@@ -218,7 +222,12 @@ public final class TableRules {
 
   /** Computes a stored row's slow entries, under such a watcher, so that they are at hand. */
   public long findEntries(Bytes row, LongConsumer watcher) {
-    return watched(watcher, () -> nanosOfEntries(Bytes.EMPTY, row));
+    long earlier = steps.total();
+    try {
+      return watched(watcher, () -> nanosOfEntries(Bytes.EMPTY, row));
+    } finally {
+      stepsOfFinding += steps.total() - earlier;
+    }
   }
 
   private <T> T watched(LongConsumer watcher, Supplier<T> work) {

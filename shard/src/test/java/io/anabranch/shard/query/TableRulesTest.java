@@ -120,7 +120,9 @@ class TableRulesTest {
     List<Long> finding = new ArrayList<>();
 
     assertThat(rules.complete(row, null, computing::add)).isEqualTo(row);
+    long counted = rules.countedNanos();
     rules.findEntries(row, finding::add);
+    assertThat(rules.countedNanos()).as("finding an entry is not charged").isEqualTo(counted);
 
     assertThat(computing.getLast()).isGreaterThan(100_000_000).isEqualTo(finding.getLast());
     assertThat(computing).hasSizeGreaterThan(50);
