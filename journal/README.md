@@ -193,6 +193,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [cost-of-the-fixes-in-0.5.0](cost-of-the-fixes-in-0.5.0.md) | The fixes of 0.5.0, timed against 0.4.0 |
 | [waits-on-one-machine](waits-on-one-machine.md) | Restarts, failovers and swaps against their promised times |
 | [leads-of-queries](leads-of-queries.md) | What came of the suspicions about queries |
+| [leads-of-branches](leads-of-branches.md) | What came of the suspicions about branches and migrations |
 | [leads-of-limits](leads-of-limits.md) | What came of the suspicions about limits |
 | [two-timeouts](two-timeouts.md) | Tests that failed now and then, and why |
 | [documents-of-0.4.0-that-disagreed](documents-of-0.4.0-that-disagreed.md) | Twenty-nine places where the documents of 0.4.0 disagreed |
