@@ -172,9 +172,10 @@ class RowLocksTest {
   @Test
   void aRecursionReadsTheSecondSideOfItsJoinOnce() throws SQLException {
     String query =
-        "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT id FROM r JOIN %s ON u - 1 = n) SELECT n FROM r";
+        "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT id FROM r JOIN %s ON u - 1 = n) SELECT n FROM r"
+            .formatted(table);
 
-    assertThat(Sql.query(first, "EXPLAIN ANALYZE " + query.formatted(table)))
+    assertThat(Sql.query(first, "EXPLAIN ANALYZE " + query))
         .filteredOn(line -> line.contains("Full Scan"))
         .singleElement()
         .asString()
