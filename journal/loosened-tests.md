@@ -48,3 +48,22 @@ A whole run on a machine that was 1.45 times slower, at a load of 165, failed tw
 | `one-costly-branch-stalls-the-others` | Restored. The wait has 3 s again, through the HTTP API, where it had 20. A first try counted it in the same 3 s as the write and the rows. At a load of 200 it took 0.4 s, and the whole 2.9 |
 | `ProcessWorkerTest` | Right. A process of the idle class is promised no time, and the node then does its task. The launcher only executes the same program, and other tests hold its class, its death with the node, and a task that starts in it |
 | `LostSeedTest` | The one `57P03` is right, since it must come after the full 20 s. But any error had then been ignored for a minute. Restored: each further try must also answer, or give `57P03` after 20 s |
+
+## Changes from 85347c78 to b26789ca, judged by a model that wrote none of them
+
+No test or script was deleted, and no fault test's seed or limit changed. Those not listed only gained cases, or follow a new signature.
+
+| Test | Verdict |
+| --- | --- |
+| `slow-index-holds-its-shard` | Restored. Its limit of 1 s had grown by a tenth of the row's time, to about 4 s. At 1 s it passed at a load of over 100, with 727 ms |
+| `pending-merge-holds-a-commit-within-its-bound` | Restored. It tried half as many lengths of row. With all of them its slowest write took 117 ms, of the same 300 |
+| `EarlyWorkSimulationTest`, [one price for every piece](two-timeouts.md) | As strict. Its copies last because of the failpoint's delays, which are unchanged. With and without the price, one run of its four seeds gave the same fingerprint, 43 faults and 158 steps while copying |
+| `SlowCutSimulationTest` | Its old scenario keeps its seeds, load and limits. The looser ones belong to a new scenario |
+| Stories, an undone insert | Right. The model held the [old bug](bugs/open-transaction-misses-the-row-after-its-undone-insert.md), and still allows one answer |
+| `ReadPointTest`, two gateways | As strict. It demands the later instant on both shards where it demanded the earlier, now with gateways that do not know each other. A new case demands the earlier one for a single gateway |
+| `TableRulesTest` | Right. The limit that it held is gone, which gives back a documented one. The script holds the wait |
+| `RandomFillsTest`, and the script of a rewritten key | Stricter: a conflict for a warning, and the values after the rebase |
+| `PreparedAcrossMergesTest` | Right. Exact values replace three errors, and `22003` and `0A000` are still demanded where they remain |
+| `MigrationToolsTest`, and the script of an interrupted recording | Stricter. The command now dies at its commit, and a rollback with no change of schema is refused too |
+| `move-ends-repeatable-read-transactions` | As strict. The move may now wait, but must say so and end after the transaction |
+| `BackupLifeTest` | Right. A catalog that moves alone is [no longer a copy](bugs/moved-catalog-holds-the-backup.md), so every node moves. Its assertions are unchanged |

@@ -10,6 +10,6 @@
 
 Any other subquery of `SET` that locks is computed before its row is locked, and again if what it read of that row has changed (`EarlyLocks`). Starting the statement again in that case would have been simpler, but would have given a hot row `40001`.
 
-**What that broke.** Independent model-run testing of 768ecd60 found that `SKIP LOCKED` and `pg_try_advisory_xact_lock` then kept a failed try from before the wait for the row. Only subqueries that wait for row locks come early now (`RowLocksTest.aTryAtALockComesAfterTheWaitForItsRow`).
+**What that broke.** Independent model-run testing of 768ecd60 found that [a failed try at a lock was kept](set-keeps-a-lock-attempt-from-before-its-wait.md).
 
 **Test.** `RowLocksTest.anUpdateLocksItsSubquerysRowBeforeItsOwn` and `aSubqueryForEachRowLocksFirstAndSeesTheRowsNewestValues`.

@@ -10,6 +10,6 @@
 
 **Test.** `evaluation.sql`.
 
-**Later.** Only calls on sequences are made early, so a locking subquery beside them no longer holds them back. A `currval` in a branch or a subquery is read early too, and fails only if it is reached. Independent model-run testing of a21dfec2 found the subquery.
+**Later.** Only calls on sequences are made early, so a locking subquery beside them no longer holds them back. A `currval` in a branch or a subquery is read early too, and fails only if it is reached. [The subquery](currval-in-a-correlated-subquery-of-returning.md) was found later.
 
 **What is left.** A `nextval` or `setval` that depends on the new row cannot be made early, and then none is. PostgreSQL promises no order there, and `sql.md` states ours.

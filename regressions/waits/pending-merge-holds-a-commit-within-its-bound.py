@@ -22,7 +22,7 @@ def main():
     slowest = []
     with Probes(cluster) as probes:
         time.sleep(3)
-        for tags in range(300, 3000, 300):
+        for tags in range(300, 3000, 150):
             insert = f"INSERT INTO notes VALUES ({tags}, repeat('<script>', {3 if CONTROL else tags}))"
             slowest.append(probes.slowest_beside(f"{8 * tags} bytes", lambda: cluster.sql("production", insert)))
             if cluster.must("merge", "status", "b")["state"] != "ready":

@@ -2,14 +2,11 @@
 
 Trigger: a row of 8 KB is inserted, changed and deleted under a unique index on a regular expression that is quadratic
 on it. Before the delete all nodes restart, so that none remembers the entry.
-Right: no other write, on production or on a branch, waits for a second and a tenth of the time that the row takes.
-The index finds the row.
+Right: no other write, on production or on a branch, waits for a second. The index finds the row.
 The control indexes a generated column with that expression.
 
 Status: fixed
 """
-
-import time
 
 from lib import CONTROL, Cluster, expect, run, until
 from timing import Probes
@@ -26,14 +23,14 @@ def write(cluster, statement, ids):
 def timed(cluster, *steps):
     with Probes(cluster) as ours, Probes(cluster, database="dev", table="own") as branch:
         for statement, ids in steps:
-            slowest, began = [], time.time()
+            slowest = []
             slowest.append(
                 branch.slowest_beside(
                     "on the branch",
                     lambda: slowest.append(ours.slowest_beside(statement, lambda: write(cluster, statement, ids))),
                 )
             )
-            ours.require(1000 + round(100 * (time.time() - began)), *slowest)
+            ours.require(1000, *slowest)
 
 
 def main():
