@@ -224,7 +224,7 @@ class ArchiverTest extends ShardsFixture {
   /** Leaves the store as a leader does that dies between a round's log and its index. */
   private LogFile sendLogPastTheLastIndex(int row) {
     Archive archive = Archive.of(backup);
-    lastIndex = Timeline.read(archive).files().size() + 1;
+    lastIndex = Timeline.read(archive).files().size() + 1L;
     drive();
     stopBackup();
     lastIndex = Long.MAX_VALUE;
