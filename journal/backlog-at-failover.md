@@ -29,7 +29,7 @@ So the time went in the new leader's queue, in two ways.
 | --- | --- |
 | **Resent lone writes wait in the line for new work** | Chosen. Only the order on the loop changes: nothing more is resent or refused |
 | Gateways also take turns in that line, since each resends in one burst, oldest first | Built, and kept in the history as `WaitingLine`. It gained nothing with two or four gateways, and was not tried with 24 |
-| Resent reads wait there too | Not built. A query does not say that it is resent |
+| Resent reads wait there too | Not built then, as a query does not say that it is resent. [Built later](bugs/failovers-excuse-an-overload-for-good.md#resent-reads-hid-the-overload) for plain reads |
 
 In the simulation, `BusyFailoverSimulationTest` pauses a leader under 1,000 inserts a second from two gateways. A task of the loop costs 0.4 ms.
 

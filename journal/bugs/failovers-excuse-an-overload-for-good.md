@@ -14,3 +14,18 @@ Ending the excuse at a backlog of several seconds' work was considered. It would
 **Cost.** A second failover can now give `53000`, if the first one's backlog of over 256 requests had stood for two seconds without shrinking.
 
 **Test.** `OverloadSimulationTest.failoversThatKeepComingExcuseNoOverload`, which failed before. The trial on real nodes was not repeated.
+
+## Resent reads hid the overload
+
+That test still failed with `-Dseed=3`. A trace of each look showed why: resent reads passed [the line for new work](../backlog-at-failover.md), so a new leader started all 700 before it answered one.
+That took 2 s, by when the gateways sent them again. A look in which nothing gets done counts as a stall and not as saturation, so no leader reached a verdict. Other seeds passed narrowly.
+
+**Fix.** A resent plain read of production now waits in that line, as a resent lone write does. It is known by its stake, so no message changed. It is still never refused.
+Reads at a stamp, and those of a transaction that has written or locked on that shard, still pass the line when resent.
+
+| Seeds 0 to 7, of 174 to 222 looks each | Before | After |
+| --- | --- | --- |
+| Looks in which nothing got done | 102 to 166 | 9 to 12 |
+| Looks with a refusal | 0 to 42 | 108 to 137 |
+
+**Cost.** On a busy new leader, resent reads and resent writes share one line. This was run only in the simulation, and CI's seed passes without the fix.

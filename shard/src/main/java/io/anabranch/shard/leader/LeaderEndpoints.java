@@ -497,17 +497,29 @@ public final class LeaderEndpoints {
     Executor loop = isBrief(request) ? shard.loop()::executeBrief : shard.loop();
     Runnable task = () -> start(request, handler, answer);
     Stake stake = request instanceof Sheddable work ? work.stake() : Stake.HERE;
-    boolean resentWrite = request instanceof StatementRequests.Autocommit write && write.repeated();
     Leader asked = leader.get();
     if (asked == null) {
       loop.execute(task);
-    } else if (!asked.term.intake().offer(stake, resentWrite, loop, task)) {
+    } else if (!asked.term.intake().offer(stake, isResentNewWork(request), loop, task)) {
       answer.completeExceptionally(Sheddable.saturated(shard.shard()));
     }
     if (asked != null && isSmallWrite(request)) {
       asked.term.holdUps().watch(answer);
     }
     return answer;
+  }
+
+  /** A query does not say that it is resent, but production's then has the highest stake. */
+  private static boolean isResentNewWork(Request<?> request) {
+    return switch (request) {
+      case StatementRequests.Autocommit write -> write.repeated();
+      case StatementRequests.Query read ->
+          read.stake() == Stake.HERE
+              && read.step().token() == 0
+              && read.at() == null
+              && read.statement().database().equals(DatabaseId.PRODUCTION);
+      default -> false;
+    };
   }
 
   private static boolean isSmallWrite(Request<?> request) {

@@ -50,11 +50,11 @@ public final class Intake {
   /**
    * Has the loop run a request's task, or returns false if the request is refused.
    *
-   * @param resentWrite whether it is a lone write that was sent before. Its stake forbids a
+   * @param resent whether it is a lone write or read that was sent before. Its stake forbids a
    *     refusal, but it waits with the new work: a new leader gets hundreds at once, and would
    *     otherwise start them all before it answered one.
    */
-  public boolean offer(Stake stake, boolean resentWrite, Executor loop, Runnable task) {
+  public boolean offer(Stake stake, boolean resent, Executor loop, Runnable task) {
     long most = stake == Stake.NONE ? limit : 2L * limit;
     if (stake != Stake.HERE && backlog.get() >= most) {
       refused.set(true);
@@ -71,7 +71,7 @@ public final class Intake {
           backlog.decrementAndGet();
           task.run();
         };
-    if (queued.incrementAndGet() > NEWCOMERS_A_TURN && (stake == Stake.NONE || resentWrite)) {
+    if (queued.incrementAndGet() > NEWCOMERS_A_TURN && (stake == Stake.NONE || resent)) {
       newcomers.add(counted);
       if (inLine.getAndIncrement() == 0) {
         term.shard().loop().execute(this::letSomeIn);
