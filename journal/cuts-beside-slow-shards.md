@@ -53,3 +53,5 @@ In the same simulation two machines' syncs took 250 ms, but for 450 ms in every 
 | 16 | 153, 91 | 113, 145 |
 
 So far fewer commits are held. With few clients a blind try often meets no vote on the slow shard, and the command now takes longer. The window is unchanged, and 48 machines were not run again. `SlowCutSimulationTest.cutsWaitForAMomentInWhichEveryShardIsQuick` has the first row's load.
+
+The first probes also went out during a swap, and `FailoverTest.noCutFallsInsideASwap` failed: its shards take any mark for a cut. A real shard logs nothing for a probe, but the rule is simpler without an exception, so each probe now passes the guard that a cut does. The table is from before that.

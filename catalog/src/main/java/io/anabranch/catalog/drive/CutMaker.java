@@ -83,15 +83,22 @@ final class CutMaker {
     });
   }
 
-  /** A probe holds no commit, so probes can follow each other until every shard is quick. */
+  /**
+   * A probe holds no commit, so probes can follow each other until every shard is quick. Like a
+   * cut, each stays out of swaps.
+   */
   private void awaitCalm() {
     long firstNanos = leader.scheduler().nanos();
-    long startNanos;
+    boolean busy;
     do {
-      startNanos = leader.scheduler().nanos();
-      leader.production().poll(PROBE, PATIENCE);
-    } while (leader.scheduler().nanos() - startNanos > CALM_ROUND.toNanos()
-        && leader.scheduler().nanos() - firstNanos < LONGEST_WAIT_FOR_CALM.toNanos());
+      busy = guard.tryCut(this::isBusy).orElse(false);
+    } while (busy && leader.scheduler().nanos() - firstNanos < LONGEST_WAIT_FOR_CALM.toNanos());
+  }
+
+  private boolean isBusy() {
+    long startNanos = leader.scheduler().nanos();
+    leader.production().poll(PROBE, PATIENCE);
+    return leader.scheduler().nanos() - startNanos > CALM_ROUND.toNanos();
   }
 
   /** Marks even after a failed hold, since that is what ends the other shards' holds. */
