@@ -58,3 +58,19 @@ Only the backfill is slower beyond the noise, by about 40%. Each batch now names
 | A new replica votes only with its data | About 300 ms for each move |
 | A block of a sequence is confirmed every 2 s | Draws wait while shard 0 is down for longer |
 | A transaction under way sees a sequence's `RESTART` | One more round trip for a statement whose default draws from a named sequence |
+
+## Confirming the order of commits
+
+4253728d was timed against 70dcf0bd with two gateways and nodes of 2GB, on 16 cores. Other clusters had the other 16. `pgbench -n -c8 -j4 -M prepared` warmed up for 7 s and measured 4, with uniform keys.
+
+| statements a second | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| update by key | 3,010, 3,055, 3,094 | 2,588, 3,220, 3,393 |
+| select by key | 7,426, 7,874, 7,933 | 6,658, 7,294, 8,202 |
+| insert with a serial | 2,839, 3,321, 3,097 | 2,266, 2,857, 3,140 |
+| update under an index on `lower(email)` | 2,847, 3,626, 3,025 | 2,687, 2,834, 3,408 |
+| **sum of 21 keys across shards** | 2,695, 2,694, 2,749 | **2,152, 2,463, 2,358** |
+| **the same, while both gateways write** | 1,147, 1,266, 1,314 | **544, 759, 825** |
+| those writes, both gateways together | 4,314, 5,227, 5,150 | 3,381, 4,712, 5,139 |
+
+A query across shards loses an eighth of its rate, and 40% beside writes through two gateways. That pays for [the order of commits](bugs/slow-query-sees-a-later-commit-without-the-earlier.md). The other rows overlap.

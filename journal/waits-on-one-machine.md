@@ -27,7 +27,16 @@ The restart and the lost leader did not show their bugs at all. Their clients wa
 | The swap | 70, 218, 93 | 220, **311**, 95 |
 | The ten seconds after it | 53, 195, 93 | 243, 224, 73 |
 
-Four writes took over 300 ms, all at one swap. There reads were as slow as writes, and the median write took 153 ms, so all work was slow for about a second. That suggests processors, and not the swap's hold. It was not traced, and three runs cannot tell whether 0.5.0 is worse. It is the best lead, since it shows in about half of the runs.
+Four writes took over 300 ms, all at one swap. There reads were as slow as writes, and the median write took 153 ms, so all work was slow for about a second. That suggests processors, and not the swap's hold. It was not traced, and three runs cannot tell whether 0.5.0 is worse. 
+We guessed that a first swap makes the compiler throw away speculative code, and turned speculation off (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`). These runs had `--rows 500000 --warm-up 25 --idle 5 --settle 15`, at 16d03a5b, with four clusters side by side on eight cores each.
+
+| Speculation | Runs | Slowest write from the merge on, ms | Runs with a write over 300 ms |
+| --- | --- | --- | --- |
+| As shipped | 6 | 233 to 399 | 1 |
+| Off in gateways | 6 | 148 to 528 | 1 |
+| Off everywhere | 4 | 399 to 451 | 4 |
+
+So that is no cure, and it was not kept. The first two rounds, in which the cores waited longest for their host, are left out: one timed out, and in the other the four clusters were up to 3 s behind. Writes were already slow during the build, before the swap, which fits a machine with no room left. The cause is still not traced.
 
 ## What was fixed
 
@@ -47,5 +56,31 @@ Not tried: a cut beside slow shards, a table larger than memory, a hidden proces
 | `reverts` | 5 | 62,535 | 542 ms | **42 writes took over 300 ms.** Every other rule held |
 
 Three minutes of the same `reverts` on 70dcf0bd had 15 such writes, of up to 587 ms. Several of the 42 came with no command under way, beside the lane's large commits. The leaders logged slow writes at those times, but we read only the lines around restarts, so they are not traced.
+
+### What holds them in `reverts`
+
+Production's own clients cause them: three large commits of 400,000 rows, and counts of that table, on nodes of 768MB with four shards each and no optimizing compiler. We ran `scripts/faults F large,seeds,reverts --lane 2 --seed 50201 --count 1 --only 'empty disk on branch leader'` on eight cores of a busy machine, with a flight recording.
+
+- **The collector falls behind.** Threads of the three production nodes waited for memory 430 times in 50 s, for up to 205 ms. The heap of 334 MB filled, with about 130 MB left after quiet collections. The leaders' logs mostly blame applying the log or the followers, since such a wait stops only the thread that allocates.
+- **Processors are short.** During the stalls, production's scans, slices, compactions and collectors left under two of the eight cores idle. With no wait for memory left, trivial tasks still took tens of milliseconds.
+
+| One run each | Waits for memory | Writes over 300 ms |
+| --- | --- | --- |
+| As shipped | 430 | 47 |
+| Three collector threads, and more room for bursts | 336 | 30 |
+| Three times the heap, which the node does not have; two large commits in place of three | 0 | 11 |
+
+We first suspected a task of 700 ms in `SliceReader`, seen once on three shards at the same moment. The recording showed that wait at 130 ms at most.
+
+Then we tried slowing large commits. A turn of over 60 ms lengthened all later rests, up to 250 ms, and each quick turn took an eighth off again. Both builds ran in turn on a quiet machine, two lanes at a time, with other clusters on its other cores.
+
+| Six runs each | Writes over 300 ms | p99, ms | Slowest, ms | The first large commit, s |
+| --- | --- | --- | --- | --- |
+| 7409b1c0 | 73 to 116 | 211 to 254 | 802 to 1,241 | 31 to 42 |
+| With lingering rests | 41 to 86 | 173 to 201 | 690 to 1,524 | 38 to 47 |
+
+Neither change was kept: every run still broke the rule, the slowest write was no better, and large commits held their locks longer. Scans are not paced at all, and were not tried.
+
+### A seed that resumes
 
 The run that had once failed `WORK_RESUMES` passed: `scripts/faults F large --seed 4402 --count 1 --only 'resume.*seed.*'`.
