@@ -74,3 +74,5 @@ Only the backfill is slower beyond the noise, by about 40%. Each batch now names
 | those writes, both gateways together | 4,314, 5,227, 5,150 | 3,381, 4,712, 5,139 |
 
 A query across shards loses an eighth of its rate, and 40% beside writes through two gateways. That pays for [the order of commits](bugs/slow-query-sees-a-later-commit-without-the-earlier.md). The other rows overlap.
+
+At 6583c879, `anabranch bench --shards 4 --replicas 3 --rows 5000000 --warm-up 5 --idle 3 --settle 15` made its first branch in 1.8, 1.6 and 2.0 s, against 5.4, 1.4 and 1.6 on 0.4.0. The cycle took 11.9, 9.8 and 10.3 s, against 18.9, 9.1 and 10.6. Every row was right. The first pair met a busy host.

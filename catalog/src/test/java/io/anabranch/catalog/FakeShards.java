@@ -66,6 +66,10 @@ final class FakeShards {
   volatile boolean searchingAnew;
 
   final AtomicInteger newSearches = new AtomicInteger();
+
+  /** How often the first shard was asked which users it holds. */
+  final AtomicInteger looksAtUsers = new AtomicInteger();
+
   volatile boolean silent;
   final AtomicInteger askedToMakeWay = new AtomicInteger();
   volatile long rowsPerTable;
@@ -286,7 +290,12 @@ final class FakeShards {
       serve(ShardRequests.ReadCounter.class, _ -> new ShardRequests.Leased(40_000));
       serve(ShardRequests.ReadMark.class, _ -> Mark.START);
       serve(ShardRequests.Witness.class, _ -> Done.DONE);
-      serve(ShardRequests.ReadNotice.class, _ -> notice);
+      serve(
+          ShardRequests.ReadNotice.class,
+          _ -> {
+            looksAtUsers.addAndGet(number == 0 ? 1 : 0);
+            return notice;
+          });
       serveSwitches();
       serveCuts();
       serveBranches();

@@ -118,6 +118,9 @@ class RestoreTest extends CatalogFixture {
     firstShards.run();
     catalog.ddl("production", "CREATE TABLE u (id int PRIMARY KEY)");
     admin.removeUser("ana");
+    // The publisher posts the change again, and only then looks. One look may be from before it.
+    int looks = catalog.production.looksAtUsers.get();
+    catalog.await(() -> catalog.production.looksAtUsers.get() >= looks + 2);
 
     shardsWithBob.run();
 
