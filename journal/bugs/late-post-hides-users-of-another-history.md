@@ -12,4 +12,6 @@ With a delay of 150 ms before the publisher's post, the test failed 8 times of 8
 
 The test now puts the shards back only after the publisher has begun its periodic looks. With the same delay it passed 8 times of 8. Its check is unchanged, and those looks still must not replace the users.
 
-That mends the test and not the race. By reading, real shards meet it if they come back from another history's copy while a post is being repeated. They then have the catalog's users, and nobody is told that they had others. A fix needs the shard to refuse a post unless it holds a version that the catalog knows, which is a new message. It was not tried, and no script shows it.
+A second reader judged that this eases the test, since the order that it now avoids is a real bug. So `usersOfAnotherHistoryOutlastARepeatedPost` plays that order every time, and is expected to fail.
+
+By reading, real shards meet it if they come back from another history's copy while a post is being repeated. That goes on for as long as any shard is down. They then have the catalog's users, and nobody is told that they had others. A fix needs the shard to refuse a post unless it holds a version that the catalog knows, which is a new message. A look before each post would narrow it. Neither was tried.
