@@ -29,3 +29,8 @@ A script that fails now prints the end of each node's log, and what a failed pro
 
 **`EarlyWorkSimulationTest`** failed in a whole run of 5bb464cb, since two runs of its first seed differed. Alone, that happened 17 times in 40. RocksDB numbers the files of one flush in no fixed order, and a snapshot's copy was paced by each file's size.
 That test now prices every piece alike, so its copies are still paced, and 24 runs gave one fingerprint. The other simulations still pay by the byte. Any that paces a copy of unequal files can fail in the same way.
+
+**`ShortFaultSuiteTest.aPlantedBugIsFound`, for `CUT_KEEPS_ORDER`,** failed in one whole run of b42ca4f9: the checker did not find the planted bug. The plant takes a connection's last two commits in a cut, and undoes the earlier one.
+If both are to one account, that undoes both, and the cut is rightly in order. In a history of 47,711 writes, 410 of 22,229 possible cuts ended with such a pair, and the plant on such a pair gave no finding.
+The failed run's history is lost, so this is the likely cause and not a proven one. The plant now takes commits to two accounts, and was found in each of the 13 cuts that were tried.
+The plant for `NO_WRITE_BLOCKED` had the same kind of luck: it slows the last write, which adds no finding if that write was slow already. It now takes a quick one. No rule, fault or limit changed.

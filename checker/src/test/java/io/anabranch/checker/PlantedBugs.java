@@ -13,7 +13,7 @@ import io.anabranch.checker.history.Row.Account;
 import io.anabranch.checker.history.Span;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -251,16 +251,19 @@ final class PlantedBugs {
             read.rows()));
   }
 
+  /** The later commit must be to another account, or it would be undone with the earlier one. */
   private void dropAnEarlierCommit() {
     Read read = pausedBranch();
-    var laterOn = new HashSet<Integer>();
+    var latest = new HashMap<Integer, Long>();
     undo(
         read,
-        lastWrite(write ->
-            isIn(read, write)
-                && isOrdinary(write)
-                && write.legs().size() == 1
-                && !laterOn.add(write.connection())));
+        lastWrite(write -> {
+          long account = write.legs().getFirst().account();
+          return isIn(read, write)
+              && isOrdinary(write)
+              && write.legs().size() == 1
+              && latest.computeIfAbsent(write.connection(), _ -> account) != account;
+        }));
   }
 
   private void lowerP(Predicate<Positions> chosen) {
@@ -355,8 +358,9 @@ final class PlantedBugs {
     return last(Write.class, chosen.and(write -> !write.positions().isEmpty()));
   }
 
+  /** Takes a quick write: changing a slow one could end a finding as it adds one. */
   private void changeWrite(UnaryOperator<Write> change) {
-    Write write = lastWrite(_ -> true);
+    Write write = lastWrite(candidate -> candidate.slowest().millis() < 100);
     replace(write, change.apply(write));
   }
 
