@@ -17,5 +17,12 @@ So a catalog that takes up a change which some shard lacks now measures it again
 
 **What failed.** Sharing the repeated constant when a definition is decoded and compiled was not enough: production's leader then ran out of heap while it encoded the definition.
 
-**Not cured.** A branch node logs the change before it places it, and still ends at each start. It needs one start with more memory. The script does that with the argument `way-back`: a start with 4GB, the drop of the column, and a start with 768MB, after which the branch takes DDL.
-A stack trace shows the node dying as it decodes the rule that it has just encoded, at 270 MB. The store keeps that encoding, so sharing the constant in memory cannot be enough. A form that refers back to a repeated constant would be, but 0.4.0 could not read it, and apply may not ask for the version. That was not built.
+**A branch node that 0.4.0 left so.** It logs the change before it places it, so it ended at each start of this build too, as it decoded the rule that it had just encoded at 270 MB.
+A new encoding would not do, since 0.4.0 could not read it and apply may not ask for the version. But `Expr.Updated` already computes inputs once, in both releases.
+So `PackedRules` stores a rule with its long constants as such inputs, if they repeat by more than a sixteenth of the node's heap. The catalog admits at most half of that. Planning unpacks it, so every replica chooses the same trees.
+The change then takes effect. The catalog would have refused all later DDL on that branch, and now refuses only what repeats more.
+
+**Tests of that.** `PackedRulesTest`, `SchemaLimitsTest.aBranchWhoseEditsPassedALaxerLimitTakesDdlThatRepeatsNoMore`, and `long-default-of-0.4.0-still-ends-a-branch-node.py`, which failed before. It passes with three replicas.
+
+**What is left.** By reading, the same repetition in an index, or spread over many checks, still needs one start with more memory, which the script plays with `way-back`. Such a branch is over the branches' room until its column is dropped.
+A replica of 0.4.0 that is given a store with a packed rule would not know it for the planned one, and would build it again under another number. That takes a rule which its own heap can hold and its peer's sixteenth cannot. It was not played.

@@ -1,8 +1,8 @@
-"""A branch node that a check on a long default ended under 0.4.0 ends again at each start of this build.
+"""A branch node that a check on a long default ended under 0.4.0 must not end again at each start of this build.
 
 RELEASED_040 names a built checkout of 0.4.0. It runs its neighbour's steps on a branch.
 
-Status: open, unchecked
+Status: fixed
 """
 import os
 import runpy

@@ -2,10 +2,11 @@
 
 RELEASED_040 names a built checkout of 0.4.0. With the argument `branch` the statement runs on a branch.
 With `way-back` it does what docs/limits.md says: a start with more memory, in which the column is dropped.
-The control's check reads the column three times.
+With `replicated` it has three replicas. The control's check reads the column three times.
 
 Status: fixed
 """
+import contextlib
 import json
 import os
 import sys
@@ -36,10 +37,29 @@ def start_with(cluster, memory, instead_of):
     cluster.must("up")
 
 
+def use_the_check(cluster):
+    """The branch has the column, and keeps its check through a pause, a start and production's DDL."""
+    cluster.must("branch", "pause", DATABASE)
+    cluster.sql(DATABASE, "ALTER TABLE shops ADD city text")
+    cluster.kill()
+    cluster.must("up")
+    cluster.must("branch", "resume", DATABASE)
+    cluster.sql("production", "CREATE TABLE owners (id int PRIMARY KEY)", "INSERT INTO shops VALUES (2)")
+    shops = "SELECT id FROM shops WHERE texts ? 'text_7' ORDER BY id"
+    until(lambda: cluster.sql(DATABASE, shops) == [(1,), (2,)], 60, "production's row on the branch")
+    with contextlib.suppress(psycopg2.errors.CheckViolation):
+        cluster.sql(DATABASE, "INSERT INTO shops (id, texts) VALUES (3, '{}')")
+        raise Bug("the branch took a row that breaks its check")
+    cluster.must("branch", "verify", DATABASE)
+    cluster.sql(DATABASE, "ALTER TABLE shops DROP texts")
+    cluster.branch("another")
+    cluster.all_up()
+
+
 def main():
-    cluster = Cluster(shards=1, home=os.environ["RELEASED_040"])
+    cluster = Cluster(shards=1, replicas=3 if "replicated" in sys.argv else 1, home=os.environ["RELEASED_040"])
     cluster.sql("production", "CREATE TABLE shops (id int PRIMARY KEY)", "CREATE TABLE orders (id int PRIMARY KEY)")
-    cluster.sql("production", "INSERT INTO orders VALUES (1)")
+    cluster.sql("production", "INSERT INTO orders VALUES (1)", "INSERT INTO shops VALUES (1)")
     if DATABASE != "production":
         cluster.branch(DATABASE)
     client = threading.Thread(target=alter, args=(cluster,), daemon=True)
@@ -58,6 +78,8 @@ def main():
     except psycopg2.Error as error:
         raise Bug(f"the next DDL gave {error.pgcode}; {NODE} {'runs' if cluster.pids(NODE) else 'has ended again'}")
     expect(cluster.sql(DATABASE, "SELECT id FROM orders"), [(1,)], "another table")
+    if DATABASE != "production" and "way-back" not in sys.argv:
+        use_the_check(cluster)
 
 
 run(main)

@@ -56,6 +56,25 @@ class SchemaLimitsTest extends CatalogFixture {
   }
 
   @Test
+  void aBranchWhoseEditsPassedALaxerLimitTakesDdlThatRepeatsNoMore() {
+    catalog.schemaBytes = 1 << 30;
+    catalog.branchBytes = 1 << 30;
+    catalog.restartAll();
+    catalog.createBranch(admin, "b");
+    catalog.ddl(
+        "b",
+        "ALTER TABLE t ADD a text DEFAULT repeat('x', 10000) CHECK (%s)"
+            .formatted(each(500, "a <> '%d'", " AND ")));
+    catalog.schemaBytes = 16 << 20;
+    catalog.branchBytes = 16 << 20;
+    catalog.restartAll();
+
+    catalog.ddl("b", "ALTER TABLE t ADD other int");
+    assertThat(catalog.columns("b")).contains("a", "other");
+    assertRefused("each mention", "b", "ALTER TABLE t ADD CHECK (a <> '')");
+  }
+
+  @Test
   void aChangeThatWasPlannedUnderALaxerLimitIsNotSentAgain() {
     catalog.production.rowsPerTable = 0;
     catalog.schemaBytes = 1 << 30;

@@ -82,6 +82,8 @@ final class TestCatalog implements AutoCloseable {
   /** The heap for a schema that a replica is told of when it starts. */
   volatile long schemaBytes = 16 << 20;
 
+  volatile long branchBytes = 16 << 20;
+
   private String machine = "first";
   private final Map<NodeId, Catalog> replicas = new ConcurrentHashMap<>();
   private final List<HttpApi> servers = new ArrayList<>();
@@ -125,8 +127,8 @@ final class TestCatalog implements AutoCloseable {
             Duration.ofMinutes(10),
             members,
             new Token(ADMIN_TOKEN),
-            HeapShares.of(schemaBytes, 16 << 20),
-            (_, _) -> HeapShares.of(schemaBytes, 16 << 20),
+            HeapShares.of(schemaBytes, branchBytes),
+            (_, _) -> HeapShares.of(schemaBytes, branchBytes),
             CatalogSettings.HEAD_START_ROWS);
     Transport transport = network.join(id, NodeKind.CATALOG);
     var place = new HealthRequests.Place(machine);

@@ -6,6 +6,7 @@ import io.anabranch.branching.legacy.Rekeying;
 import io.anabranch.branching.legacy.Swap;
 import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.ForestDraft;
+import io.anabranch.branching.placement.PackedRules;
 import io.anabranch.branching.placement.Placer;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.branching.read.Trees;
@@ -97,7 +98,7 @@ public record Hold(
         return draft.derive(wanted);
       }
       return frozen.entrySet().stream()
-          .filter(tree -> tree.getValue().equals(wanted))
+          .filter(tree -> PackedRules.unpack(tree.getValue()).equals(wanted))
           .map(Map.Entry::getKey)
           .min(Comparator.comparingLong(TreeId::value))
           .orElseGet(() -> draft.derive(fromFreeze(wanted)));

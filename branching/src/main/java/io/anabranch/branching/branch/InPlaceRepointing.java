@@ -1,6 +1,7 @@
 package io.anabranch.branching.branch;
 
 import io.anabranch.branching.placement.ForestDraft;
+import io.anabranch.branching.placement.PackedRules;
 import io.anabranch.branching.placement.Placement;
 import io.anabranch.branching.placement.Placer;
 import io.anabranch.model.change.Fallibility;
@@ -100,7 +101,8 @@ final class InPlaceRepointing {
   /** In a unique index, a row that is set aside could make another one a duplicate. */
   private Optional<TreeDef> overNewRows(TreeId tree, boolean setsRowsAside) {
     TreeId rows = production.rows();
-    return switch (context.store().forest().trees().get(tree)) {
+    TreeDef stored = context.store().forest().trees().get(tree);
+    return switch (stored == null ? null : PackedRules.unpack(stored)) {
       case TreeDef.Rule rule when rule.source().equals(rows) ->
           Optional.of(new TreeDef.Rule(rows, null, undone(rule.condition())));
       case TreeDef.Entries index

@@ -22,13 +22,15 @@ public final class ForestDraft {
   public static final Comparator<TreeId> BY_ID = Comparator.comparingLong(TreeId::value);
   private final Map<TreeId, TreeDef> definitions = new HashMap<>();
   private final Map<TreeDef, TreeId> derivedTrees = new HashMap<>();
+  private final Map<TreeId, TreeDef> stored;
   private long nextId;
 
   public ForestDraft(Forest present, long nextId) {
     this.nextId = nextId;
     present.trees().entrySet().stream()
         .sorted(Map.Entry.comparingByKey(BY_ID))
-        .forEach(tree -> define(tree.getKey(), tree.getValue()));
+        .forEach(tree -> put(tree.getKey(), PackedRules.unpack(tree.getValue())));
+    stored = new HashMap<>(present.trees());
   }
 
   /** Returns a number that this shard has not used for any tree, freeze or seed. */
@@ -62,6 +64,11 @@ public final class ForestDraft {
 
   /** Gives a tree another definition, which must describe the entries that it has. */
   public void define(TreeId tree, TreeDef definition) {
+    stored.remove(tree);
+    put(tree, definition);
+  }
+
+  private void put(TreeId tree, TreeDef definition) {
     TreeDef old = definitions.put(tree, definition);
     if (old != null) {
       derivedTrees.remove(old, tree);
@@ -83,7 +90,7 @@ public final class ForestDraft {
     if (definition instanceof TreeDef.Derived derived && derived.at() == null) {
       keep(derived.source(), kept);
     }
-    kept.putIfAbsent(tree, definition);
+    kept.putIfAbsent(tree, stored.computeIfAbsent(tree, _ -> PackedRules.pack(definition)));
   }
 
   /** Adds a tree, even if an equal one exists. */
