@@ -200,6 +200,19 @@ class FedRowsTest {
         .containsExactly("5|1", "7|1", "9|2");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWaitingWriteFollowsProductionsRowToTheKeyThatTheBranchGivesIt(boolean ownKey)
+      throws Exception {
+    String t = "rekeyed_" + ownKey;
+    create(t, ownKey);
+    try (Connection holder = open(t, "UPDATE %s SET id = 7, code = 70 WHERE id = 1".formatted(t))) {
+      var update = waiting(t, PAY_ALL.formatted(t));
+      holder.commit();
+      assertThat(update.get()).containsExactlyInAnyOrder(2, 3, 4, 7);
+    }
+  }
+
   /** Makes a table, and a branch of the same name. */
   private static void create(String t, boolean ownKey) throws SQLException {
     cluster.execute(

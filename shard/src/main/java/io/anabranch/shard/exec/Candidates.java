@@ -61,7 +61,9 @@ final class Candidates implements AutoCloseable {
     if (fate == Fate.UNTOUCHED || wasOwn(key, rows)) {
       Bytes now = followCommits(key, rows);
       // What a commit took from under a row that is still production's was its own insert.
-      return !key.equals(now) && !wasOwn(key, rows) && rows.isFed(key) ? key : now;
+      boolean stays =
+          !key.equals(now) && !wasOwn(key, rows) && rows.isFed(key) && rows.current(key) != null;
+      return stays ? key : now;
     }
     // An own row there may be this one, if its writer had it locked when the feed took it away.
     if (fate == Fate.UNKNOWN
