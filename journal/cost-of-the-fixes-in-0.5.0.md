@@ -58,6 +58,8 @@ Only the backfill is slower beyond the noise, by about 40%. Each batch now names
 | A new replica votes only with its data | About 300 ms for each move |
 | A block of a sequence is confirmed every 2 s | Draws wait while shard 0 is down for longer |
 | A transaction under way sees a sequence's `RESTART` | One more round trip for a statement whose default draws from a named sequence |
+| A `COPY` sees an identity's new start | If it leaves out a serial or identity column, its batches are smaller, and it reads the schema for each |
+| A locked branch refuses `nextval` | On a branch, one more round trip for each sequence that a statement names in `nextval` or `setval` |
 
 ## Confirming the order of commits
 

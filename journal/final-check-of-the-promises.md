@@ -87,6 +87,9 @@ In the last, the first `COPY` ended with `08006` after 60.3 s, before any fault 
 
 Looked at again for 0.5.0: the client sends for 3 s and then waits 60 s, so an end at 60.3 s puts the silence before the data, at the answer to `COPY` itself. The gateway's only wait there is a read of the schema, which gives up after 20 s. That points to a gateway that did not run, but the run's logs were not examined. It did not repeat in 132 such loads beside 66 new branches, on four shards of three replicas and an overloaded machine: the slowest began in 27 ms.
 
+A last attempt read the waits after the data too. Each call has the router's 20 s, and no timer of 60 s ends a connection. Only waits for locks, for room on disk and for drains have no bound, and no lost wake-up was found in `Stager` or `Drains`.
+Two clients then made 100 loads of 15,000 rows beside 23 first branches, on two shards of three replicas, at a load average of 165 to 230 on 32 cores. All were right. The slowest began in 0.1 s, and the slowest ended 6.9 s after its data. The cause is still unknown.
+
 ## On the final code
 
 More fixes landed, so another model-run tester that wrote none of the product repeated the check at `2e87c662`. It added the four lanes that had not run. Each lane ran once, as `scripts/faults F LANE --seed SEED --minutes 6`, with its disks in memory.

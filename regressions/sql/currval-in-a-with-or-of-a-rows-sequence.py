@@ -2,7 +2,7 @@
 
 Trigger: the currval is in a subquery's WITH, or its sequence depends on the row. The control's is in a plain subquery.
 
-Status: open, unchecked
+Status: fixed
 """
 from lib import CONTROL, compare_with_postgres, run
 

@@ -2,7 +2,7 @@
 
 The control fetches that row.
 
-Status: open, unchecked
+Status: fixed
 """
 from lib import CONTROL, compare_with_postgres, run
 

@@ -2,7 +2,7 @@
 
 PostgreSQL acts and checks when the whole statement ends. In the control the default is another parent.
 
-Status: open, unchecked
+Status: fixed
 """
 from lib import CONTROL, compare_with_postgres, run
 

@@ -141,6 +141,13 @@ CREATE SEQUENCE eunused
 UPDATE eclaims SET n = nextval('eonce') WHERE id < 9 RETURNING (SELECT currval('eonce') - n), nextval('eonce') - n, (SELECT lastval() - n FROM ejobs WHERE job = id)
 UPDATE eclaims SET n = nextval('eonce') WHERE id < 9 RETURNING CASE WHEN id > 1 THEN currval('eonce') - n END, CASE WHEN id > 9 THEN currval('eunused') END
 UPDATE eclaims SET n = nextval('eonce') WHERE id < 9 RETURNING currval('eonce') - n, (SELECT done FROM ejobs WHERE job = id FOR UPDATE)
+UPDATE eclaims SET n = nextval('eonce') WHERE id < 9 RETURNING (WITH w AS (SELECT currval('eonce') - n AS c) SELECT c FROM w)
+UPDATE eclaims SET n = nextval('eonce') WHERE id < 9 RETURNING (WITH w AS (SELECT lastval() - n AS c) SELECT a.c + b.c FROM w a, w b)
+UPDATE eclaims SET n = nextval('eonce') WHERE id < 9 RETURNING currval(left('eonce', 5 + id)) - n, nextval('eonce') - n, currval(left('eonce', 5 + id)) - n
+SELECT currval('eonce') = max(n) + 1 AS after_nextval FROM eclaims WHERE id < 9
+CREATE SEQUENCE efollows
+UPDATE eclaims SET n = nextval('eonce') WHERE id < 9 RETURNING currval('eonce') - n, setval('efollows', n) - currval('efollows'), lastval() - n
+UPDATE eclaims SET n = nextval('eonce') WHERE id < 9 RETURNING - currval('efollows') + CASE WHEN n > 0 THEN nextval('efollows') END
 SELECT DISTINCT generate_series(1, 2) + id FROM elines ORDER BY generate_series(1, 2) + elines.id
 
 -- A cast of a constant fails only in a branch that is taken
@@ -151,3 +158,34 @@ SELECT CASE WHEN job > 0 THEN 'a'::text::int END FROM ejobs
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT job FROM r JOIN ejobs ON job - 1 = n) SELECT count(*) FROM r
 SELECT g, (WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT job FROM r JOIN ejobs ON job - g = n) SELECT count(*) FROM r) FROM generate_series(1, 3) g
 SELECT g, (WITH RECURSIVE r (n) AS (SELECT g UNION ALL SELECT job FROM r JOIN ejobs ON job - 2 = n AND job < 9 * g) SELECT count(*) FROM r) FROM generate_series(1, 3) g
+
+-- A cursor makes no call before its first fetch
+CREATE SEQUENCE efetched
+BEGIN
+DECLARE plain CURSOR FOR SELECT nextval('efetched')
+DECLARE sorted CURSOR FOR SELECT nextval('efetched') FROM ejobs WHERE job < 3 ORDER BY label
+DECLARE keyed CURSOR FOR SELECT job, nextval('efetched') FROM ejobs WHERE job = 1
+SELECT nextval('efetched')
+FETCH ALL FROM keyed
+FETCH ALL FROM plain
+UPDATE ejobs SET job = 99 WHERE job = 2
+FETCH ALL FROM sorted
+ROLLBACK
+
+-- SET DEFAULT may name a parent that a later part of the statement inserts again
+CREATE TABLE eshelves (shop int, id int, PRIMARY KEY (shop, id))
+CREATE TABLE ebooks (shop int, id int, shelf int DEFAULT 1, PRIMARY KEY (shop, id), FOREIGN KEY (shop, shelf) REFERENCES eshelves ON DELETE SET DEFAULT (shelf) DEFERRABLE INITIALLY DEFERRED)
+INSERT INTO eshelves SELECT shop, id FROM generate_series(1, 4) shop, generate_series(1, 3) id
+INSERT INTO ebooks SELECT shop, n, n % 3 + 1 FROM generate_series(1, 4) shop, generate_series(1, 6) n
+WITH gone AS (DELETE FROM eshelves WHERE id < 3 RETURNING *) INSERT INTO eshelves SELECT * FROM gone WHERE id = 1
+WITH gone AS (DELETE FROM eshelves WHERE id = 1 RETURNING *) INSERT INTO eshelves SELECT * FROM gone WHERE shop < 4
+BEGIN
+DELETE FROM eshelves USING ejobs WHERE id = job
+ROLLBACK
+SELECT shelf, count(*) FROM ebooks GROUP BY shelf
+
+-- A table's column cannot have the name of a system column, but a view's can
+CREATE TABLE eboxes (id int PRIMARY KEY, xmin int)
+ALTER TABLE eshelves ADD ctid int
+ALTER TABLE ebooks RENAME shelf TO tableoid
+CREATE VIEW eboxes AS SELECT 1 AS xmin

@@ -106,6 +106,19 @@ class BranchLockTest {
   }
 
   @Test
+  void aBlockThatTheGatewayHoldsDoesNotGetRoundIt() throws SQLException {
+    cluster.ok("branch", "create", "drawn");
+    cluster.execute("drawn", "CREATE SEQUENCE held", "SELECT nextval('held')");
+    cluster.ok("branch", "lock", "drawn");
+    assertLocked(() -> cluster.execute("drawn", "SELECT nextval('held')"));
+    assertLocked(() -> cluster.execute("drawn", "SELECT setval('held', 5, false)"));
+
+    cluster.ok("branch", "unlock", "drawn");
+    assertThat(cluster.query("drawn", "SELECT nextval('held')"))
+        .containsExactly("8000000000000002");
+  }
+
+  @Test
   void aMigrationThatItsOwnRankHidesIsListedOnlyOnceItIsUnlocked() throws SQLException {
     String table = "flyway_schema_history";
     String scripts = "SELECT script FROM " + table + " ORDER BY installed_rank";

@@ -15,6 +15,7 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /**
  * Runs the same statements on a cluster and on a real PostgreSQL, and compares column names and
@@ -104,6 +106,32 @@ class SqlMatchesPostgresTest {
     try (Connection ours = cluster.connect(TestCluster.PRODUCTION)) {
       assertThat(answer(ours, "SELECT " + expression)).isEqualTo("error 0A000");
     }
+  }
+
+  @Test
+  void theVectorsOfTheCatalogsAreTypesThatDriversCanLookUp() throws SQLException {
+    compare(
+        List.of(
+            "SELECT concat_ws(' ', typname, typelem, typlen, typinput) FROM pg_type WHERE oid IN (22, 30)"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aBinaryCopyComesInPostgresMessages(int rows) throws SQLException {
+    String sql = "COPY (SELECT generate_series(1, " + rows + ")) TO STDOUT (FORMAT binary)";
+    try (Connection ours = cluster.connect(TestCluster.PRODUCTION);
+        Connection theirs = postgres.connect()) {
+      assertThat(messages(ours, sql)).isEqualTo(messages(theirs, sql));
+    }
+  }
+
+  private static List<String> messages(Connection connection, String sql) throws SQLException {
+    var copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql);
+    List<String> messages = new ArrayList<>();
+    for (byte[] data = copy.readFromCopy(); data != null; data = copy.readFromCopy()) {
+      messages.add(HexFormat.of().formatHex(data));
+    }
+    return messages;
   }
 
   @Test

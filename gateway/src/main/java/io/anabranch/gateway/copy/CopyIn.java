@@ -16,7 +16,6 @@ import io.anabranch.gateway.wire.MessageWriter;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Schema;
-import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.BinaryFormat;
 import io.anabranch.model.type.TextFormat;
@@ -211,9 +210,7 @@ public final class CopyIn {
             throw new BadLine(e, line, "");
           }
         };
-    if (Arrays.stream(defaulted)
-        .allMatch(
-            position -> SequenceCalls.usedBy(table.columns().get(position)).findAny().isEmpty())) {
+    if (Arrays.stream(defaulted).mapToObj(table.columns()::get).noneMatch(Column::isCounted)) {
       return read(records, execution, batch::bytes, add);
     }
     if (readAhead.isEmpty()) {
@@ -227,7 +224,8 @@ public final class CopyIn {
   }
 
   /**
-   * A row that is sent after a RESTART must not draw from before it, so the rows are read first.
+   * A row that is sent after a RESTART or a new START must not draw from before it, so the rows are
+   * read first.
    */
   private void readAhead(RecordReader records, Execution execution) {
     var bytes = new AtomicLong();

@@ -70,29 +70,33 @@ public final class CopyOut {
   public long run(RowSource rows) {
     boolean binary = options.format() == Copy.Format.BINARY;
     CopyColumns.announce('H', options, columns.size(), output);
-    if (binary) {
-      output.begin('d').bytes(BinaryReader.SIGNATURE.array()).int32(0).int32(0).end();
-    } else if (options.header() != Copy.Header.NONE) {
+    if (!binary && options.header() != Copy.Header.NONE) {
       writeLine(columns.stream().<Object>map(ResultColumn::name).toList(), true);
     }
     long count = 0;
     for (List<Object> row = rows.next(); row != null; row = rows.next(), count++) {
       if (binary) {
-        writeBinary(row);
+        writeBinary(row, count == 0);
       } else {
         writeLine(row, false);
       }
     }
     if (binary) {
-      output.begin('d').int16(-1).end();
+      beginBinary(count == 0).int16(-1).end();
     }
     output.empty('c');
     output.flush();
     return count;
   }
 
-  private void writeBinary(List<Object> row) {
-    output.begin('d').int16(columns.size());
+  /** Clients that read a row from each message expect the file's header inside the first. */
+  private MessageWriter beginBinary(boolean first) {
+    output.begin('d');
+    return first ? output.bytes(BinaryReader.SIGNATURE.array()).int32(0).int32(0) : output;
+  }
+
+  private void writeBinary(List<Object> row, boolean first) {
+    beginBinary(first).int16(columns.size());
     for (int i = 0; i < columns.size(); i++) {
       output.value(
           row.get(i) == null ? null : BinaryFormat.format(columns.get(i).type(), row.get(i)));

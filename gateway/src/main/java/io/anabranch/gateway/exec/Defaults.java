@@ -12,6 +12,7 @@ import io.anabranch.model.schema.Sequence;
 import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
+import io.anabranch.model.type.Values;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.ParameterSlots;
@@ -66,11 +67,11 @@ public final class Defaults {
                   Sequences.class,
                   Sequences.class,
                   () -> new Sequences(each -> session.draws().newest(each, false)));
-          return session.draws().next(sequences.of(planned));
+          return Values.fitInteger(type, session.draws().next(sequences.of(planned)));
         });
   }
 
-  /** Has a run's further rows draw from its sequences as they are now, after any RESTART. */
+  /** Has a run's further rows draw from its sequences and identities as they are now. */
   public static void renewSequences(Execution execution) {
     Draws draws = Exchange.of(execution).session().draws();
     var _ = execution.forget(Sequences.class, Sequences.class);

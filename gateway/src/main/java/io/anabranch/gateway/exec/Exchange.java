@@ -35,6 +35,7 @@ public final class Exchange implements Execution.Host {
   private boolean askedShards;
   private boolean schemaIsSure;
   private boolean cursor;
+  private boolean startsAtFetch;
   private boolean readsSequence;
 
   private Exchange(Session session) {
@@ -88,6 +89,15 @@ public final class Exchange implements Execution.Host {
   /** Notes that other statements may run before this one's last row is sent. */
   public void noteCursor() {
     cursor = true;
+  }
+
+  /** Notes that a cursor must compute nothing until a row is asked for. */
+  public void noteStartAtFetch() {
+    startsAtFetch = true;
+  }
+
+  public boolean startsAtFetch() {
+    return startsAtFetch;
   }
 
   public boolean isCursor() {

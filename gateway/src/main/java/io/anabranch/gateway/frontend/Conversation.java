@@ -257,7 +257,7 @@ final class Conversation implements AutoCloseable {
 
   private void settleTypes(PreparedStatement statement) {
     if (statement.hasUnsettledTypes()) {
-      refreshFor(statement.shared);
+      refreshFor(statement);
       statement.settleParameters(parameterTypes(statement.shared, statement.declared));
     }
   }
@@ -297,7 +297,7 @@ final class Conversation implements AutoCloseable {
         .anyMatch(i -> parameterFormats.isBinary(i) && statement.isInferred(i))) {
       settleTypes(statement);
     }
-    if (statement.shared == null || !runner.givesRows(statement.shared)) {
+    if (!runner.givesRows(statement)) {
       resultFormats = Formats.TEXT;
     }
     Portal portal =
@@ -340,7 +340,7 @@ final class Conversation implements AutoCloseable {
 
   private void describeStatement(PreparedStatement statement) {
     requireDescribable(statement);
-    refreshFor(statement.shared);
+    refreshFor(statement);
     List<Type> types =
         statement.describeParameters(parameterTypes(statement.shared, statement.declared));
     output.begin('t').int16(types.size());
@@ -354,25 +354,25 @@ final class Conversation implements AutoCloseable {
     if (portal.columns() != null) {
       runner.describe(portal.describe(), portal.resultFormats);
     } else {
-      refreshFor(portal.statement.shared);
+      refreshFor(portal.statement);
       describeResult(portal.statement, portal.resultFormats);
     }
   }
 
   private void requireDescribable(PreparedStatement statement) {
-    if (statement.shared != null && runner.givesRows(statement.shared)) {
+    if (runner.givesRows(statement)) {
       runner.requireNotFailed();
     }
   }
 
-  private void refreshFor(@Nullable SharedStatement shared) {
-    if (shared != null && shared.isPlanned()) {
-      var _ = shared.confirmedPlan(session);
+  private void refreshFor(PreparedStatement statement) {
+    if (statement.shared != null && statement.shared.isPlanned()) {
+      var _ = statement.keepingTypes(shared -> shared.confirmedPlan(session));
     }
   }
 
   private void describeResult(PreparedStatement statement, Formats formats) {
-    if (statement.shared != null && runner.givesRows(statement.shared)) {
+    if (runner.givesRows(statement)) {
       runner.describe(runner.columnsOf(statement), formats);
     } else {
       output.empty('n');

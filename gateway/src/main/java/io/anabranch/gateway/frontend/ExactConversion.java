@@ -16,13 +16,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Converts values to another type, if they survive the way there and back. */
-record ExactConversion(Evaluator value, Evaluator isExact, @Nullable String zone) {
-  /**
-   * A length or scale is no part of how a client reads a value, so it is not enforced.
-   *
-   * @param zone in which times are converted, or null for the connection's
-   */
-  static ExactConversion of(Type from, Type to, @Nullable String zone) {
+record ExactConversion(Evaluator value, Evaluator isExact) {
+  /** A length or scale is no part of how a client reads a value, so it is not enforced. */
+  static ExactConversion of(Type from, Type to) {
     Expr value = new Expr.Parameter(from, 0);
     Type type = to.unlimited();
     boolean sameKind = from.kind() == type.kind() && from.scalar().kind() == type.scalar().kind();
@@ -32,18 +28,12 @@ record ExactConversion(Evaluator value, Evaluator isExact, @Nullable String zone
             ? Exprs.TRUE
             : same(cast(converted, from.unlimited()), value);
     return new ExactConversion(
-        Evaluator.compile(converted, Formula.NO_ROW),
-        Evaluator.compile(exact, Formula.NO_ROW),
-        zone);
+        Evaluator.compile(converted, Formula.NO_ROW), Evaluator.compile(exact, Formula.NO_ROW));
   }
 
   /** Fails with a data exception if the value would change. */
   @Nullable Object apply(@Nullable Object given, Environment environment) {
-    Frame frame =
-        new Frame(
-            Formula.NO_ROW,
-            Collections.singletonList(given),
-            zone == null ? environment : environment.withSettings(zone, false));
+    Frame frame = new Frame(Formula.NO_ROW, Collections.singletonList(given), environment);
     if (!isExact.test(frame)) {
       throw new SqlException(SqlState.DATA_EXCEPTION, "It would be rounded or cut.");
     }

@@ -66,11 +66,7 @@ final class PlanRunner {
     int movedRows = 0;
     int otherFailures = 0;
     while (true) {
-      SharedStatement typed = portal.typedStatement(session);
-      Planned plan = typed.plan(session);
-      if (!plan.arrayParameters().isEmpty()) {
-        plan = typed.planFor(portal.parameters.arrayLengths(plan), session);
-      }
+      Planned plan = portal.statement.keepingTypes(_ -> planFor(portal));
       int mark = work.mark();
       Runnable restoreSettings = work.settingsRestorer();
       try {
@@ -109,6 +105,14 @@ final class PlanRunner {
       }
       undo(mark, restoreSettings);
     }
+  }
+
+  private Planned planFor(Portal portal) {
+    SharedStatement typed = portal.typedStatement(session);
+    Planned plan = typed.plan(session);
+    return plan.arrayParameters().isEmpty()
+        ? plan
+        : typed.planFor(portal.parameters.arrayLengths(plan), session);
   }
 
   /** Takes back a run's writes, and what its functions did to the session. */
@@ -171,6 +175,10 @@ final class PlanRunner {
     if (cursor) {
       Exchange.of(execution).noteCursor();
     }
+    boolean startsAtFetch = cursor && !locks && plan.slots().haveEffects();
+    if (startsAtFetch) {
+      Exchange.of(execution).noteStartAtFetch();
+    }
     try {
       Outcome outcome = plan.command().run(execution);
       RowSource rows = reshaping.apply(outcome.rows(), execution);
@@ -181,7 +189,7 @@ final class PlanRunner {
               return row;
             });
         // The transaction may yet change a locking cursor's first row.
-        rows = skips ? rows : rows.prefetched();
+        rows = skips || startsAtFetch ? rows : rows.prefetched();
         if (plan.usesTables()) {
           Exchange.of(execution).requireSchema(execution, plan.schemaVersion());
         }

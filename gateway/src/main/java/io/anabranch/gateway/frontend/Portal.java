@@ -74,7 +74,7 @@ final class Portal implements AutoCloseable {
       return shared;
     }
     Planned plan = shared.plan(session);
-    parameters.followZones(plan, statement.zones, session);
+    parameters.requireSameZone(plan, statement.zones, session);
     Optional<SharedStatement> kept =
         parameters.typesToKeep(plan, shared.declaredTypes()).map(shared::withTypes);
     try {
@@ -83,6 +83,11 @@ final class Portal implements AutoCloseable {
     } catch (SqlException _) {
       return shared;
     }
+  }
+
+  /** Plans the {@link #typedStatement}, whatever the lengths of its arrays. */
+  Planned plan(Session session) {
+    return statement.keepingTypes(_ -> typedStatement(session).plan(session));
   }
 
   /** Notes, before it starts, that other statements may run before its last row is fetched. */

@@ -21,14 +21,14 @@ final class PortalBinder {
 
   /** Checks the parameters and the formats against the statement's plan. */
   void check(Portal portal, SharedStatement statement) {
-    Planned plan = portal.typedStatement(session).plan(session);
+    Planned plan = portal.plan(session);
     try {
       check(portal, statement, plan);
     } catch (SqlException e) {
       if (!plan.usesTables() || !session.confirmation().isStale(plan.schemaVersion())) {
         throw e;
       }
-      check(portal, statement, portal.typedStatement(session).plan(session));
+      check(portal, statement, portal.plan(session));
     }
   }
 
@@ -39,7 +39,7 @@ final class PortalBinder {
   void fixRows(Portal portal, SharedStatement statement) {
     if (!(statement.statement() instanceof Query)
         || statement.statement().writes()
-        || !statement.plan(session).usesTables()) {
+        || !portal.plan(session).usesTables()) {
       return;
     }
     session.cancellation().start(session.settings().statementTimeout());

@@ -83,7 +83,7 @@ final class PortalRunner {
       output.empty('I');
       return;
     }
-    if (description == Description.ALWAYS && !givesRows(statement)) {
+    if (description == Description.ALWAYS && !givesRows(portal.statement)) {
       output.empty('n');
     }
     requireUsable(portal.state() == Portal.State.ABORTED ? null : statement);
@@ -111,28 +111,26 @@ final class PortalRunner {
   }
 
   /** Returns whether the statement gives rows, which no schema can change. */
-  boolean givesRows(SharedStatement statement) {
-    return sendsRowsOfPlan(statement)
-        ? statement.plan(session).columns() != null
-        : columnsOfAnother(statement.statement()).isPresent();
+  boolean givesRows(PreparedStatement statement) {
+    return statement.shared != null
+        && statement.keepingTypes(shared ->
+            sendsRowsOfPlan(shared)
+                ? shared.plan(session).columns() != null
+                : columnsOfAnother(shared.statement()).isPresent());
   }
 
   /** Returns the columns to tell the client, of a statement that gives rows. */
   List<ResultColumn> columnsOf(PreparedStatement statement) {
     SharedStatement shared = Objects.requireNonNull(statement.shared);
     return columnsOfAnother(shared.statement())
-        .orElseGet(() -> statement.describe(shared.plan(session)));
+        .orElseGet(() -> statement.describe(statement.keepingTypes(each -> each.plan(session))));
   }
 
   /** Returns the columns that a FETCH or an EXECUTE would now give. */
   private Optional<List<ResultColumn>> columnsOfAnother(Statement statement) {
     return cursors
         .fetchedBy(statement)
-        .or(() ->
-            named
-                .executedBy(statement)
-                .filter(prepared -> givesRows(Objects.requireNonNull(prepared.shared)))
-                .map(this::columnsOf));
+        .or(() -> named.executedBy(statement).filter(this::givesRows).map(this::columnsOf));
   }
 
   private static boolean sendsRowsOfPlan(SharedStatement statement) {

@@ -1,13 +1,17 @@
 package io.anabranch.gateway.frontend;
 
+import io.anabranch.base.SqlException;
+import io.anabranch.base.SqlState;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Zone;
 import io.anabranch.query.bind.Positions;
 import io.anabranch.query.bind.ResultColumn;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PreparedStatement {
   /** Null if the text held no statement. */
-  final @Nullable SharedStatement shared;
+  @Nullable SharedStatement shared;
 
   /** The types in which the client encodes binary parameters. */
   List<Type> parameterTypes;
@@ -68,6 +72,24 @@ final class PreparedStatement {
       withOwnLiterals = given.withLiteralsIn(preparedIn);
     }
     return withOwnLiterals;
+  }
+
+  /**
+   * Does something that plans {@link #shared}. If a merge has left a parameter between columns of
+   * two types, the statement from then on declares the types that it was prepared with.
+   */
+  <T> T keepingTypes(Function<SharedStatement, T> planning) {
+    SharedStatement given = Objects.requireNonNull(shared);
+    try {
+      return planning.apply(given);
+    } catch (SqlException e) {
+      if (e.state() != SqlState.AMBIGUOUS_PARAMETER || !parametersSettled) {
+        throw e;
+      }
+      shared = given.withTypes(new ArrayList<>(parameterTypes));
+      withOwnLiterals = null;
+      return planning.apply(shared);
+    }
   }
 
   /** Returns the columns that the client expects, which are these if it has been told of none. */

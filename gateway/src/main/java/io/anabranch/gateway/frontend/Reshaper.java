@@ -74,11 +74,9 @@ final class Reshaper {
             .map(column -> {
               int position = find(now, column, described);
               requireOwnName(now, column, described);
-              String zone = zones.ofResult(column, now.get(position), plan, session);
+              zones.requireForResult(column, now.get(position).type(), plan, session);
               return new Source(
-                  column,
-                  position,
-                  ExactConversion.of(now.get(position).type(), column.type(), zone));
+                  column, position, ExactConversion.of(now.get(position).type(), column.type()));
             })
             .toList();
     if (plan.returnsDeleted() && sources.size() < now.size()) {

@@ -39,9 +39,6 @@ final class SentParameters {
   private final Zone zone;
   private final Environment environment;
 
-  /** The parameters whose times are converted in a merge's zone, which is not the connection's. */
-  private final Map<Integer, String> mergeZones = new HashMap<>();
-
   private @Nullable Decoded decoded;
 
   SentParameters(
@@ -72,9 +69,8 @@ final class SentParameters {
       Type sent = sentTypes.get(i);
       Type wanted = plan.parameterTypes().get(i);
       if (!sent.equals(wanted)
-          && !mergeZones.containsKey(i)
           && isMeantAsSent(encoded.get(i), formats.isBinary(i), i)
-          && !losesMeaning(sent, wanted, plan.parameterUses().uses().get(i))) {
+          && !losesMeaning(sent, wanted, plan.parameterUses().get(i))) {
         types = types == null ? new ArrayList<>(declared) : types;
         types.set(i, sent);
       }
@@ -82,21 +78,13 @@ final class SentParameters {
     return Optional.ofNullable(types);
   }
 
-  /** Has each time read in the zone of the rows which it meets, or fails. */
-  void followZones(Planned plan, ConversionZones zones, Session session) {
-    if (!mergeZones.isEmpty()) {
-      mergeZones.clear();
-      decoded = null;
-    }
+  /** Fails if a time would be read in another zone than that of the rows which it meets. */
+  void requireSameZone(Planned plan, ConversionZones zones, Session session) {
     for (int i = 0; i < encoded.size(); i++) {
       if (encoded.get(i) != null
           && TimeConversions.needsZone(sentTypes.get(i), plan.parameterTypes().get(i))
           && !zones.areAll(zone, plan, session)) {
-        Optional<String> common = zones.common();
-        if (common.isEmpty() || !plan.parameterUses().plainParameters().contains(i)) {
-          throw outdated(i, ConversionZones.PROBLEM);
-        }
-        mergeZones.put(i, common.get());
+        throw outdated(i, ConversionZones.PROBLEM);
       }
     }
   }
@@ -107,7 +95,7 @@ final class SentParameters {
     if (decoded == null || !decoded.types().equals(types)) {
       Object[] values = new Object[types.size()];
       for (int i = 0; i < values.length; i++) {
-        Use use = plan.parameterUses().uses().get(i);
+        Use use = plan.parameterUses().get(i);
         values[i] = decode(encoded.get(i), formats.isBinary(i), i, types.get(i), use);
       }
       decoded = new Decoded(types, Arrays.asList(values));
@@ -205,8 +193,7 @@ final class SentParameters {
     Object converted;
     try {
       converted =
-          ExactConversion.of(sent, wanted, mergeZones.get(parameter))
-              .apply(asSent(raw, binary, parameter), environment);
+          ExactConversion.of(sent, wanted).apply(asSent(raw, binary, parameter), environment);
     } catch (SqlException _) {
       throw outdated(parameter, "its value is no " + wanted.sqlName());
     }

@@ -26,7 +26,7 @@ final class SequenceFunctions {
 
   static long next(SystemFunction.Call call) {
     call.session().work().requireWritable("nextval()");
-    return call.session().draws().next(counter(call));
+    return call.session().draws().next(toMove(call));
   }
 
   static long current(SystemFunction.Call call) {
@@ -43,7 +43,7 @@ final class SequenceFunctions {
     }
     call.session().work().requireWritable("setval()");
     Migration.refuseSetval(call.session());
-    call.session().draws().skipTo(counter(call), call.number(1), !call.arguments().contains(false));
+    call.session().draws().skipTo(toMove(call), call.number(1), !call.arguments().contains(false));
     return call.number(1);
   }
 
@@ -64,6 +64,19 @@ final class SequenceFunctions {
             .map(found -> new RelationName(found.namespace(), found.name()))
             .orElseThrow(() -> SystemFunctions.missingRelation(call))
         : Parser.parseRelation(call.text(0), call.session().databaseName());
+  }
+
+  private static Counter toMove(SystemFunction.Call call) {
+    Counter counter = counter(call);
+    var _ =
+        call.execution()
+            .valueOnce(
+                counter,
+                () -> {
+                  call.session().draws().requireUnlocked(counter);
+                  return null;
+                });
+    return counter;
   }
 
   private static Counter counter(SystemFunction.Call call) {

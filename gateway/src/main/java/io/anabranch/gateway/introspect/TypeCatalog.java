@@ -119,7 +119,7 @@ final class TypeCatalog {
   private static Stream<Row> rows(Schema schema) {
     return Stream.concat(
         Stream.concat(
-                Type.predefined(),
+                Stream.concat(Type.predefined(), Stream.of(Type.INT2VECTOR, Type.OIDVECTOR)),
                 schema.types().stream()
                     .map(EnumType::asType)
                     .flatMap(type -> Stream.of(type, type.array())))
@@ -128,7 +128,9 @@ final class TypeCatalog {
   }
 
   private static String input(Type type) {
-    return type.isEnum() ? "enum_in" : type.isArray() ? "array_in" : type.catalogName() + "in";
+    return type.isEnum()
+        ? "enum_in"
+        : type.isArray() && type.alias() == null ? "array_in" : type.catalogName() + "in";
   }
 
   private static Type withTypmod(Type type, int typmod) {

@@ -1,23 +1,29 @@
 package io.anabranch.gateway.plan;
 
+import io.anabranch.gateway.exec.Exchange;
+import io.anabranch.gateway.session.DrawMarks;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.model.type.ArrayValue;
 import io.anabranch.protocol.sql.Operation;
 import io.anabranch.query.algebra.Definition;
+import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.StoredRow;
-import io.anabranch.query.algebra.Variables;
+import io.anabranch.query.run.Execution;
+import io.anabranch.query.run.Formula;
 import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.ParameterSlots.Trait;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
 /**
  * An update computes the new values of all its rows before it returns one. So the calls on
  * sequences in RETURNING, which may show an effect of SET, are made right after their row's values,
- * if all that move one can be. Other effects, such as locks, wait for the write.
+ * if all that move one can be. Other effects, such as locks, wait for the write. A currval that
+ * stays there gives what it would have given early.
  *
  * @param early those calls, in order
  * @param returned RETURNING, which reads their variables
@@ -27,18 +33,32 @@ record EarlyEffects(List<Definition> early, List<Expr> returned) {
       List<Expr> written,
       List<Operation.Assignment> assignments,
       StoredRow row,
-      Variables variables) {
-    ParameterSlots slots = variables.slots();
+      ParameterSlots slots) {
     if (written.stream().anyMatch(value -> slots.has(value, Trait.READS_SEQUENCE))
         && assignments.stream().map(Operation.Assignment::value).anyMatch(slots::hasEffect)) {
-      var calls = new Calls(new ArrayList<>(), new HashMap<>(), row, variables);
+      var calls = new Calls(new ArrayList<>(), row, slots);
       List<Expr> returned = written.stream().map(calls::take).toList();
       if (returned.stream().noneMatch(value -> slots.has(value, Trait.MOVES_SEQUENCE))) {
-        calls.reads().forEach(slots::prefer);
         return new EarlyEffects(calls.early(), returned);
       }
+      var none = new Calls(new ArrayList<>(), row, slots);
+      Expr first = none.fromHere(written.getFirst());
+      return new EarlyEffects(
+          none.early(), Node.concat(List.of(first), written.subList(1, written.size())));
     }
     return new EarlyEffects(List.of(), written);
+  }
+
+  /** Ends the RETURNING of a run, after which currval gives the latest values again. */
+  static void end(Execution execution) {
+    execution.forget(DrawMarks.class, DrawMarks.class).ifPresent(DrawMarks::showLatest);
+  }
+
+  private static DrawMarks marks(Execution execution) {
+    return execution.once(
+        DrawMarks.class,
+        DrawMarks.class,
+        () -> new DrawMarks(Exchange.of(execution).session().draws()));
   }
 
   static boolean computesAllOperands(Expr value) {
@@ -47,19 +67,10 @@ record EarlyEffects(List<Definition> early, List<Expr> returned) {
         || value instanceof Expr.Compare;
   }
 
-  /**
-   * The calls that are made early.
-   *
-   * @param reads those that only read a sequence and stay in their place, with their variables
-   */
-  private record Calls(
-      List<Definition> early,
-      Map<Expr.Parameter, Expr.Parameter> reads,
-      StoredRow row,
-      Variables variables) {
+  /** The calls that are made early. */
+  private record Calls(List<Definition> early, StoredRow row, ParameterSlots slots) {
     /** Takes the calls out of a value that is always computed. */
     Expr take(Expr value) {
-      ParameterSlots slots = variables.slots();
       if (!slots.usesSequence(value)) {
         return value;
       }
@@ -69,18 +80,28 @@ record EarlyEffects(List<Definition> early, List<Expr> returned) {
               .allMatch(slots::usesSequence)) {
         return define(value);
       }
-      if (computesAllOperands(value)) {
-        return Exprs.mapChildren(value, this::take);
-      }
-      variables
-          .effectsWithin(List.of(value))
-          .filter(slots::onlyReadsSequence)
-          .forEach(read -> reads.put(read, define(slots.attempting(read))));
-      return value;
+      return computesAllOperands(value) ? Exprs.mapChildren(value, this::take) : fromHere(value);
+    }
+
+    /** Returns a value that is computed late, but finds the sequences as they are at this point. */
+    Expr fromHere(Expr value) {
+      var mark =
+          new Formula(
+              define(
+                  slots.withEffect(
+                      DrawMarks.TYPE, List.of(), Set.of(), execution -> marks(execution).mark())));
+      var late = new Formula(value);
+      return slots.computed(
+          value.type(),
+          List.of(mark, late),
+          execution -> {
+            marks(execution).show((ArrayValue) Objects.requireNonNull(mark.evaluate(execution)));
+            return late.evaluate(execution);
+          });
     }
 
     private Expr.Parameter define(Expr value) {
-      early.add(new Definition(variables.slots().register(value.type()), value));
+      early.add(new Definition(slots.register(value.type()), value));
       return early.getLast().variable();
     }
   }

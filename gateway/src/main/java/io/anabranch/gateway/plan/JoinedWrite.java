@@ -85,7 +85,7 @@ final class JoinedWrite implements Planned.Command {
         written.stream()
             .sorted(Comparator.comparingInt(set -> row.table().position(set.column())))
             .toList();
-    var effects = EarlyEffects.of(wanted, assignments, row, planning.binding().variables());
+    var effects = EarlyEffects.of(wanted, assignments, row, slots);
     List<Expr> returned = effects.returned();
     Set<Expr.Parameter> read = slots.reads(returned);
     this.verb = assignments.isEmpty() ? "DELETE" : "UPDATE";
@@ -179,13 +179,17 @@ final class JoinedWrite implements Planned.Command {
         new Sorter(
             execution, returning.stream().map(Formula::type).toList(), RowOrder.NONE, Paging.ALL);
     var count = new AtomicLong();
-    Batches.flatMap(
-            execution,
-            all,
-            batchSlots.size(),
-            batchSlots.size(),
-            batch -> writeByShard(execution, batch, count))
-        .drain(returned::add);
+    try {
+      Batches.flatMap(
+              execution,
+              all,
+              batchSlots.size(),
+              batchSlots.size(),
+              batch -> writeByShard(execution, batch, count))
+          .drain(returned::add);
+    } finally {
+      EarlyEffects.end(execution);
+    }
     KeylessUpdates.note(step, execution, updates);
     return new Outcome(verb, count.get(), returned.finish());
   }

@@ -1,7 +1,5 @@
 package io.anabranch.gateway.plan;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.anabranch.gateway.exec.Defaults;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Column;
@@ -15,14 +13,11 @@ import io.anabranch.sql.syntax.Statement;
 import io.anabranch.sql.syntax.Term;
 import io.anabranch.sql.syntax.Write;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,28 +39,7 @@ public final class ParameterUses {
     }
   }
 
-  /**
-   * What a statement does with its values.
-   *
-   * @param uses the last in order of each parameter's uses
-   * @param plainParameters those that are only stored in one column of a table, or compared with it
-   * @param plainOutputs the items of the select list that are a column's least or greatest value
-   */
-  public record Found(List<Use> uses, Set<Integer> plainParameters, Set<Integer> plainOutputs) {}
-
-  private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
-
   private final Function<RelationName, Table> tables;
-
-  /** Counts the mentions of each such column, but for those that store it in itself. */
-  private final Multiset<String> excludedElsewhere = HashMultiset.create();
-
-  private final Multiset<Integer> mentions = HashMultiset.create();
-  private final Set<Integer> besideNames = new HashSet<>();
-
-  /** Whether a name may stand for something that is computed. */
-  private boolean hasComputedNames;
-
   private final Map<Integer, Use> parameters = new HashMap<>();
 
   /** What ON CONFLICT does with each column of the row that was not inserted. */
@@ -78,39 +52,16 @@ public final class ParameterUses {
     this.tables = tables;
   }
 
-  /** Takes a statement that has been planned. */
-  static Found of(
-      Statement statement, int count, boolean usesViews, Function<RelationName, Table> tables) {
-    Set<Integer> extremes = statement instanceof Query query ? extremes(query) : Set.of();
-    if (count == 0 && extremes.isEmpty()) {
-      return new Found(List.of(), Set.of(), Set.of());
+  /** Returns the last in order of each parameter's uses, in a statement that has been planned. */
+  static List<Use> of(Statement statement, int count, Function<RelationName, Table> tables) {
+    if (count == 0) {
+      return List.of();
     }
     var uses = new ParameterUses(tables);
     uses.statement(statement);
-    uses.besideNames.removeIf(index -> uses.mentions.count(index) > 1);
-    boolean plain = !usesViews && !uses.hasComputedNames;
-    return new Found(
-        IntStream.range(0, count)
-            .mapToObj(index -> uses.parameters.getOrDefault(index, Use.OTHER))
-            .toList(),
-        plain ? Set.copyOf(uses.besideNames) : Set.of(),
-        plain ? extremes : Set.of());
-  }
-
-  private static Set<Integer> extremes(Query query) {
-    return IntStream.range(0, query.unions().isEmpty() ? query.outputs().size() : 0)
-        .filter(item ->
-            query.outputs().get(item).value() instanceof Term.Call call
-                && (call.name().equals("min") || call.name().equals("max"))
-                && call.arguments().stream().allMatch(Term.Name.class::isInstance))
-        .boxed()
-        .collect(Collectors.toUnmodifiableSet());
-  }
-
-  private void noteBesideName(Term term) {
-    if (term instanceof Term.Parameter(int index)) {
-      besideNames.add(index);
-    }
+    return IntStream.range(0, count)
+        .mapToObj(index -> uses.parameters.getOrDefault(index, Use.OTHER))
+        .toList();
   }
 
   private void statement(Statement statement) {
@@ -144,23 +95,16 @@ public final class ParameterUses {
       conflict.target().forEach(this::other);
       other(conflict.targetWhere());
       assignments(table, conflict.assignments());
-      conflict.assignments().stream()
-          .filter(each -> each.value().equals(new Term.Name("excluded", each.column())))
-          .forEach(each -> excludedElsewhere.remove(each.column()));
       other(conflict.where());
     }
-    List<Column> columns = Defaults.columns(table, insert.columns());
     List<Use> targets =
-        columns.stream()
+        Defaults.columns(table, insert.columns()).stream()
             .map(column ->
                 storing(table, column).or(excluded.getOrDefault(column.name(), Use.PASSED_ON)))
             .toList();
     switch (insert.rows()) {
       case Write.Values values -> {
         for (List<Term> row : values.rows()) {
-          IntStream.range(0, row.size())
-              .filter(i -> !excludedElsewhere.contains(columns.get(i).name()))
-              .forEach(i -> noteBesideName(row.get(i)));
           IntStream.range(0, row.size()).forEach(i -> term(row.get(i), targets.get(i)));
         }
       }
@@ -173,7 +117,6 @@ public final class ParameterUses {
   }
 
   private void assignments(Table table, List<Write.Assignment> assignments) {
-    assignments.forEach(each -> noteBesideName(each.value()));
     assignments.forEach(each -> term(each.value(), storing(table, table.column(each.column()))));
   }
 
@@ -222,7 +165,6 @@ public final class ParameterUses {
 
   private void commons(List<Query.Common> commons) {
     for (Query.Common common : commons) {
-      hasComputedNames = true;
       if (common.body() instanceof Query query) {
         subquery(query);
       } else {
@@ -232,10 +174,6 @@ public final class ParameterUses {
   }
 
   private void source(Query.@Nullable Source source) {
-    hasComputedNames |=
-        source instanceof Query.Join join
-            ? join.natural() || !join.using().isEmpty()
-            : !(source == null || source instanceof Query.FromTable);
     switch (source) {
       case null -> {}
       case Query.FromTable _ -> {}
@@ -262,17 +200,10 @@ public final class ParameterUses {
       return;
     }
     walked.put(term, use);
-    if (earlier == null && term instanceof Term.Parameter(int index)) {
-      mentions.add(index);
-    } else if (comparesNames(term)) {
-      term.children().forEach(this::noteBesideName);
-    }
     switch (term) {
       case Term.Parameter(int index) -> parameters.merge(index, use, Use::or);
-      case Term.Name name when "excluded".equals(name.qualifier()) -> {
-        excluded.merge(name.name(), use, Use::or);
-        excludedElsewhere.add(name.name());
-      }
+      case Term.Name name when "excluded".equals(name.qualifier()) ->
+          excluded.merge(name.name(), use, Use::or);
       case Term.Subquery subquery -> subquery(subquery.query());
       case Term.Form form when form.kind() == Term.Form.Kind.CASE_OF ->
           term(Expansions.searchedCase(form), use);
@@ -282,20 +213,6 @@ public final class ParameterUses {
         term.children().forEach(operand -> term(operand, ofOperands));
       }
     }
-  }
-
-  private static boolean comparesNames(Term term) {
-    boolean compares =
-        switch (term) {
-          case Term.Operator operator -> COMPARISONS.contains(operator.symbol());
-          case Term.Quantified _ -> true;
-          case Term.Form form ->
-              form.kind() == Term.Form.Kind.IN || form.kind() == Term.Form.Kind.IS_DISTINCT_FROM;
-          default -> false;
-        };
-    return compares
-        && term.children().stream()
-            .allMatch(each -> each instanceof Term.Name || each instanceof Term.Parameter);
   }
 
   private static Use useOfOperands(Term term, Use ofResult) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record Planned(
     long schemaVersion,
     List<Type> parameterTypes,
-    ParameterUses.Found parameterUses,
+    List<ParameterUses.Use> parameterUses,
     Set<Integer> arrayParameters,
     ParameterSlots slots,
     @Nullable List<ResultColumn> columns,

@@ -93,7 +93,13 @@ public final class Planner {
     return planning.finish(
         query,
         bound.columns(),
-        planning.whole(execution -> new Outcome("SELECT", Outcome.ROWS_SENT, rows.open(execution))),
+        planning.whole(execution ->
+            new Outcome(
+                "SELECT",
+                Outcome.ROWS_SENT,
+                Exchange.of(execution).startsAtFetch()
+                    ? RowSource.concat(List.of(() -> rows.open(execution)))
+                    : rows.open(execution))),
         effectOfQuery(planning),
         planning.writesInWith() ? "SELECT" : "SELECT FOR UPDATE");
   }

@@ -258,7 +258,6 @@ final class Planning implements Database {
         ParameterUses.of(
             statement,
             parameterTypes.size(),
-            usesViews,
             name -> newTables.apply(name).orElseGet(() -> Planner.table(schema, name))),
         binding.arrayParameters(),
         slots(),

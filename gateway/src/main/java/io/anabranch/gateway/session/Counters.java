@@ -105,6 +105,15 @@ public final class Counters {
                 () -> cluster.database(key.database()).counter(key.counter().id()) == 0));
   }
 
+  /** Fails on a locked branch. A draw from a block, or a setval that moves nothing, would not. */
+  void requireUnlocked(DatabaseId database, Counter counter, Cancellation cancellation) {
+    if (!database.equals(DatabaseId.PRODUCTION)) {
+      cancellation.await(
+          scheduler.spawnVirtual(
+              "counter-look", () -> cluster.database(database).lease(counter.id(), 0, 0)));
+    }
+  }
+
   /** Like {@link #skipTo}, for a counter of which gateways may hold blocks. */
   void set(
       DatabaseId database,

@@ -12,10 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The values that one session takes from counters. */
 public final class Draws {
+  /** The values, and the key of the last counter, as they were at one point of a statement. */
+  record Drawn(Map<Object, Long> values, @Nullable Object last) {}
+
   private final Session session;
 
   /** What currval gives, by the counter's id, or by its name while it has none. */
   private final Map<Object, Long> latest = new HashMap<>();
+
+  /** What currval and lastval give in place of the latest, while a statement returns a row. */
+  private @Nullable Drawn shown;
 
   /**
    * The next positions of the sequences that the open transaction creates, which no shard knows.
@@ -58,6 +64,13 @@ public final class Draws {
     if (planned.isSequence() && mayGoOn) {
       return confirmed(planned);
     }
+    if (isLate) {
+      Counter now = confirmed(planned);
+      if (now.range().start() != planned.range().start()
+          || now.range().increment() != planned.range().increment()) {
+        return now;
+      }
+    }
     if (planned.leastValue() <= 1
         || session.services().counters().isInUse(session.databaseId(), planned)) {
       return planned;
@@ -65,6 +78,16 @@ public final class Draws {
     // A counter never goes back, so a first lease must not be at a start that has fallen since.
     Counter now = confirmed(planned);
     return now.leastValue() < planned.leastValue() ? now : planned;
+  }
+
+  /** Refuses to move a counter of a locked branch. */
+  public void requireUnlocked(Counter counter) {
+    if (!isUnissued(counter)) {
+      session
+          .services()
+          .counters()
+          .requireUnlocked(session.databaseId(), counter, session.cancellation());
+    }
   }
 
   private Counter confirmed(Counter counter) {
@@ -99,22 +122,35 @@ public final class Draws {
     }
     if (taken) {
       latest.put(keyOf(counter), value);
+      if (shown != null) {
+        shown.values().put(keyOf(counter), value);
+      }
     }
   }
 
   public long current(Counter counter, String name) {
-    return known(latest.get(keyOf(counter)), "currval of sequence \"" + name + "\"");
+    return known(visible().values().get(keyOf(counter)), "currval of sequence \"" + name + "\"");
   }
 
   /** Carries out lastval, which ends with its sequence. */
   public long last(Schema schema) {
+    Drawn visible = visible();
     boolean exists =
-        switch (last) {
+        switch (visible.last()) {
           case Long id -> Counter.find(session.databaseId(), id, schema).isPresent();
           case String name -> schema.find(Sequence.class, name).isPresent();
           case null, default -> false;
         };
-    return known(exists ? latest.get(last) : null, "lastval");
+    return known(exists ? visible.values().get(visible.last()) : null, "lastval");
+  }
+
+  Drawn visible() {
+    return shown != null ? shown : new Drawn(latest, last);
+  }
+
+  /** Has currval and lastval go on from an earlier point, or with null, from the latest. */
+  void show(@Nullable Drawn earlier) {
+    shown = earlier;
   }
 
   /** Refuses a definition whose maximum the sequence has passed. */
@@ -144,6 +180,10 @@ public final class Draws {
   long note(Counter counter, long value) {
     last = keyOf(counter);
     latest.put(last, value);
+    if (shown != null) {
+      shown.values().put(last, value);
+      shown = new Drawn(shown.values(), last);
+    }
     return value;
   }
 

@@ -1,6 +1,5 @@
 package io.anabranch.model.change;
 
-import io.anabranch.base.SqlException;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.type.Interval;
@@ -8,10 +7,8 @@ import io.anabranch.model.type.IsoIntervals;
 import io.anabranch.model.type.TimeZones;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Zone;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Finds where a change turns dates or times into instants, or back, and in which zone. */
 public final class TimeConversions {
@@ -35,36 +32,6 @@ public final class TimeConversions {
   public static boolean areAllIn(Zone zone, Expr value) {
     return areAllIn(
         zone instanceof IsoIntervals printing ? printing.zone() : zone, value, Optional.empty());
-  }
-
-  /** Returns a name of the one zone by which all conversions in the values go, if there is one. */
-  public static Optional<String> commonZone(List<Expr> values) {
-    return values.stream()
-        .flatMap(Exprs::walk)
-        .flatMap(part -> Stream.ofNullable(zoneNamedBy(part)))
-        .distinct()
-        .filter(name -> {
-          try {
-            Zone zone = TimeZones.ofSession(name);
-            return values.stream().allMatch(value -> areAllIn(zone, value));
-          } catch (SqlException _) {
-            // AT TIME ZONE takes some names that a session does not.
-            return false;
-          }
-        })
-        .findFirst();
-  }
-
-  private static @Nullable String zoneNamedBy(Expr value) {
-    return switch (value) {
-      case Expr.Pinned pinned -> pinned.environment().timeZone();
-      case Expr.Call call
-          when converts(call)
-              && call.arguments().getFirst() instanceof Expr.Constant constant
-              && Exprs.value(constant) instanceof String name ->
-          name;
-      default -> null;
-    };
   }
 
   private static boolean areAllIn(Zone zone, Expr value, Optional<Zone> ofCasts) {

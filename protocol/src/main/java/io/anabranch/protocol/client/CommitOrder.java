@@ -135,6 +135,6 @@ final class CommitOrder {
         "the gateways that write do not confirm the order of their commits",
         "A statement that reads several shards needs that. They keep hearing too late from each"
             + " other.",
-        "Look for an overloaded gateway, and try again.");
+        "Look for a gateway that is overloaded, or whose port the other nodes cannot reach.");
   }
 }

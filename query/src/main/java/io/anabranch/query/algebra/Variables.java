@@ -153,21 +153,6 @@ public final class Variables {
             && node.inputs().stream().allMatch(this::atMostLocks));
   }
 
-  /** Returns the slots with effects in these expressions, and in their subqueries. */
-  public Stream<Expr.Parameter> effectsWithin(List<? extends Expr> exprs) {
-    return slots.slotsIn(exprs).stream()
-        .filter(slots::hasEffect)
-        .flatMap(slot -> {
-          Subquery subquery = subqueries.get(slot);
-          return subquery == null ? Stream.of(slot) : effectsWithin(subquery.query());
-        });
-  }
-
-  private Stream<Expr.Parameter> effectsWithin(Node node) {
-    return Stream.concat(
-        effectsWithin(node.expressions()), node.inputs().stream().flatMap(this::effectsWithin));
-  }
-
   /** Returns whether their only effects are subqueries' row locks, none with SKIP LOCKED. */
   public boolean onlyWaitForRows(List<? extends Expr> exprs) {
     return slots.slotsIn(exprs).stream()
@@ -208,6 +193,9 @@ public final class Variables {
     Set<Trait> found = locks(node) ? EnumSet.of(Trait.EFFECT) : EnumSet.noneOf(Trait.class);
     if (node instanceof Node.Mention mention && !mention.common().isShared()) {
       found.addAll(effectsOf(mention.common().query()));
+    }
+    if (node instanceof Node.With with) {
+      with.queries().forEach(common -> found.addAll(effectsOf(common.query())));
     }
     List<? extends Expr> expressions = node.expressions();
     Stream.of(Trait.EFFECT, Trait.READS_SEQUENCE, Trait.MOVES_SEQUENCE)

@@ -134,43 +134,6 @@ public final class ParameterSlots {
     computations.set(slot.index(), computation);
   }
 
-  /** Returns whether it is a call such as currval, on a sequence that depends on no row. */
-  public boolean onlyReadsSequence(Expr.Parameter slot) {
-    return has(slot, Trait.READS_SEQUENCE)
-        && !has(slot, Trait.MOVES_SEQUENCE)
-        && slotsIn(List.of(slot)).size() == 1;
-  }
-
-  /** Adds a copy of such a call that gives NULL for a sequence that nothing has drawn from. */
-  public Expr.Parameter attempting(Expr.Parameter slot) {
-    Computation original = Objects.requireNonNull(computation(slot.index()));
-    return withEffect(
-        slot.type(),
-        List.of(),
-        Set.of(),
-        execution -> {
-          try {
-            return original.compute(execution);
-          } catch (SqlException e) {
-            if (e.state() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
-              throw e;
-            }
-            return null;
-          }
-        });
-  }
-
-  /** Has a slot give a register's value, and compute its own only if that is NULL. */
-  public void prefer(Expr.Parameter slot, Expr.Parameter register) {
-    Computation original = Objects.requireNonNull(computation(slot.index()));
-    define(
-        slot,
-        execution -> {
-          Object known = execution.get(register.index());
-          return known != null ? known : original.compute(execution);
-        });
-  }
-
   public boolean isComputed(Expr.Parameter slot) {
     return computations.get(slot.index()) != null;
   }
@@ -288,6 +251,10 @@ public final class ParameterSlots {
     Expr.Parameter slot = add(type, computation);
     recipes.put(slot, new Recipe(List.copyOf(inputs), Set.copyOf(traits)));
     return slot;
+  }
+
+  public boolean haveEffects() {
+    return recipes.keySet().stream().anyMatch(this::hasEffect);
   }
 
   public boolean computeNothing() {

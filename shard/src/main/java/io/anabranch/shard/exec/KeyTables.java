@@ -102,8 +102,11 @@ final class KeyTables {
     return true;
   }
 
-  /** Deletes or updates a child, as its key's action says. */
-  void act(Link link, Duty.Vacated duty, Bytes key, Bytes row) {
+  /**
+   * Deletes or updates a child, as its key's action says. Returns false, and changes nothing, if
+   * its default is the very value that has gone.
+   */
+  boolean act(Link link, Duty.Vacated duty, Bytes key, Bytes row) {
     TableAccess children = access(link.child());
     children.requireAsInSnapshot(key);
     costly.findEntries(children.rules(), row);
@@ -111,7 +114,7 @@ final class KeyTables {
     if (duty.isDelete() && duty.action() == ForeignKey.Action.CASCADE) {
       children.lockRow(key, LockMode.UPDATE);
       children.delete(key, row);
-      return;
+      return true;
     }
     children.lockRow(key, LockMode.NO_KEY_UPDATE);
     TableRules rules = children.rules();
@@ -126,10 +129,10 @@ final class KeyTables {
           "Insert the new parent, update its children, and then delete the old one.");
     }
     if (duty.value().equals(link.wantedBy(after)) && !lockParent(link, duty.value())) {
-      // Its default is the very value that has gone. PostgreSQL does not defer that either.
-      throw link.stillReferenced(duty.value());
+      return false;
     }
     children.update(key, row, after);
+    return true;
   }
 
   private Bytes changed(TableRules rules, Child child, LongConsumer watcher) {

@@ -328,10 +328,13 @@ final class KeyWork implements AutoCloseable {
       return false;
     }
     if (duty.acts()) {
-      tables.act(link, duty, key, row);
-      return true;
-    }
-    if (duty.action() == ForeignKey.Action.RESTRICT || !tables.lockParent(link, duty.value())) {
+      if (tables.act(link, duty, key, row)) {
+        return true;
+      }
+      // The statement may yet insert the parent again. PostgreSQL does not defer this any further.
+      fail(duty, phase == Phase.EARLY, () -> link.stillReferenced(duty.value()));
+    } else if (duty.action() == ForeignKey.Action.RESTRICT
+        || !tables.lockParent(link, duty.value())) {
       // This waits for a transaction that is deleting the child.
       table.lockRow(key, LockMode.KEY_SHARE);
       fail(

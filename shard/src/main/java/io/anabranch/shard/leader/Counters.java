@@ -57,6 +57,14 @@ final class Counters {
   }
 
   CompletableFuture<Leased> lease(Peer caller, Lease request) {
+    if (request.floor() == 0 && request.count() == 0) {
+      // It takes nothing, and only asks whether the database may be written.
+      return read(caller, new ShardRequests.ReadCounter(request.database(), request.counterId()))
+          .thenApply(next -> {
+            term.shard().role().requireWritable(request.database());
+            return next;
+          });
+    }
     noteUser(caller);
     return whenReady()
         .thenCompose(_ -> {

@@ -37,7 +37,6 @@ final class Loading {
 
   private final SchemaDraft schema;
   private final Set<TableId> replaced = new HashSet<>();
-  private boolean on;
   private Predicate<TableId> isEmpty = _ -> false;
 
   Loading(SchemaDraft schema) {
@@ -45,7 +44,7 @@ final class Loading {
   }
 
   void begin(Predicate<TableId> emptyTables) {
-    on = true;
+    schema.beginLoading();
     isEmpty = emptyTables;
   }
 
@@ -56,14 +55,14 @@ final class Loading {
 
   void created(TableDraft table) {
     table.awaitsKey =
-        on
+        schema.isLoading()
             && table.shardKey == null
             && table.placement == TablePlacement.SHARDED
             && !schema.context().oneShard();
   }
 
   void skip(Ddl.Skipped statement) {
-    if (!on) {
+    if (!schema.isLoading()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           statement.construct() + " is not supported",
@@ -88,7 +87,7 @@ final class Loading {
    * were routed the old way out of it.
    */
   void prepareFor(Ddl.AlterTable alter) {
-    if (!on
+    if (!schema.isLoading()
         || alter.actions().size() != 1
         || !(alter.actions().getFirst() instanceof TableAction.AddConstraint(Ddl.PrimaryKey key))) {
       return;

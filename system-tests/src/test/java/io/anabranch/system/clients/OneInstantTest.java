@@ -202,6 +202,25 @@ class OneInstantTest {
   }
 
   @Test
+  void aCursorWhoseCallsWaitForAFetchHasItsInstantAtOnce() throws SQLException {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE SEQUENCE numbers",
+        "CREATE TABLE numbered (id int PRIMARY KEY, v int)",
+        "INSERT INTO numbered VALUES (1, 7), (2, 7)");
+    try (Connection reader = cluster.connect(PRODUCTION)) {
+      reader.setAutoCommit(false);
+      Sql.execute(
+          reader,
+          "DECLARE one CURSOR FOR SELECT v, nextval('numbers') FROM numbered WHERE id = 1",
+          "DECLARE every CURSOR FOR SELECT v, nextval('numbers') FROM numbered");
+      cluster.execute(PRODUCTION, "DELETE FROM numbered");
+      assertThat(query(reader, "FETCH ALL FROM every")).containsExactly("7|1", "7|2");
+      assertThat(query(reader, "FETCH ALL FROM one")).containsExactly("7|3");
+    }
+  }
+
+  @Test
   void aRowWhoseKeyKeepsChangingIsCountedOnce() throws Throwable {
     whileWriting(
         PRODUCTION,

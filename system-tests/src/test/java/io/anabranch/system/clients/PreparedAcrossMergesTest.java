@@ -499,7 +499,7 @@ class PreparedAcrossMergesTest {
   }
 
   @Test
-  void jdbcRecoversFromADateThatIsNoMidnightInTheMergesZone() throws Exception {
+  void jdbcRecoversFromADateThatIsNoMidnightInItsZone() throws Exception {
     cluster.execute(
         PRODUCTION,
         "CREATE TABLE days (k int PRIMARY KEY, day date)",
@@ -512,16 +512,13 @@ class PreparedAcrossMergesTest {
       merge(
           "instants",
           "ALTER TABLE days ALTER day TYPE timestamptz USING day::timestamp AT TIME ZONE 'UTC'");
-      assertThat(query(connection, sql)).containsExactly("2024-01-31");
-
-      cluster.execute(PRODUCTION, "UPDATE days SET day = day + interval '1 hour'");
       Sql.assertFails("22003", "no longer fits", () -> query(connection, sql));
-      assertThat(query(connection, sql)).containsExactly("2024-01-30 20:00:00-05");
+      assertThat(query(connection, sql)).containsExactly("2024-01-30 19:00:00-05");
     }
   }
 
   @Test
-  void timesAreConvertedBackInTheZoneOfTheMerge() throws Exception {
+  void timesAreConvertedBackOnlyInTheZoneOfTheMerge() throws Exception {
     cluster.execute(
         PRODUCTION,
         "CREATE TABLE dues (id int PRIMARY KEY, due timestamp, paid timestamp, seen timestamp)",
@@ -546,24 +543,45 @@ class PreparedAcrossMergesTest {
           "ALTER TABLE dues ALTER due TYPE timestamptz USING due AT TIME ZONE 'Europe/Berlin'",
           "SET timezone = 'Europe/Berlin'; ALTER TABLE dues ALTER paid TYPE timestamptz");
 
-      assertThat(run(client, "read")).isEqualTo("2027-01-01 12:00:00|2027-07-01 12:00:00");
-      assertThat(run(client, "find 2027-01-01T12:00")).isEqualTo("1");
-      assertThat(run(client, "put 2027-02-01T12:00")).isEqualTo("2027-02-01 12:00:00");
-      assertThat(
-              cluster.query(
-                  PRODUCTION,
-                  "DELETE FROM dues WHERE id = 2 RETURNING (due AT TIME ZONE 'UTC')::text"))
-          .containsExactly("2027-02-01 11:00:00");
-      // The day is cut off in the connection's zone.
-      for (String computed :
-          List.of("day", "on 2027-01-01", "cut", "pass 2027-01-01", "pair 2027-01-01")) {
-        assertThat(run(client, computed)).as(computed).isEqualTo("E 0A000");
+      // Other statements would save such a time in the connection's zone, and so move it.
+      for (String refused :
+          List.of(
+              "read",
+              "find 2027-01-01T12:00",
+              "put 2027-02-01T12:00",
+              "day",
+              "on 2027-01-01",
+              "cut",
+              "pass 2027-01-01",
+              "pair 2027-01-01")) {
+        assertThat(run(client, refused)).as(refused).isEqualTo("E 0A000");
       }
       say(client, "Query SET timezone = 'Europe/Berlin'");
       assertThat(run(client, "day")).isEqualTo("2027-01-01 00:00:00");
       assertThat(run(client, "read")).isEqualTo("2027-01-01 12:00:00|2027-07-01 12:00:00");
       assertThat(run(client, "find 2027-01-01T12:00")).isEqualTo("1");
     }
+  }
+
+  @Test
+  void aParameterForTwoColumnsKeepsItsTypeWhenOneIsWidened() throws Exception {
+    cluster.execute(PRODUCTION, "CREATE TABLE twins (id serial PRIMARY KEY, total int, due int)");
+    String insert = "INSERT INTO twins (total, due) VALUES ($1, $1) RETURNING due";
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      prepare(client, "described", insert);
+      prepare(client, "again", insert);
+      say(client, "Parse plain " + insert, "Sync");
+      say(client, "Query PREPARE named AS " + insert);
+      merge("twins", "ALTER TABLE twins ALTER total TYPE bigint");
+
+      assertThat(run(client, "described 5")).isEqualTo("5");
+      assertThat(run(client, "plain 6")).isEqualTo("6");
+      assertThat(say(client, "Describe S again", "Sync", "Query EXECUTE named(7)"))
+          .noneMatch(answer -> answer.startsWith("E"));
+      assertThat(say(client, "Parse fresh " + insert, "Sync")).contains("E 42P08");
+    }
+    assertThat(cluster.query(PRODUCTION, "SELECT sum(total), sum(due) FROM twins"))
+        .containsExactly("18|18");
   }
 
   @Test

@@ -113,6 +113,35 @@ class SessionsAcrossSwapsTest {
     }
   }
 
+  @Test
+  void aCopyGoesOnAtTheStartOfAnIdentityThatIsAddedAgain() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE arrivals (n int PRIMARY KEY, id int GENERATED ALWAYS AS IDENTITY)",
+        "INSERT INTO arrivals (n) VALUES (0)");
+    copyAfterNewIdentity("near", 1, "int", 1000);
+    Sql.assertFails(
+        "22003",
+        "integer out of range",
+        () -> copyAfterNewIdentity("far", 2, "bigint", 5_000_000_000L));
+    assertThat(cluster.query(PRODUCTION, "SELECT n, id FROM arrivals WHERE n > 0"))
+        .containsExactly("1|1000");
+  }
+
+  private static void copyAfterNewIdentity(String branch, int n, String type, long start)
+      throws SQLException {
+    try (Connection connection = cluster.connect(PRODUCTION)) {
+      var copy =
+          connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY arrivals (n) FROM STDIN");
+      merge(
+          branch,
+          "ALTER TABLE arrivals ALTER id DROP IDENTITY, ALTER id TYPE " + type,
+          "ALTER TABLE arrivals ALTER id ADD GENERATED ALWAYS AS IDENTITY (START " + start + ")");
+      copy.writeToCopy(new byte[] {(byte) ('0' + n), '\n'}, 0, 2);
+      copy.endCopy();
+    }
+  }
+
   private static void pay(Connection connection, int paid) throws SQLException {
     try (var query =
             connection.createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE);
