@@ -1,17 +1,15 @@
-# A late post hides the users of another history (open)
+# A late post hid the users of another history
 
 Found by the project's own checks of 6583c879: `RestoreTest.usersOfAnotherHistoryAreNoticedThoughAsManyChangesWereMade` failed in one of two full runs.
 
-## Cause
+**How it showed.** With three replicas, production was down while a user was added, and came back from a copy that had added another. It took the catalog's users, and `status` said nothing.
 
-A change of users is posted to the shards by its command, and again by `UserPublisher`, which repeats it until every shard has answered. A shard takes any post with a higher version. The test put its shards back between the two posts, so the second replaced the other history's users, and the catalog had nothing left to notice.
+**Cause.** `UserPublisher` repeats a post until every shard has answered, and a shard took any post with a higher version. Only the publisher's periodic looks spared another history's users.
 
-With a delay of 150 ms before the publisher's post, the test failed 8 times of 8.
+**Fix.** A post to production carries the catalog's histories, and the shard's leader keeps users that none of them gave. That holds for the posts of commands and restores too, and it is the test by which the catalog finds itself older, so no cluster that it calls sound refuses a post. The branch cluster still takes any.
 
-## What was done
+**What failed.** The test was first made to wait for the last post, which only avoided the bug. That wait is gone. A look before each post would have left a race, and posting over the version just read would have made concurrent commands refuse each other.
 
-The test now puts the shards back only after the publisher has begun its periodic looks. With the same delay it passed 8 times of 8. Its check is unchanged, and those looks still must not replace the users.
+**Cost.** It waits for `upgrade finish`, so both tests now begin with that. A post grows by about 8 bytes for each leader that the catalog has had, up to 4,096.
 
-A second reader judged that this eases the test, since the order that it now avoids is a real bug. So `usersOfAnotherHistoryOutlastARepeatedPost` plays that order every time, and is expected to fail.
-
-By reading, real shards meet it if they come back from another history's copy while a post is being repeated. That goes on for as long as any shard is down. They then have the catalog's users, and nobody is told that they had others. A fix needs the shard to refuse a post unless it holds a version that the catalog knows, which is a new message. A look before each post would narrow it. Neither was tried.
+**Tests.** That one, `usersOfAnotherHistoryOutlastARepeatedPost`, and `regressions/access/late-post-hides-users-of-another-history.py`.

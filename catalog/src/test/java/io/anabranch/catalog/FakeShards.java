@@ -66,10 +66,7 @@ final class FakeShards {
   volatile boolean searchingAnew;
 
   final AtomicInteger newSearches = new AtomicInteger();
-
-  /** How often the first shard was asked which users it holds. */
-  final AtomicInteger looksAtUsers = new AtomicInteger();
-
+  final AtomicInteger postsOfUsers = new AtomicInteger();
   volatile boolean silent;
   final AtomicInteger askedToMakeWay = new AtomicInteger();
   volatile long rowsPerTable;
@@ -264,7 +261,10 @@ final class FakeShards {
       serve(ShardRequests.ReadPosition.class, _ -> new ShardRequests.Position(0));
       serve(
           ShardRequests.PostNotice.class,
-          post -> done(post.notice().version() > notice.version(), () -> notice = post.notice()));
+          post -> {
+            postsOfUsers.addAndGet(number == 0 ? 1 : 0);
+            return done(post.replaces(notice), () -> notice = post.notice());
+          });
       serve(
           ShardRequests.ReadCatalogMarks.class,
           _ ->
@@ -290,12 +290,7 @@ final class FakeShards {
       serve(ShardRequests.ReadCounter.class, _ -> new ShardRequests.Leased(40_000));
       serve(ShardRequests.ReadMark.class, _ -> Mark.START);
       serve(ShardRequests.Witness.class, _ -> Done.DONE);
-      serve(
-          ShardRequests.ReadNotice.class,
-          _ -> {
-            looksAtUsers.addAndGet(number == 0 ? 1 : 0);
-            return notice;
-          });
+      serve(ShardRequests.ReadNotice.class, _ -> notice);
       serveSwitches();
       serveCuts();
       serveBranches();

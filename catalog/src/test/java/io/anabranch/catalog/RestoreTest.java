@@ -1,7 +1,6 @@
 package io.anabranch.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.anabranch.api.BranchList;
 import io.anabranch.api.BranchState;
@@ -110,6 +109,7 @@ class RestoreTest extends CatalogFixture {
 
   /** Makes the cluster forget that it added bob, and returns what puts shards with him back. */
   private Runnable forgetBob() {
+    finishUpgrade();
     admin.addUser("ana", List.of(Role.APPLICATION));
     Runnable firstCatalog = catalog.backUp();
     Runnable firstShards = catalog.production.backUpUsers();
@@ -121,7 +121,6 @@ class RestoreTest extends CatalogFixture {
     return shardsWithBob;
   }
 
-  /** Expected to fail, so it assumes what it should assert. See docs/known-issues.md. */
   @Test
   void usersOfAnotherHistoryOutlastARepeatedPost() {
     Runnable shardsWithBob = forgetBob();
@@ -130,19 +129,19 @@ class RestoreTest extends CatalogFixture {
     shardsWithBob.run();
     assertThat(catalog.production.users().find("bob")).isPresent();
 
+    int posts = catalog.production.postsOfUsers.get();
     catalog.network.lose((_, _) -> false);
-    catalog.scheduler.sleep(Duration.ofSeconds(3));
+    catalog.await(() -> catalog.production.postsOfUsers.get() > posts);
 
-    assumeThat(catalog.production.users().find("bob")).as("a known issue").isPresent();
+    assertThat(catalog.production.users().find("bob")).isPresent();
+    catalog.await(() ->
+        catalog.problem().filter(problem -> problem.contains("changes of users")).isPresent());
   }
 
   @Test
   void usersOfAnotherHistoryAreNoticedThoughAsManyChangesWereMade() {
     Runnable shardsWithBob = forgetBob();
     admin.removeUser("ana");
-    // The publisher posts the change again, and only then looks. One look may be from before it.
-    int looks = catalog.production.looksAtUsers.get();
-    catalog.await(() -> catalog.production.looksAtUsers.get() >= looks + 2);
 
     shardsWithBob.run();
 

@@ -12,6 +12,7 @@ import io.anabranch.net.Mark;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.OpenToRetired;
 import io.anabranch.net.Request;
+import io.anabranch.protocol.control.Histories;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -95,8 +96,18 @@ public final class ShardRequests {
     public static final Notice NONE = new Notice(0, Bytes.EMPTY);
   }
 
-  /** Replaces the notice, unless the shard holds one of the same version or a later one. */
-  public record PostNotice(Notice notice) implements Request<Done> {}
+  /**
+   * Replaces the notice, unless the shard holds one of the same version or a later one.
+   *
+   * @param onlyOver a notice of any other history stays too. It is null if none does, and before
+   *     version 6
+   */
+  public record PostNotice(Notice notice, @Nullable Histories onlyOver) implements Request<Done> {
+    public boolean replaces(Notice held) {
+      return held.version() < notice.version()
+          && (onlyOver == null || onlyOver.mayHaveGiven(held.version()));
+    }
+  }
 
   /** Reads how far the catalog's orders to a shard have gone. */
   public record ReadCatalogMarks() implements Request<CatalogMarks> {}

@@ -2,6 +2,7 @@ package io.anabranch.catalog.drive;
 
 import io.anabranch.api.Role;
 import io.anabranch.base.Wire;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.User;
 import io.anabranch.protocol.ShardRequests;
@@ -20,6 +21,8 @@ public final class UserPublisher {
   private static final Duration CHECK = Duration.ofSeconds(1);
 
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+  private static final int FIRST_WITH_GUARDED_POSTS = 6;
+
   private final Leader leader;
   private final Shards shards;
   private final Function<User, Optional<ScramVerifier>> verifier;
@@ -72,16 +75,21 @@ public final class UserPublisher {
     }
   }
 
-  /** Users of another history stay with production, where they show that the catalog is wrong. */
   private boolean isToBeReplaced(ShardRequests.Notice held, long version) {
     return held.version() < version
-        && (shards.equals(leader.branches()) || leader.term().state().hadUsers(held.version()));
+        && (!keepsOtherHistories() || leader.term().state().hadUsers(held.version()));
   }
 
-  /** Returns whether every shard took the users within a second. */
+  /** Users of another history stay with production, where they show that the catalog is wrong. */
+  private boolean keepsOtherHistories() {
+    return !shards.equals(leader.branches());
+  }
+
+  /** Returns whether every shard answered within a second. */
   public boolean publish(CatalogState state) {
-    return shards.askWhoever(new ShardRequests.PostNotice(notice(state)), PATIENCE).size()
-        == shards.count();
+    boolean guarded = keepsOtherHistories() && VersionGate.allows(FIRST_WITH_GUARDED_POSTS);
+    var post = new ShardRequests.PostNotice(notice(state), guarded ? state.histories() : null);
+    return shards.askWhoever(post, PATIENCE).size() == shards.count();
   }
 
   ShardRequests.Notice notice(CatalogState state) {

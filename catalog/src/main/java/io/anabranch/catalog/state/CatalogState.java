@@ -6,6 +6,8 @@ import io.anabranch.merge.ThreeWayMerge;
 import io.anabranch.model.change.Reversal;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.control.Histories;
+import io.anabranch.protocol.control.HistoryId;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -87,7 +89,7 @@ public record CatalogState(
 
   /** Returns whether this catalog has had a version of the users. */
   public boolean hadUsers(long version) {
-    return version <= usersVersion && (HistoryId.of(version).isEmpty() || gave(version));
+    return version <= usersVersion && histories().mayHaveGiven(version);
   }
 
   /** Returns whether a merge, or its revert, may be among the changes that were given up. */

@@ -4,6 +4,7 @@ import io.anabranch.base.Scheduler;
 import io.anabranch.base.Wire;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
+import io.anabranch.protocol.control.HistoryId;
 import io.anabranch.raft.RaftException;
 import io.anabranch.raft.RaftGroup;
 import java.time.Duration;

@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.anabranch.api.AuditLog;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.control.HistoryId;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

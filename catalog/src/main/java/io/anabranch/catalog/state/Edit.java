@@ -8,6 +8,7 @@ import io.anabranch.model.schema.Schema;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.layout.ClusterLayout;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.control.HistoryId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

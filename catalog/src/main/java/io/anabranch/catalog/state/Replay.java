@@ -5,6 +5,8 @@ import io.anabranch.base.SqlNotice;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.DatabaseId;
+import io.anabranch.protocol.control.Histories;
+import io.anabranch.protocol.control.HistoryId;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Objects;

@@ -452,7 +452,7 @@ public final class LeaderEndpoints {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a notice may take at most " + (MAX_NOTICE_BYTES >> 20) + " MB");
     }
-    if (request.notice().version() <= leader.term.state().notice().version()) {
+    if (!request.replaces(leader.term.state().notice())) {
       return CompletableFuture.completedFuture(Done.DONE);
     }
     return leader.term.propose(new ShardCommand.Post(request.notice())).thenApply(_ -> Done.DONE);

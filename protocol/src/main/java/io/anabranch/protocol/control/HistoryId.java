@@ -1,4 +1,4 @@
-package io.anabranch.catalog.state;
+package io.anabranch.protocol.control;
 
 import java.util.Optional;
 
@@ -15,7 +15,7 @@ public record HistoryId(int value) {
   private static final long MASK = (1L << BITS) - 1;
   private static final long FLAG = 1L << 62;
 
-  static HistoryId ofTerm(long term) {
+  public static HistoryId ofTerm(long term) {
     return new HistoryId((int) (term & MASK));
   }
 
@@ -29,7 +29,7 @@ public record HistoryId(int value) {
     return order < FLAG ? order : (order - FLAG) >> BITS;
   }
 
-  long order(long count) {
+  public long order(long count) {
     return FLAG | (count << BITS) | value;
   }
 }
