@@ -6,7 +6,7 @@ What became of the suspicions that testing of 70dcf0bd left. "Read" means that n
 | --- | --- |
 | The names of all indexes fill the catalog's heap | [Fixed](bugs/long-backup-outgrows-the-catalogs-heap.md) |
 | A put has no time limit once the store stops reading | [Fixed](bugs/put-to-a-store-that-stops-reading-never-ends.md) |
-| A base and a log that do not chain | One way to that is [fixed](bugs/exact-clone-spoils-the-backup.md). `verify` still checks files one by one |
+| A base and a log that do not chain | One way to that is [fixed](bugs/exact-clone-spoils-the-backup.md). `verify` [now follows the chain](bugs/verify-passes-files-that-do-not-fit.md) |
 | A store that changes its state is called "another cluster" | Now a gap, from which the backup goes on: `ArchiverTest.anIndexWhoseWriterIsGoneIsAGapAndTheBackupGoesOn` |
 | A late put of `latest` names an index that has expired | Such a note is now ignored, as is one that a sweep overtakes during the listing: `TimelineTest.aLateNoteOfTheEndsBringsNoExpiredIndexBack` |
 | A sweep beside a restore | The restore failed by naming a missing file, and left the cluster empty. It now says that the time has expired: `RestoreChecksTest.aTimeThatExpiresMeanwhileIsNotCalledDamage`. Holding the sweep would need the restoring cluster to write to the backup, which it must not |

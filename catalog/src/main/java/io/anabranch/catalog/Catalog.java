@@ -146,7 +146,9 @@ public final class Catalog implements AutoCloseable {
     branches = new Shards(new Router(transport, scheduler, topology.branch()), scheduler);
     api =
         new ApiService(
-            new Nodes(settings.members(), layout, transport, scheduler), settings.adminToken());
+            new Nodes(settings.members(), layout, transport, scheduler),
+            settings.adminToken(),
+            settings.savedLogs());
     loop = scheduler.loop("catalog");
     replica =
         new CatalogReplica(settings.folder().resolve("state"), scheduler, raft::join, this::lead);

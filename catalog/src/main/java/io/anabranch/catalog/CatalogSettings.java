@@ -1,5 +1,6 @@
 package io.anabranch.catalog;
 
+import io.anabranch.backup.archive.LogCursor;
 import io.anabranch.catalog.drive.HeapShares;
 import io.anabranch.catalog.service.Member;
 import io.anabranch.catalog.service.Token;
@@ -24,6 +25,7 @@ public record CatalogSettings(
     Token adminToken,
     HeapShares heap,
     HeapShares.Sizing sizing,
+    LogCursor.Opener savedLogs,
     long headStartRows) {
   /** Fewer are built in about a second, which is not worth hiding. */
   public static final long HEAD_START_ROWS = 1_000_000;

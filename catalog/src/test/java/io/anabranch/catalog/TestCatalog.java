@@ -129,6 +129,9 @@ final class TestCatalog implements AutoCloseable {
             new Token(ADMIN_TOKEN),
             HeapShares.of(schemaBytes, branchBytes),
             (_, _) -> HeapShares.of(schemaBytes, branchBytes),
+            _ -> {
+              throw new AssertionError("these shards send no base");
+            },
             CatalogSettings.HEAD_START_ROWS);
     Transport transport = network.join(id, NodeKind.CATALOG);
     var place = new HealthRequests.Place(machine);

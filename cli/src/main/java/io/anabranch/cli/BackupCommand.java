@@ -69,7 +69,7 @@ final class BackupCommand extends Subcommand {
 
   @Command(
       name = "verify",
-      description = "Read every file back. Exits 4 if one is missing or damaged.")
+      description = "Read every file back. Exits 4 if one is missing, damaged or does not fit.")
   int verify() {
     Backups.Check check;
     try (var progress = tool.progress()) {

@@ -2,6 +2,7 @@ package io.anabranch.node;
 
 import io.anabranch.api.ClusterStatus.NodeRole;
 import io.anabranch.api.config.NodeConfig;
+import io.anabranch.branching.backup.SavedLog;
 import io.anabranch.catalog.Catalog;
 import io.anabranch.catalog.CatalogSettings;
 import io.anabranch.catalog.MergeRehearsal;
@@ -29,6 +30,7 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
             new Token(node.secret(ClusterCredentials.ADMIN_TOKEN)),
             Memory.heapShares(node.cluster(), node.topology()),
             Memory::heapShares,
+            SavedLog::at,
             CatalogSettings.HEAD_START_ROWS);
     Catalog catalog = Catalog.start(settings, node.transport(), node.scheduler());
     return new CatalogService(

@@ -375,6 +375,12 @@ public final class Archive {
         SqlState.DATA_CORRUPTED, "the file %s in %s is damaged".formatted(name, location));
   }
 
+  SqlException unfitting(String name, String others) {
+    return new SqlException(
+        SqlState.DATA_CORRUPTED,
+        "the file %s in %s does not fit %s".formatted(name, location, others));
+  }
+
   SqlException missing(String name) {
     return new SqlException(
         SqlState.DATA_CORRUPTED, "the file %s is missing from %s".formatted(name, location));

@@ -16,4 +16,9 @@ public record LogEnd(long position, @Nullable Long checksum) {
     return Streams.zip(moment.positions().stream(), moment.checksums().stream(), LogEnd::new)
         .toList();
   }
+
+  /** Returns whether another end has a different entry at the same position. */
+  boolean contradicts(LogEnd other) {
+    return position == other.position && checksum != null && !checksum.equals(other.checksum);
+  }
 }

@@ -11,10 +11,7 @@ import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Wire;
 import io.anabranch.base.version.VersionGate;
-import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogEvent;
-import io.anabranch.branching.log.LogRun;
-import io.anabranch.branching.log.LogTail;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.branching.support.Checkpoints;
 import io.anabranch.shard.role.ShardHost;
@@ -58,7 +55,7 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
         var replay = new Replay(store, folder.resolve("replay"), loop, host.scheduler(), heed)) {
       replay.begin(base, exported);
       long opened = millis();
-      LogTail tail = exported.tail();
+      var reached = new SavedLog(exported.tail());
       var reads = new PatientReads(host.scheduler(), heed);
       for (LogFile file : log) {
         heed.run();
@@ -67,8 +64,8 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
                 .budget()
                 .buffers()
                 .read(() -> reads.read(() -> archive.entries(file)), Bytes::length, heed)) {
-          tail =
-              apply(replay, new LogRun(run.value()), tail, order)
+          reached =
+              apply(replay, run.value(), reached, order)
                   .orElseThrow(() -> archive.damaged(file.name()));
         }
       }
@@ -102,25 +99,19 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
    * Applies those of a file's entries that the moment holds, and returns the new end of the log, or
    * nothing if they are damaged.
    */
-  private static Optional<LogTail> apply(
-      Replay replay, LogRun run, LogTail from, BackupRequests.Rebuild order) {
-    LogTail tail = from;
+  private static Optional<SavedLog> apply(
+      Replay replay, Bytes entries, SavedLog from, BackupRequests.Rebuild order) {
     List<LogEvent> events = new ArrayList<>();
-    for (LogEntry entry : run.entries()) {
-      if (!entry.intact()) {
-        return Optional.empty();
-      }
-      if (entry.position() > from.position() && entry.position() <= order.through()) {
-        if (!entry.follows(tail)) {
-          return Optional.empty();
-        }
-        tail = entry.tail();
-        if (entry.origin().stamp() <= order.stamp()) {
-          events.add(entry.event());
-        }
-      }
-    }
-    replay.apply(events);
-    return Optional.of(tail);
+    Optional<SavedLog> reached =
+        from.past(
+            entries,
+            order.through(),
+            entry -> {
+              if (entry.origin().stamp() <= order.stamp()) {
+                events.add(entry.event());
+              }
+            });
+    reached.ifPresent(_ -> replay.apply(events));
+    return reached;
   }
 }

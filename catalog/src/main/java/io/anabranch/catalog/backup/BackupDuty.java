@@ -3,6 +3,7 @@ package io.anabranch.catalog.backup;
 import io.anabranch.api.Backups;
 import io.anabranch.backup.archive.Archive;
 import io.anabranch.backup.archive.BackupId;
+import io.anabranch.backup.archive.LogCursor;
 import io.anabranch.backup.archive.ReadBack;
 import io.anabranch.backup.drive.Archiver;
 import io.anabranch.backup.drive.Coverage;
@@ -51,6 +52,7 @@ public final class BackupDuty {
 
   private final Leader leader;
   private final CatalogTerm term;
+  private final LogCursor.Opener logs;
 
   /** Keeps old files from being deleted while they are read back. */
   private final Lock deletions = new ReentrantLock();
@@ -60,7 +62,8 @@ public final class BackupDuty {
   private volatile @Nullable Driven driven;
   private volatile @Nullable Reading reading;
 
-  public BackupDuty(Leader leader) {
+  public BackupDuty(Leader leader, LogCursor.Opener logs) {
+    this.logs = logs;
     this.leader = leader;
     this.term = leader.term();
   }
@@ -239,7 +242,7 @@ public final class BackupDuty {
     if (last != null && (last.id() >= id || !last.problems().isDone())) {
       return last;
     }
-    var progress = new ReadBack(Archive.of(backup.id()));
+    var progress = new ReadBack(Archive.of(backup.id()), logs);
     var next =
         new Reading(
             term.state().lastNumber(),

@@ -9,6 +9,7 @@ import io.anabranch.api.Json;
 import io.anabranch.api.Problem;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
+import io.anabranch.backup.archive.LogCursor;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
@@ -50,6 +51,7 @@ public final class ApiService {
   private static final Set<Role> ADMINISTRATORS = Set.of(Role.ADMINISTRATOR);
   private final Nodes nodes;
   private final User admin;
+  private final LogCursor.Opener savedLogs;
   private final Routes leaderless = new Routes();
 
   /** The endpoints that only the leader answers, for one term. */
@@ -80,7 +82,8 @@ public final class ApiService {
       addMerges(routes, new MergeCommands(leader), new MergeReports(leader));
       addReverts(routes, new RevertCommands(leader), new BranchCommands(leader));
       backups =
-          new BackupCommands(leader, new BackupDuty(leader), new RestoreDriver(leader, admin));
+          new BackupCommands(
+              leader, new BackupDuty(leader, savedLogs), new RestoreDriver(leader, admin));
       backups.addTo(routes);
       var recordings = new RecordingCommands(leader);
       routes.add(Endpoint.RECORDINGS, REVIEWERS, (_, name, _) -> recordings.show(name));
@@ -141,8 +144,9 @@ public final class ApiService {
     }
   }
 
-  public ApiService(Nodes nodes, Token adminToken) {
+  public ApiService(Nodes nodes, Token adminToken, LogCursor.Opener savedLogs) {
     this.nodes = nodes;
+    this.savedLogs = savedLogs;
     this.admin = adminToken.toUser(Accounts.ADMIN, ADMINISTRATORS);
     leaderless.add(Endpoint.STATUS, ANYONE, (_, _, _) -> nodes.status());
     leaderless.add(Endpoint.LATENCY, ANYONE, (_, _, _) -> nodes.latency());

@@ -1,6 +1,7 @@
 package io.anabranch.simulation.cluster;
 
 import io.anabranch.branching.BranchRole;
+import io.anabranch.branching.backup.SavedLog;
 import io.anabranch.branching.feed.FeedBudget;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.branching.production.ProductionRole;
@@ -254,6 +255,7 @@ public final class Cluster implements AutoCloseable {
                 ADMIN,
                 HeapShares.of(64 << 20, 64 << 20),
                 (_, _) -> HeapShares.of(64 << 20, 64 << 20),
+                SavedLog::at,
                 buildsAhead ? 0 : CatalogSettings.HEAD_START_ROWS),
             transport,
             process,

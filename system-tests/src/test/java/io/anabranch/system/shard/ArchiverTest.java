@@ -12,6 +12,7 @@ import io.anabranch.backup.archive.Index;
 import io.anabranch.backup.archive.IndexFile;
 import io.anabranch.backup.archive.LogEnd;
 import io.anabranch.backup.archive.LogFile;
+import io.anabranch.backup.archive.Names;
 import io.anabranch.backup.archive.ReadBack;
 import io.anabranch.backup.archive.Timeline;
 import io.anabranch.backup.drive.Archiver;
@@ -20,6 +21,7 @@ import io.anabranch.backup.drive.Coverage;
 import io.anabranch.backup.drive.Replicas;
 import io.anabranch.backup.store.Location;
 import io.anabranch.base.Bytes;
+import io.anabranch.branching.backup.SavedLog;
 import io.anabranch.net.NodeId;
 import io.anabranch.protocol.MomentRequests;
 import java.io.IOException;
@@ -125,7 +127,7 @@ class ArchiverTest extends ShardsFixture {
     List<IndexFile> indexes = Timeline.read(archive).files();
     String oldest = indexes.getFirst().name();
     Files.delete(store.resolve(oldest));
-    assertThat(new ReadBack(archive).run())
+    assertThat(new ReadBack(archive, SavedLog::at).run())
         .singleElement()
         .asString()
         .contains(oldest, "is missing");
@@ -136,7 +138,7 @@ class ArchiverTest extends ShardsFixture {
 
     assertThat(host.gaps).singleElement().asString().contains("missing or damaged");
     assertThat(Timeline.read(archive).latest().file().run()).isGreaterThan(indexes.getLast().run());
-    assertThat(new ReadBack(archive).run())
+    assertThat(new ReadBack(archive, SavedLog::at).run())
         .singleElement()
         .asString()
         .contains(indexes.getLast().name());
@@ -221,6 +223,62 @@ class ArchiverTest extends ShardsFixture {
     assertThat(Archive.ifSound(() -> Archive.of(backup).entries(lost))).isPresent();
   }
 
+  @Test
+  void soundFilesOfTwoHistoriesDoNotPassForOneBackup() throws IOException {
+    Archive archive = Archive.of(backup);
+    LogEnd fork = logEnd();
+    Generation.Base common = sendBase(1);
+    save(0, "fork");
+    t.insert(0, 3, 30).count(session);
+    Generation.Base foreign = sendBase(2);
+    t.insert(0, 4, 40).count(session);
+    carryOut(new BackupRequests.SendLog(backup, 1, fork, List.of(logEnd()), null));
+    putBack(0, "fork");
+    t.insert(0, 5, 50).count(shards.session());
+    t.insert(0, 6, 60).count(shards.session());
+    LogEnd end = logEnd();
+    Blob none = archive.put(Names.RECORDS, 1, Bytes.EMPTY);
+    var point = new Index.Point(1, Instant.now(), List.of(end.position()), 0, none, none);
+    var index = new Index(Duration.ZERO, List.of(end), List.of(point));
+    IndexFile file = IndexFile.of(1, 1, 1, index);
+    archive.put(file, index, file);
+    archive.put(new Generation(1, List.of(common)));
+    assertThat(new ReadBack(archive, SavedLog::at).run())
+        .singleElement()
+        .asString()
+        .contains(file.name(), "does not fit the base and the log of shard 0");
+
+    carryOut(new BackupRequests.SendLog(backup, 1, fork, List.of(end), null));
+    assertThat(new ReadBack(archive, SavedLog::at).run()).isEmpty();
+
+    archive.put(new Generation(1, List.of(foreign)));
+    assertThat(new ReadBack(archive, SavedLog::at).run())
+        .singleElement()
+        .asString()
+        .contains("shard-0/log/", "does not fit the base");
+  }
+
+  private LogEnd logEnd() {
+    MomentRequests.Looked now = shards.catalog.ask(0, new MomentRequests.Look());
+    return new LogEnd(now.position(), now.checksum());
+  }
+
+  private Generation.Base sendBase(long generation) {
+    var order = new BackupRequests.SendBase(backup, generation, logEnd().position(), null);
+    return ((BackupRequests.BaseSent) carryOut(order)).base();
+  }
+
+  private BackupRequests.Report carryOut(BackupRequests.Order order) {
+    var replicas = new Replicas(shards.catalog, shards.scheduler, shards::replicas);
+    NodeId sender = shards.replicas(0).getFirst();
+    shards.until(() ->
+        switch (replicas.ask(sender, 0, order)) {
+          case BackupRequests.Working _, BackupRequests.Stalled _ -> false;
+          default -> true;
+        });
+    return replicas.ask(sender, 0, order);
+  }
+
   /** Leaves the store as a leader does that dies between a round's log and its index. */
   private LogFile sendLogPastTheLastIndex(int row) {
     Archive archive = Archive.of(backup);
@@ -231,14 +289,9 @@ class ArchiverTest extends ShardsFixture {
     Coverage held = archiver.coverage().orElseThrow();
     LogEnd after = held.newest().saved().getFirst();
     t.insert(0, row, 0).count(shards.session());
-    MomentRequests.Looked now = shards.catalog.ask(0, new MomentRequests.Look());
     long run = held.newestFile().run();
-    var order =
-        new BackupRequests.SendLog(
-            backup, run, after, List.of(new LogEnd(now.position(), now.checksum())), null);
-    var replicas = new Replicas(shards.catalog, shards.scheduler, shards::replicas);
-    shards.until(() ->
-        replicas.ask(shards.replicas(0).getFirst(), 0, order) instanceof BackupRequests.LogSent);
+    assertThat(carryOut(new BackupRequests.SendLog(backup, run, after, List.of(logEnd()), null)))
+        .isInstanceOf(BackupRequests.LogSent.class);
     return archive.logBeyond(0, run, after.position()).orElseThrow();
   }
 
