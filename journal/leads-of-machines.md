@@ -8,7 +8,7 @@ What became of the suspicions that testing of 70dcf0bd left. "Read" means that n
 | A gateway whose disk hangs misses a move | [Fixed](bugs/hung-gateway-disk-misses-a-move.md) |
 | The upgrade's trial cannot link across disks | [Fixed](bugs/upgrade-fails-on-a-shard-folder-on-another-disk.md) |
 | A stale catalog node takes a drained node for a forgotten one | `Strangers` now compares the epochs again after catching up. Read |
-| Three replicas that are put back to before a move need an operator | Not when two of them stayed: `regressions/replicas/three-replicas-put-back-before-a-move.py` passes with no change. A shard of which most replicas have moved was not tried |
-| The catalog's limits go by its old file | Not tried. `config apply` checks the new nodes, and the manual has the catalog restarted with the new file |
+| Three replicas that are put back to before a move need an operator | Not when two of them stayed: `regressions/replicas/three-replicas-put-back-before-a-move.py` passes with no change. Nor when one stayed. If none did, the shard waits and says why, and moving the folders across brings it back: `regressions/replicas/most-replicas-put-back-before-a-move.py` passes with `MOVED=2` and `3` |
+| The catalog's limits go by its old file | [Fixed](bugs/catalogs-old-file-lifts-its-limits.md) |
 | The upgrade's trial takes a standstill for success, or keeps its copies on the heap | Not tried |
 | Sequences of the operator's procedures | `regressions/replicas/generated-changes-of-machines.py` passed with `SEED=11 STEPS=7`, after nodes were first retired through the layout |

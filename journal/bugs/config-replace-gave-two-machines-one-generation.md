@@ -11,4 +11,14 @@ file also overwrote the newer certificate with one of generation 1.
 
 **Test.** `PlacementTest.anOlderClusterFileIssuesNoGenerationASecondTime`.
 
-**Left open.** Two copies of the authority's folder know nothing of each other.
+## From two copies of the folder
+
+**How it showed.** With three replicas, each copy replaced the same node. The first new machine went on leading, and the second waited for good to hear from its peers, which still called the first.
+
+**Fix.** A generation is at least the number of seconds since 2026 began, so the later replacement wins. If the later one's clock is behind, the cluster refuses that machine, and says so. Two in the same second still tie.
+
+**Passed over.** Asking the cluster misses a machine that has not started yet. Refusing a second address for one generation lets each peer choose another machine, and refuses a node whose address was edited.
+
+**Cost.** Generations are long numbers, and no longer count machines.
+
+**Tests.** `PlacementTest.theLaterOfTwoFoldersReplacementsHasTheLaterGeneration`, and `regressions/replicas/config-replace-gave-two-machines-one-generation.py`.

@@ -12,6 +12,7 @@ import re
 import shutil
 import signal
 import threading
+import tomllib
 from pathlib import Path
 
 import psycopg2
@@ -80,7 +81,8 @@ class Operator:
         self.cluster.must(
             "config", "replace", str(self.file), node, "--host", "127.0.0.1", "--port", str(next(self.ports))
         )
-        self.generations[node] = self.generations.get(node, 1) + 1
+        (entry,) = (n for n in tomllib.loads(self.file.read_text())["node"] if n["id"] == node)
+        self.generations[node] = entry["generation"]
         self.new_machine(node)
         self.cluster.start(node)
 

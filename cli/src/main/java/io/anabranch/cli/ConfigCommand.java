@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -189,7 +190,7 @@ final class ConfigCommand extends Subcommand {
       @Option(names = "--port", paramLabel = "PORT", description = "Default: the old machine's.")
           @Nullable Integer port)
       throws IOException {
-    ClusterFile changed = ClusterCredentials.replace(file, id, host, port);
+    ClusterFile changed = ClusterCredentials.replace(file, id, host, port, Instant.now());
     ClusterConfig config = changed.resolve(file);
     NodeConfig node = config.node(id);
     Files.copy(

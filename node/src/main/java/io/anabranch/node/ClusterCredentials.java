@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -31,6 +33,12 @@ public final class ClusterCredentials {
   public static final String MONITOR_TOKEN = "monitor.token";
 
   private static final int TOKEN_BYTES = 32;
+
+  /** Generations count the seconds from here. */
+  private static final Instant FIRST_SECOND = Instant.parse("2026-01-01T00:00:00Z");
+
+  /** Leaves room to count on after a clock that is decades ahead. */
+  private static final int LAST_BY_CLOCK = 2_000_000_000;
 
   private ClusterCredentials() {}
 
@@ -56,15 +64,17 @@ public final class ClusterCredentials {
   /**
    * Certifies a new machine for a node, and returns the cluster file that names it. Its generation
    * is later than any issued here, even if the file is old, or two machines would hold one place.
+   * It also follows the clock, which is all that a copy of this folder shares with it.
    */
-  public static ClusterFile replace(Path file, String id, String host, @Nullable Integer port)
-      throws IOException {
-    ClusterFile changed = ClusterFile.read(file);
-    ClusterConfig config;
-    do {
-      changed = changed.replacing(id, host, port);
-      config = changed.resolve(file);
-    } while (config.node(id).generation() <= issuedGeneration(config, config.node(id)));
+  public static ClusterFile replace(
+      Path file, String id, String host, @Nullable Integer port, Instant now) throws IOException {
+    ClusterFile given = ClusterFile.read(file);
+    int byClock = Math.clamp(Duration.between(FIRST_SECOND, now).toSeconds(), 0, LAST_BY_CLOCK);
+    ClusterConfig planned = given.replacing(id, host, port, byClock).resolve(file);
+    ClusterFile changed =
+        given.replacing(
+            id, host, port, Math.max(byClock, issuedGeneration(planned, planned.node(id)) + 1));
+    ClusterConfig config = changed.resolve(file);
     if (!Files.exists(config.credentials().resolve(Authority.KEY_FILE))) {
       throw new ConfigException(
           "run this where the cluster's " + Authority.KEY_FILE + " is, in " + config.credentials());

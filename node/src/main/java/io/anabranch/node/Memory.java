@@ -8,6 +8,8 @@ import io.anabranch.catalog.drive.HeapShares;
 import io.anabranch.net.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Splits a node's memory between the Java heap, storage, the worker and the rest, and sets up its
@@ -61,14 +63,22 @@ public final class Memory {
     return memory < SMALL_BYTES ? 0 : Math.clamp(memory / 8, 160L << 20, 2L << 30);
   }
 
-  /** Returns the heap for one shard's schema, and for its branches, where each is least. */
+  /**
+   * Returns the heap for one shard's schema, and for its branches, where each is least. A node that
+   * is newer than the file is taken to be as small as any other of its kind.
+   */
   static HeapShares heapShares(ClusterConfig cluster, Topology topology) {
+    Set<String> listed = cluster.nodes().stream().map(NodeConfig::id).collect(Collectors.toSet());
     return cluster.nodes().stream()
         .map(node ->
             HeapShares.ofNode(
                 Placement.kindOf(node),
                 heapBytes(node),
-                node.role() == NodeRole.SHARD ? Placement.shardsOn(node, topology).size() : 1))
+                node.role() == NodeRole.SHARD
+                    ? Math.max(
+                        Placement.shardsOn(node, topology).size(),
+                        Placement.mostShardsOnOthers(listed, node, topology))
+                    : 1))
         .reduce(HeapShares::least)
         .orElseThrow();
   }

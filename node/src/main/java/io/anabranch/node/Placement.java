@@ -85,6 +85,16 @@ public final class Placement {
         .toList();
   }
 
+  /** Returns the most replicas on any node of one's cluster that is not among some. */
+  static int mostShardsOnOthers(Set<String> ids, NodeConfig node, Topology topology) {
+    Multiset<NodeId> others = HashMultiset.create();
+    clusterOf(node, topology).stream()
+        .flatMap(List::stream)
+        .filter(holder -> !ids.contains(holder.name()))
+        .forEach(others::add);
+    return others.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElse(0);
+  }
+
   /** Returns the zones whose loss would leave some shard or the catalog without a majority. */
   public static Set<String> criticalZones(ClusterConfig config) {
     Topology topology = of(config);

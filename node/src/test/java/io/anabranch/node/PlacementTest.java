@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -104,7 +105,7 @@ class PlacementTest {
     Path file = cluster(2, 3, 3).file();
     Files.writeString(file, "replicas = 1\n" + Files.readString(file));
     ClusterConfig config =
-        ClusterFile.read(file).replacing("production-shard0", "new.test", null).resolve(file);
+        ClusterFile.read(file).replacing("production-shard0", "new.test", null, 1).resolve(file);
     NodeConfig node = config.node("production-shard0");
     Topology topology = Placement.of(config);
     assertThatThrownBy(() -> DataFolder.requireOnlyCopies(node, topology, List.of()))
@@ -203,11 +204,40 @@ class PlacementTest {
     ClusterConfig config = cluster(1, 3, 3);
     String id = "production-shard0";
     ClusterCredentials.generate(config);
-    ClusterCredentials.replace(config.file(), id, "second.test", null);
-    ClusterFile again = ClusterCredentials.replace(config.file(), id, "third.test", null);
+    ClusterCredentials.replace(config.file(), id, "second.test", null, Instant.EPOCH);
+    ClusterFile again =
+        ClusterCredentials.replace(config.file(), id, "third.test", null, Instant.EPOCH);
     assertThat(again.resolve(config.file()).node(id).generation()).isEqualTo(3);
     assertThatThrownBy(() -> ClusterCredentials.generate(config))
         .hasMessageContaining("has been replaced since");
+  }
+
+  @Test
+  void theLaterOfTwoFoldersReplacementsHasTheLaterGeneration() throws IOException {
+    Path file = cluster(1, 3, 3).file();
+    Path copy = Files.copy(file, Files.createDirectory(folder.resolve("copy")).resolve("c.toml"));
+    ClusterCredentials.generate(ClusterConfig.read(file));
+    ClusterCredentials.generate(ClusterConfig.read(copy));
+    String id = "production-shard0";
+    Instant now = Instant.parse("2027-01-10T00:00:00Z");
+    List<Integer> generations = new ArrayList<>();
+    for (Path each : List.of(file, copy, file)) {
+      now = now.plusSeconds(1);
+      ClusterFile changed = ClusterCredentials.replace(each, id, "new.test", null, now);
+      generations.add(changed.resolve(each).node(id).generation());
+    }
+    assertThat(generations).doesNotHaveDuplicates().isSorted();
+  }
+
+  @Test
+  void aFileFromBeforeASwapOfMachinesGivesTheSameLimits() throws IOException {
+    ClusterConfig old = cluster(8, 3, 3);
+    Path swapped = folder.resolve("swapped.toml");
+    Files.writeString(swapped, Files.readString(old.file()).replace("-shard", "-new"));
+    Topology moved = Placement.of(ClusterConfig.read(swapped));
+    assertThat(moved.production()).doesNotContainAnyElementsOf(Placement.of(old).production());
+
+    assertThat(Memory.heapShares(old, moved)).isEqualTo(Memory.heapShares(old, Placement.of(old)));
   }
 
   @Test

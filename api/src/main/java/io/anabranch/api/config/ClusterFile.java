@@ -103,7 +103,7 @@ public record ClusterFile(
           requireNonNullElse(aliases, List.of()));
     }
 
-    private Node replaced(String newHost, @Nullable Integer newPort) {
+    private Node replaced(String newHost, @Nullable Integer newPort, int leastGeneration) {
       return new Node(
           id,
           cluster,
@@ -116,7 +116,7 @@ public record ClusterFile(
           monitorPort,
           dataDir,
           memory,
-          requireNonNullElse(generation, 1) + 1,
+          Math.max(requireNonNullElse(generation, 1) + 1, leastGeneration),
           aliases);
     }
   }
@@ -181,8 +181,9 @@ public record ClusterFile(
     return config;
   }
 
-  /** Returns the file with a node's next generation at a new address, in the same zone. */
-  public ClusterFile replacing(String id, String host, @Nullable Integer port) {
+  /** Returns the file with a later generation of a node at a new address, in the same zone. */
+  public ClusterFile replacing(
+      String id, String host, @Nullable Integer port, int leastGeneration) {
     return new ClusterFile(
         version,
         shards,
@@ -192,7 +193,7 @@ public record ClusterFile(
         rebuildAfterSeconds,
         dataDir,
         nodes().stream()
-            .map(entry -> id.equals(entry.id) ? entry.replaced(host, port) : entry)
+            .map(entry -> id.equals(entry.id) ? entry.replaced(host, port, leastGeneration) : entry)
             .toList());
   }
 

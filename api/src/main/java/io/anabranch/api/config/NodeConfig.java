@@ -16,7 +16,7 @@ import java.util.List;
  * @param clientPort for SQL on a gateway, and for the HTTP API on a catalog node; 0 on a shard node
  * @param monitorPort for health checks and metrics
  * @param memory what the process may use, apart from the page cache
- * @param generation counts the machines that have held this id
+ * @param generation is higher for each later machine that holds this id
  * @param aliases more names by which clients reach it, such as a load balancer's
  */
 public record NodeConfig(

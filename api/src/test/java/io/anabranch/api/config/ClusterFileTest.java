@@ -39,7 +39,7 @@ class ClusterFileTest {
   @Test
   void aReplacementKeepsItsZoneAndSurvivesBeingWritten() throws IOException {
     ClusterFile changed =
-        ClusterFile.read(EXAMPLE).replacing("production-1", "new.example.com", null);
+        ClusterFile.read(EXAMPLE).replacing("production-1", "new.example.com", null, 1);
     Path file = Files.writeString(folder.resolve("cluster.toml"), changed.toToml());
     assertThat(ClusterFile.read(file)).isEqualTo(changed);
     assertThat(ClusterConfig.read(file).node("production-1"))
