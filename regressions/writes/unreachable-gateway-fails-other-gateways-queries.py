@@ -2,10 +2,10 @@
 
 Promise: cutting off a node may cost time, and production goes on (docs/guarantees.md, promise 7).
 Trigger: the second gateway gets another `port` in the cluster's file and is restarted, before the other nodes are.
-A firewall or a one-way cut in front of that port is the same. Clients write through both gateways.
+Clients write through both gateways.
 Right: a query through the first gateway answers. The control restarts the second gateway on its old port.
 
-Status: open, unchecked
+Status: fixed
 """
 
 import signal

@@ -27,6 +27,10 @@ public enum NodeKind {
     return this == PRODUCTION_SHARD || this == BRANCH_SHARD;
   }
 
+  public boolean isGateway() {
+    return this == PRODUCTION_GATEWAY || this == BRANCH_GATEWAY;
+  }
+
   private boolean isOfBranches() {
     return this == BRANCH_SHARD || this == BRANCH_GATEWAY;
   }

@@ -112,11 +112,27 @@ public final class AddressBook {
    * Takes the address of a node that joins the cluster, whose id an earlier machine may have had.
    */
   synchronized void admitAnew(NodeId id, Entry address) {
+    move(id, address);
+    admit(id, address);
+  }
+
+  /**
+   * Takes the address that a caller gives as its own. A gateway may restart at another one before
+   * the other nodes have the new file, and their queries need its word.
+   */
+  synchronized void learnFrom(Identity caller, String host, int port) {
+    var announced = new Entry(host, port, caller.generation());
+    if (caller.peer().kind().isGateway()) {
+      move(caller.peer().id(), announced);
+    }
+    learn(caller.peer().id(), announced);
+  }
+
+  private void move(NodeId id, Entry address) {
     Entry known = entries.get(id);
     if (known != null && known.generation == address.generation && !known.equals(address)) {
       put(id, address);
     }
-    admit(id, address);
   }
 
   synchronized void learn(NodeId id, Entry announced) {

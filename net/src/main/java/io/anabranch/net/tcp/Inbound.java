@@ -108,11 +108,7 @@ final class Inbound extends FrameHandler {
     } else {
       endpoint.bindLike(identity, hello.versions());
       caller = identity;
-      endpoint
-          .addresses()
-          .learn(
-              identity.peer().id(),
-              new AddressBook.Entry(hello.host(), hello.port(), identity.generation()));
+      endpoint.addresses().learnFrom(identity, hello.host(), hello.port());
       learnReplacements(identity.peer(), hello);
       endpoint.onCaller().accept(identity.peer().id());
       if (hello.lane() == Lane.BULK) {

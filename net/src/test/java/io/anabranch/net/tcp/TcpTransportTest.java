@@ -451,6 +451,23 @@ class TcpTransportTest {
         .isEqualTo(Bytes.utf8("new"));
   }
 
+  @Test
+  void aGatewayThatRestartsAtAnotherPortIsCalledThere() throws IOException {
+    var server = echoServer();
+    var old = client();
+    assertThat(call(old)).isEqualTo(SMALL.bytes());
+    var moved = client();
+    old.close();
+    moved.serve(
+        0,
+        Echo.class,
+        NodeKind.ANY,
+        (_, _) -> CompletableFuture.completedFuture(Bytes.utf8("moved")));
+    assertThat(call(moved)).isEqualTo(SMALL.bytes());
+    assertThat(scheduler.await(server.call(CLIENT, 0, SMALL, PATIENCE)))
+        .isEqualTo(Bytes.utf8("moved"));
+  }
+
   record LastWish() implements Request<Bytes>, OpenToRetired {}
 
   @Test
