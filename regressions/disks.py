@@ -1,4 +1,4 @@
-"""Disks that hang or fail, for the clusters that a script starts after it has made one. Needs gcc."""
+"""Disks that hang, fail or are slow, for the clusters that a script starts after it has made one. Needs gcc."""
 import os
 import shutil
 import subprocess
@@ -41,9 +41,47 @@ ssize_t pread(int fd, void *to, size_t size, off_t at) {
 ssize_t pread64(int fd, void *to, size_t size, off_t at) { return pread(fd, to, size, at); }
 """
 
+# Each node and its worker share one queue that moves 125 MB/s. A read of a table or a sync then takes 0.3 ms more.
+SLOW = r"""
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <time.h>
+static long *busy_until(const char *node) {
+  static long *shared;
+  if (!shared) {
+    char flag[1200];
+    snprintf(flag, sizeof flag, "%s/%.*s", getenv("BAD_DISKS"), (int) strcspn(node, "/"), node);
+    int fd = open(flag, O_RDWR);
+    if (fd < 0 || ftruncate(fd, sizeof *shared)) abort();
+    shared = mmap(0, sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    close(fd);
+  }
+  return shared;
+}
+static long pay(int fd, const char *ending, long result, long latency) {
+  char link[40], path[900] = {0};
+  if (result < 0 || !bad(fd)) return result;
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, ending)) return result;
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  long now = time.tv_sec * 1000000000 + time.tv_nsec, *until = busy_until(strstr(path, "/data/") + 6), before = *until, done;
+  do done = (before > now ? before : now) + 8 * result;
+  while (!__atomic_compare_exchange_n(until, &before, done, 0, __ATOMIC_RELAXED, __ATOMIC_RELAXED));
+  if (latency || done - now > 200000) usleep((done + latency - now) / 1000);
+  return result;
+}
+ssize_t pread(int fd, void *to, size_t size, off_t at) { return pay(fd, ".sst", syscall(SYS_pread64, fd, to, size, at), 300000); }
+ssize_t pread64(int fd, void *to, size_t size, off_t at) { return pread(fd, to, size, at); }
+ssize_t write(int fd, const void *from, size_t size) { return size < 4096 ? syscall(SYS_write, fd, from, size) : pay(fd, ".sst", syscall(SYS_write, fd, from, size), 0); }
+ssize_t pwrite(int fd, const void *from, size_t size, off_t at) { return pay(fd, "", syscall(SYS_pwrite64, fd, from, size, at), 0); }
+ssize_t pwrite64(int fd, const void *from, size_t size, off_t at) { return pwrite(fd, from, size, at); }
+int fdatasync(int fd) { return pay(fd, "", syscall(SYS_fdatasync, fd), 300000); }
+"""
+
 
 class Disks:
-    """Gives a node's disk the fault, which is HUNG_SYNCS or FAILED_READS, from `spoil` until `mend`."""
+    """Gives a node's disk the fault, which is HUNG_SYNCS, FAILED_READS or SLOW, from `spoil` until `mend`."""
 
     def __init__(self, fault):
         self._dir = tempfile.mkdtemp(prefix="bad-disks-")
