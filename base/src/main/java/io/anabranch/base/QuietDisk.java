@@ -6,8 +6,9 @@ import java.nio.channels.FileChannel;
 import java.util.concurrent.Semaphore;
 
 /**
- * Syncs for large background files. A log's sync waits behind whatever the disk has been given, so
- * what matters to it is the depth of that queue and not the rate: a process keeps it to two pieces.
+ * Reads, writes and syncs of large background files. A log's sync, and a write's read of its row,
+ * wait behind whatever the disk has been given. So what matters to them is the depth of that queue
+ * and not the rate: a process keeps it to two pieces.
  */
 public final class QuietDisk {
   /** The most that a caller should write between two syncs. */
@@ -15,23 +16,34 @@ public final class QuietDisk {
 
   private static final Semaphore TURNS = new Semaphore(2, true);
 
+  /** Gives the disk one piece, and waits for nothing else. */
+  public interface Piece<T> {
+    T run() throws IOException;
+  }
+
   private QuietDisk() {}
 
   /** Sends a file's unsynced data to the disk, once it is this caller's turn. */
   public static void sync(FileChannel file) throws IOException {
-    TURNS.acquireUninterruptibly();
-    try {
+    inTurn(() -> {
       file.force(false);
-    } finally {
-      TURNS.release();
-    }
+      return file;
+    });
   }
 
   /** Sends a piece straight to the disk, once it is this caller's turn. */
   public static void write(DirectFile file, ByteBuffer piece, long offset) throws IOException {
+    inTurn(() -> {
+      file.write(piece, offset);
+      return file;
+    });
+  }
+
+  /** Runs a piece once it is this caller's turn. */
+  public static <T> T inTurn(Piece<T> piece) throws IOException {
     TURNS.acquireUninterruptibly();
     try {
-      file.write(piece, offset);
+      return piece.run();
     } finally {
       TURNS.release();
     }

@@ -3,6 +3,7 @@ package io.anabranch.store.sst;
 import io.anabranch.base.Caching;
 import io.anabranch.base.DirectFile;
 import io.anabranch.base.LargeWork;
+import io.anabranch.base.QuietDisk;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Failures;
 import io.anabranch.store.rocks.Span;
@@ -182,7 +183,10 @@ final class BlockFile implements AutoCloseable {
   }
 
   private int read(ByteBuffer into, long offset) throws IOException {
-    return direct == null ? channel.read(into, offset) : direct.read(into, offset);
+    DirectFile pastCache = direct;
+    return pastCache == null
+        ? channel.read(into, offset)
+        : QuietDisk.inTurn(() -> pastCache.read(into, offset));
   }
 
   StoreException damaged(String how) {

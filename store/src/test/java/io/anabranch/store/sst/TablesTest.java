@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Caching;
+import io.anabranch.base.QuietDisk;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.store.StoreException;
@@ -36,6 +37,8 @@ import java.util.Random;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -143,6 +146,29 @@ class TablesTest {
 
   private List<TableFile> link() {
     return rocks.link(space.family(), _ -> true, folder, "link.");
+  }
+
+  @Test
+  void onlyAReadPastTheCacheWaitsWhileTheDiskHasTwoPieces()
+      throws IOException, InterruptedException, ExecutionException {
+    Path table = write(entries(new SplittableRandom(1), 100), true);
+    var check = new FutureTask<>(() -> TableCheck.verify(table, caching, _ -> {}), table);
+
+    boolean waited = QuietDisk.inTurn(() -> QuietDisk.inTurn(() -> waitsForATurn(check)));
+
+    assertThat(check.get()).isEqualTo(table);
+    assertThat(waited).isEqualTo(caching == Caching.DIRECT);
+  }
+
+  private static boolean waitsForATurn(Runnable work) {
+    Thread thread = Thread.ofPlatform().start(work);
+    while (thread.isAlive()) {
+      if (Stream.of(thread.getStackTrace())
+          .anyMatch(frame -> frame.getClassName().equals(QuietDisk.class.getName()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   @ParameterizedTest
