@@ -42,7 +42,7 @@ The brake and the two new rules for the lead were not timed apart.
 | | before | 35; 89 | 6.8 + 12.8 | 123; 156 | 0 | 1 |
 | | after | 28; 73 | 7.5 + 16.4 | 272; 356 | **15** | 1 |
 
-On full cores, one pair traded half as much time again for a quarter of the p99. **Under the cap the new code was worse in both pairs**, and that is not traced. Those leaders were overloaded before the cycle began.
+On full cores, one pair traded half as much time again for a quarter of the p99. **Under the cap the new code was worse in both pairs**, which [later runs](waits-on-one-machine.md#under-a-hidden-processor-cap) did not confirm. Those leaders were overloaded before the cycle began.
 An earlier trace under a cap of 0.5 showed what no pace reaches: the node's compiler took up to 0.2 cores, most on a new leader, and compactions their least, 0.04. A cap also gives delays of over 50 ms, so the lead still moved.
 The script needs a longer warm-up, and twelve cores, before it can judge a design.
 

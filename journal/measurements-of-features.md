@@ -182,7 +182,7 @@ cache included. It had a budget of 96 MB, a heap of 128 MB and 8 cores of a busy
 
 Time follows the rows, and memory stays flat. Writes were not quiet: their p99 was 1.1-2.7 s during these builds, and
 0.05-2.7 s before them, on a disk that other work shared. A repeat of the largest standard build took 78 s, with a p99 of 96 ms
-against 136 ms before it.
+against 136 ms before it. [One cause](bugs/build-of-an-uncached-table-holds-writes.md) has since been found.
 
 With the page cache unlimited, a merge rewrote and indexed 10 million rows (1.5 GB on disk) on one shard of three nodes of 512MB, with both clusters on 8 cores.
 In one run of `0ddf8190` under 300 updates a second, its slowest write took 46 ms, against 77 before it.

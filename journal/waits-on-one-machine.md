@@ -42,8 +42,33 @@ So that is no cure, and it was not kept. The first two rounds, in which the core
 
 - [Failovers that kept coming excused an overload](bugs/failovers-excuse-an-overload-for-good.md).
 - [A run of costly rows in a branch's commit](bugs/costly-rows-of-a-load-hold-a-neighbour.md).
+- In part, [a build of a table larger than memory](bugs/build-of-an-uncached-table-holds-writes.md).
 
-Not tried: a cut beside slow shards, a table larger than memory, a hidden processor cap, and 25 branches after a merge.
+Not tried: a cut beside slow shards, and 25 branches after a merge.
+
+## Under a hidden processor cap
+
+[Two pairs of runs](brake.md#what-was-measured) had suggested that the brake makes writes worse there. [A script](../regressions/waits/cycle-under-a-hidden-cap-holds-writes.py) now stops each production node by signals whenever it has used more than its cap, at 730 updates a second.
+A leader needs about 0.4 cores for that load alone. These runs are of b42ca4f9, on four cores of a busy machine, and the first on eight. Each figure is the slowest write in ms, with the count over 300 ms.
+
+| Cap, cores | Code | 25 s with no work | Branch | Merge | 10 s after it |
+| --- | --- | --- | --- | --- | --- |
+| 0.6 | As shipped | 142 | 47 | 190 | 55 |
+| 0.5 | As shipped | 192 | 85 | **469** (1,100) | **352** (83) |
+| | | **389** (268) | 140 | **308** (9) | 245 |
+| | No brake | **312** (6) | **1,703** (1,332) | **11,360** (14,702) | Too far behind to send any |
+| | | 242 | 74 | 236 | 194 |
+| 0.45 | As shipped | 268 | 56 | **366** (136) | 95 |
+| | The lead stays during work | **434** (1,053) | 108 | **499** (1,204) | 208 |
+
+The runs without a brake were the worst and the best at their cap, so they do not show that it does harm. Three of the seven runs broke the limit with no work at all, so runs differ too much for two pairs to decide.
+
+We read each thread's processor time, second by second, around five of the stalls.
+
+- **The compiler takes the room.** The leader's took up to 0.2 cores, while its worker had mostly come down to under 0.1. Its low priority means nothing to a cap, and the brake does not reach it. A collection took up to 0.09 more.
+- **The lead moves in vain.** A capped leader always looks slower than its followers, so each run had three to six handovers. Many stalls began within a few seconds of one, as the successor compiled a leader's code under the same cap.
+
+So we tried keeping the lead in place while its node has work to shed, and for a finished build. That is the last row: the leader then stalled by itself, on its compiler and its collector. It had one run, and was not kept. We know no safe way to rest the compiler, so the bug stays.
 
 ## Three fault lanes, with their rules on time
 
