@@ -60,8 +60,10 @@ final class UpgradeTrial {
     LOG.info(
         "Trying a copy of {}. If that fails, the release that wrote it still opens it",
         node.dataDir());
-    try (var network = new MemoryNetwork(scheduler)) {
-      Transport alone = network.join(new NodeId(node.id()), Placement.kindOf(node));
+    // Once closed, it would time out none of a copy's last calls, which keep the copy on the heap.
+    var network = new MemoryNetwork(scheduler);
+    Transport alone = network.join(new NodeId(node.id()), Placement.kindOf(node));
+    try {
       switch (node.role()) {
         case SHARD -> tryShards(cluster, node, topology, folder, alone, scheduler);
         case CATALOG -> tryCatalog(copy(folder, "catalog"), alone, scheduler);
