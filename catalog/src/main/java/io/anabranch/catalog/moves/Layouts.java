@@ -95,6 +95,19 @@ public final class Layouts {
         .filter(known -> known > machine.address().generation());
   }
 
+  /**
+   * Returns a machine of the layout as a file gives it. Every node follows a changed address at
+   * once, so within a generation that is taken only if this node was started with it.
+   */
+  public Machine revised(Machine present, Machine given) {
+    boolean keepsAddress =
+        given.address().generation() == present.address().generation()
+            && !transport.addressOf(given.id()).equals(Optional.of(given.address()));
+    return keepsAddress
+        ? new Machine(given.id(), given.kind(), given.zone(), present.address(), given.draining())
+        : given.orLater(present.address());
+  }
+
   /** Returns those of the machines that are new to the cluster and do not answer. */
   public List<NodeId> absentNewcomers(List<Machine> wanted) {
     Set<NodeId> present = ids(latest().machines());

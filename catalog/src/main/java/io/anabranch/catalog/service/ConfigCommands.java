@@ -171,7 +171,7 @@ final class ConfigCommands {
                 node.zone(),
                 new AddressBook.Entry(node.host(), node.port(), node.generation()),
                 false);
-        machines.add(old == null ? given : given.orLater(old.address()));
+        machines.add(old == null ? given : layouts.revised(old, given));
       }
     }
     return machines;
