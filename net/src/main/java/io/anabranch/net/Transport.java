@@ -38,6 +38,11 @@ public interface Transport {
   /** Returns the nodes that this one has an address for, which include all that have called it. */
   Set<NodeId> knownNodes();
 
+  /** Returns the nodes that have a connection open to this one, if there are connections. */
+  default Set<Peer> callers() {
+    return Set.of();
+  }
+
   /**
    * Returns the latest generation of a node that this one has heard of, if nodes have addresses.
    */

@@ -26,7 +26,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +36,9 @@ import java.util.stream.Stream;
 /** Asks the nodes themselves how they are, which needs no catalog leader. */
 public final class Nodes {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final List<NodeKind> GATEWAYS =
+      List.of(NodeKind.PRODUCTION_GATEWAY, NodeKind.BRANCH_GATEWAY);
+
   private final List<Member> listed;
   private final Map<NodeId, SqlAddress> announced = new ConcurrentHashMap<>();
   private final KnownLayout layout;
@@ -51,7 +53,7 @@ public final class Nodes {
   }
 
   ClusterStatus status() {
-    List<Member> members = members();
+    List<Member> members = withAddedGateways();
     List<Optional<Health>> answers = ask(members, new HealthRequests.CheckHealth());
     return new ClusterStatus(
         IntStream.range(0, members.size())
@@ -85,9 +87,12 @@ public final class Nodes {
     ask(List.of(gateway), new HealthRequests.ReadSqlAddress())
         .getFirst()
         .ifPresent(address -> announced.put(gateway.id(), address));
-    return announced.getOrDefault(
-        gateway.id(),
-        new SqlAddress(Objects.requireNonNull(gateway.sqlAddress()), gateway.sqlTls()));
+    return Optional.ofNullable(announced.get(gateway.id()))
+        .or(() ->
+            Optional.ofNullable(gateway.sqlAddress())
+                .map(address -> new SqlAddress(address, gateway.sqlTls())))
+        .orElseThrow(
+            () -> new ApiException(Problem.Kind.FAILED, gateway.id() + " does not answer"));
   }
 
   /**
@@ -138,7 +143,7 @@ public final class Nodes {
 
   <R> SequencedMap<NodeId, Optional<R>> askGateways(Predicate<NodeId> which, Request<R> request) {
     return askEach(
-        Stream.of(NodeKind.PRODUCTION_GATEWAY, NodeKind.BRANCH_GATEWAY)
+        GATEWAYS.stream()
             .flatMap(kind -> ofKind(kind).stream())
             .filter(member -> which.test(member.id()))
             .toList(),
@@ -163,7 +168,8 @@ public final class Nodes {
     var unlisted = new LinkedHashMap<>(Maps.uniqueIndex(now.machines(), Machine::id));
     var members = new ArrayList<Member>();
     for (Member member : listed) {
-      if (unlisted.remove(member.id()) != null || !member.kind().holdsShards()) {
+      if (unlisted.remove(member.id()) != null
+          || !(member.kind().holdsShards() || isRetired(member.id()))) {
         members.add(member);
       }
     }
@@ -176,8 +182,27 @@ public final class Nodes {
     return members;
   }
 
+  /** A gateway that is newer than this node's cluster file counts while it is connected. */
+  private List<Member> withAddedGateways() {
+    List<Member> members = members();
+    return Stream.concat(
+            members.stream(),
+            transport.callers().stream()
+                .filter(caller -> GATEWAYS.contains(caller.kind()) && !isRetired(caller.id()))
+                .filter(
+                    caller -> members.stream().noneMatch(member -> member.id().equals(caller.id())))
+                .sorted(Comparator.comparing(caller -> caller.id().name()))
+                .map(caller -> new Member(caller.id(), caller.kind(), "", "", null, false)))
+        .toList();
+  }
+
+  private boolean isRetired(NodeId node) {
+    Integer last = layout.get().retired().get(node);
+    return last != null && transport.generations().getOrDefault(node, last) <= last;
+  }
+
   private List<Member> ofKind(NodeKind kind) {
-    return members().stream().filter(member -> member.kind() == kind).toList();
+    return withAddedGateways().stream().filter(member -> member.kind() == kind).toList();
   }
 
   private <R> List<Optional<R>> ask(List<Member> nodes, Request<R> request) {

@@ -4,24 +4,36 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.anabranch.net.Lane;
 import io.anabranch.net.NodeId;
+import io.anabranch.net.Peer;
 import io.netty.channel.Channel;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The connections that other nodes have open to this one. Any thread may use it. */
 final class Callers {
   private final SetMultimap<NodeId, Channel> channels = HashMultimap.create();
+  private final Map<NodeId, Peer> peers = new HashMap<>();
   private final Map<Route, Channel> newest = new ConcurrentHashMap<>();
 
-  synchronized void add(NodeId caller, Lane lane, Channel channel) {
-    newest.put(new Route(caller, lane), channel);
-    channels.put(caller, channel);
+  synchronized void add(Peer caller, Lane lane, Channel channel) {
+    newest.put(new Route(caller.id(), lane), channel);
+    channels.put(caller.id(), channel);
+    peers.put(caller.id(), caller);
+  }
+
+  synchronized Set<Peer> all() {
+    return Set.copyOf(peers.values());
   }
 
   synchronized void remove(NodeId caller, Channel channel) {
     channels.remove(caller, channel);
+    if (!channels.containsKey(caller)) {
+      peers.remove(caller);
+    }
     for (Lane lane : Lane.values()) {
       newest.remove(new Route(caller, lane), channel);
     }

@@ -155,7 +155,7 @@ final class Inbound extends FrameHandler {
         .addListener(written -> {
           if (written.isSuccess() && channel.isActive()) {
             Connections.establish(channel, encrypt, LONGEST_IDLE, new Receipts());
-            endpoint.callers().add(identity.peer().id(), lane, channel);
+            endpoint.callers().add(identity.peer(), lane, channel);
           }
         });
   }

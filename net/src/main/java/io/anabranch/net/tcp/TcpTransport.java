@@ -197,6 +197,11 @@ public final class TcpTransport extends ServingTransport implements AutoCloseabl
   }
 
   @Override
+  public Set<Peer> callers() {
+    return endpoint.callers().all();
+  }
+
+  @Override
   public Set<NodeId> knownNodes() {
     return endpoint.addresses().nodes();
   }
