@@ -213,6 +213,22 @@ class FedRowsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM %s WHERE id = 5", "UPDATE %s SET id = 6 WHERE id = 5"})
+  void aWaitingWriteTakesTheRowThatWasUpdatedAfterAnUndoneInsert(String undo) throws Exception {
+    String t = "adopted" + undo.length();
+    create(t, false);
+    String pay = "UPDATE %s SET paid = paid + 1 WHERE code = 50 RETURNING paid".formatted(t);
+    try (Connection holder = open(t, "INSERT INTO %s VALUES (1, 5, 0, 0)".formatted(t))) {
+      cluster.execute(PRODUCTION, "INSERT INTO %s VALUES (1, 5, 50, 0)".formatted(t));
+      cluster.ok("branch", "wait", t);
+      execute(holder, undo.formatted(t), pay);
+      var update = waiting(t, pay);
+      holder.commit();
+      assertThat(update.get()).containsExactly(2);
+    }
+  }
+
   /** Makes a table, and a branch of the same name. */
   private static void create(String t, boolean ownKey) throws SQLException {
     cluster.execute(

@@ -335,7 +335,23 @@ public final class TableAccess {
   /** Replaces, makes or deletes a locked row. */
   private void write(Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
     claimUniqueValues(key, before, after);
+    if (before != null && hasUndoneInsert(key)) {
+      // The listed move from this key was another row's, so a statement that waits must look anew.
+      transaction.moves().addUnlisted(table);
+    }
     put(key, before, after, committed.table().sourceOf(before != null));
+  }
+
+  /** Only on a branch can a row show under such a key. */
+  private boolean hasUndoneInsert(Bytes key) {
+    if (transaction.database().equals(DatabaseId.PRODUCTION)) {
+      return false;
+    }
+    WriteSet.Write own = transaction.writes().find(table, key);
+    RowVersion earlier = own != null || staged == null ? null : staged.write(table, key);
+    return own != null
+        ? own.change().isUndoneInsert()
+        : earlier != null && earlier.isUndoneInsert();
   }
 
   /** Makes a write again, with the source that it had the first time. */
