@@ -189,3 +189,12 @@ CREATE TABLE eboxes (id int PRIMARY KEY, xmin int)
 ALTER TABLE eshelves ADD ctid int
 ALTER TABLE ebooks RENAME shelf TO tableoid
 CREATE VIEW eboxes AS SELECT 1 AS xmin
+
+-- The first insert after other DDL draws once
+CREATE TABLE efirsts (id serial PRIMARY KEY)
+CREATE TABLE eseconds (id serial PRIMARY KEY)
+INSERT INTO efirsts DEFAULT VALUES RETURNING id
+BEGIN
+CREATE TABLE ethirds (id int PRIMARY KEY)
+COMMIT
+INSERT INTO eseconds DEFAULT VALUES RETURNING id

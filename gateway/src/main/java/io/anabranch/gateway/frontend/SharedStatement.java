@@ -112,9 +112,15 @@ final class SharedStatement {
     };
   }
 
-  /** Plans for a run, in which a shard refuses the plan if it is stale. */
+  /**
+   * Plans for a run, in which a shard refuses the plan if it is stale. A write has drawn its serial
+   * values by then, so one that is sure to be refused is not sent.
+   */
   Planned plan(Session session) {
-    return plan(session, Planned::needsNewestSchema);
+    return plan(
+        session,
+        plan ->
+            plan.needsNewestSchema() || (plan.writes() && session.confirmation().isBehindOwnDdl()));
   }
 
   private Planned plan(Session session, Predicate<Planned> goesUnseen) {

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 public final class Confirmation {
   private final Session session;
   private final ShardSession shards;
+  private boolean behindOwnDdl;
 
   Confirmation(Session session, ShardSession shards) {
     this.session = session;
@@ -24,7 +25,18 @@ public final class Confirmation {
 
   /** Returns a schema that includes every finished switch, whatever snapshot the session has. */
   public Schema newest() {
-    return shards.refreshSchema();
+    Schema newest = shards.refreshSchema();
+    behindOwnDdl = false;
+    return newest;
+  }
+
+  void noteOwnDdl() {
+    behindOwnDdl = true;
+  }
+
+  /** Returns whether the cached schema may lack DDL that this session has committed. */
+  public boolean isBehindOwnDdl() {
+    return behindOwnDdl;
   }
 
   /** Returns whether work on this version must be done again. A snapshot keeps its schema. */

@@ -371,6 +371,7 @@ public final class Work {
       transaction = null;
       rider.arrived();
     }
+    session.confirmation().noteOwnDdl();
     notices.forEach(session::notice);
   }
 
@@ -433,6 +434,7 @@ public final class Work {
       }
       if (!ddl.isEmpty()) {
         commitDdl();
+        session.confirmation().noteOwnDdl();
       }
       boolean timed = wroteRows && transaction != null;
       long startNanos = timed ? session.services().scheduler().nanos() : 0;
