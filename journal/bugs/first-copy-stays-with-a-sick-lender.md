@@ -10,7 +10,7 @@ From the project's own records: [at full size](../full-size-with-workers.md) a c
 
 Two faults would have grown with more trials, and are mended with it:
 
-- What a lost trial had copied stayed on the disk until the copy ended, and so did the pieces of a later checkpoint that was left. Both are deleted at once. No test holds that.
+- What a lost trial had copied stayed on the disk until the copy ended, and so did the pieces of a later checkpoint that was left. Both are deleted at once. Two tests in `ArrivingTablesSimulationTest` hold that, and each fails without its deletion.
 - Each trial counted in full towards the 512 MB after which a worker takes the copy over. Only copied folders count now, as was [tried before](../two-slow-first-branches.md#a-small-seed-can-reach-the-worker).
 
 **Along the way.** The script first passed on 0.4.0: its line was uneven, so the speed halved by chance.

@@ -1,16 +1,21 @@
 package io.anabranch.simulation.cluster;
 
+import com.google.common.collect.Sets;
 import io.anabranch.api.Endpoint;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Messages;
+import io.anabranch.base.Folders;
 import io.anabranch.base.version.Release;
 import io.anabranch.base.version.VersionGate;
+import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.gateway.frontend.SqlConnection;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.simulation.Seeds;
 import io.anabranch.simulation.World;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +28,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -109,6 +116,123 @@ class ArrivingTablesSimulationTest {
             });
       }
     }
+  }
+
+  @Test
+  void aCheckpointThatIsLeftLeavesNoPieces() {
+    Seeds.runInForks(1, TwoNewLenders.class);
+  }
+
+  private static final class TwoNewLenders implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      var crashes = new AtomicInteger();
+      var lasting = new AtomicBoolean(true);
+      try (var cluster = new Cluster(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
+        for (Machine each : cluster.machines()) {
+          each.onFailpoint((machine, step) -> {
+            int before = crashes.get();
+            String held = before == 0 ? "seed.part-begun" : "seed.part-copied";
+            while (step.equals(held) && lasting.get() && crashes.get() == before) {
+              machine.process().sleep(Duration.ofSeconds(1));
+            }
+          });
+        }
+        world.run(
+            Duration.ofMinutes(2),
+            director -> {
+              var client = new Client(world, cluster, director);
+              var archives = new Archives(world, client);
+              createBranch(client);
+              director.sleep(Duration.ofSeconds(5));
+              Set<Path> left = Set.of();
+              for (int lender = 0; lender < 2; lender++) {
+                left = laterCheckpoints(cluster);
+                crashAll(cluster, NodeKind.PRODUCTION_SHARD);
+                crashes.incrementAndGet();
+                while (Sets.difference(laterCheckpoints(cluster), left).size()
+                    < cluster.shardCount()) {
+                  director.sleep(Duration.ofMillis(100));
+                }
+                director.sleep(Duration.ofSeconds(5));
+              }
+              Set<Path> kept = Sets.intersection(laterCheckpoints(cluster), left);
+              world.check(kept.isEmpty(), "a checkpoint that was left is deleted", kept);
+              lasting.set(false);
+              archives.audit();
+            });
+      }
+    }
+  }
+
+  @Test
+  void aTrialThatIsLostLeavesNoPieces() {
+    Seeds.runInForks(1, LostTrial.class);
+  }
+
+  /** The lender falls silent at the first large table, and the rivals once their trial begins. */
+  private static final class LostTrial implements Consumer<World> {
+    @Override
+    public void accept(World world) {
+      var lender = new AtomicReference<NodeId>();
+      var silenced = new AtomicBoolean();
+      var tried = new AtomicBoolean();
+      try (var cluster = new Cluster(world, new LogRetention(1 << 30, Duration.ofDays(1)))) {
+        for (Machine each : cluster.machines()) {
+          each.onFailpoint((machine, step) -> {
+            if (step.equals("seed.checkpointed")) {
+              lender.compareAndSet(null, machine.id);
+            } else if (step.equals("seed.part-begun") && !silenced.getAndSet(true)) {
+              cluster.network.delay(
+                  (from, to) -> from.equals(lender.get()) && to.name().startsWith("b"),
+                  Duration.ofSeconds(10));
+            } else if (step.equals("seed.trial") && !tried.getAndSet(true)) {
+              cluster.network.delay(
+                  (from, to) -> from.name().startsWith("p") && to.name().startsWith("b"),
+                  Duration.ofSeconds(4));
+            }
+          });
+        }
+        world.run(
+            Duration.ofMinutes(2),
+            director -> {
+              var client = new Client(world, cluster, director);
+              var archives = new Archives(world, client);
+              client.call(
+                  Endpoint.CREATE, Developer.CHANGED, new Messages.CreateBranch(false, null));
+              while (!tried.get() || laterCheckpoints(cluster).isEmpty()) {
+                director.sleep(Duration.ofMillis(100));
+              }
+              Set<Path> rivals = laterCheckpoints(cluster);
+              director.sleep(Duration.ofSeconds(3));
+              Set<Path> kept = Sets.intersection(laterCheckpoints(cluster), rivals);
+              world.check(kept.isEmpty(), "what a lost trial copied is deleted", kept);
+              archives.audit();
+            });
+      }
+    }
+  }
+
+  /** Names each checkpoint of which a branch replica has a piece, but for its seed's first. */
+  private static Set<Path> laterCheckpoints(Cluster cluster) {
+    return cluster.machines().stream()
+        .flatMap(machine -> within(machine.folder()))
+        .flatMap(replica -> within(replica.resolve("role/seeds")))
+        .filter(folder -> folder.toString().endsWith(".parts"))
+        .flatMap(ArrivingTablesSimulationTest::within)
+        .filter(Files::isDirectory)
+        .map(piece -> piece.resolveSibling(checkpointOf(piece)))
+        .filter(checkpoint -> !checkpoint.endsWith(checkpointOf(checkpoint.getParent())))
+        .collect(Collectors.toSet());
+  }
+
+  private static String checkpointOf(Path folder) {
+    return FeedRequests.Checkpoint.idOfWhole(
+        folder.getFileName().toString().replaceAll("\\.part(s|ial)$", ""));
+  }
+
+  private static Stream<Path> within(Path folder) {
+    return Files.isDirectory(folder) ? Folders.list(folder).stream() : Stream.empty();
   }
 
   private static void crashAll(Cluster cluster, NodeKind kind) {
