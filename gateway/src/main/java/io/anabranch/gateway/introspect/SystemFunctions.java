@@ -14,6 +14,7 @@ import io.anabranch.gateway.session.Setting;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.ArrayValue;
+import io.anabranch.model.type.Identifiers;
 import io.anabranch.model.type.Type;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
@@ -26,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +66,10 @@ public final class SystemFunctions {
       throw SqlException.unsupported("function " + name);
     }
     return Optional.ofNullable(FUNCTIONS.get(name));
+  }
+
+  public static Set<String> names() {
+    return Set.copyOf(FUNCTIONS.keySet());
   }
 
   /** Returns whether a call changes something, so that it must be made as often as is written. */
@@ -390,7 +396,12 @@ public final class SystemFunctions {
           }
           return relation(call).map(Rel::printedName).orElse(null);
         });
-    define("quote_ident", TEXT, List.of(TEXT), 1, call -> SqlPrinter.identifier(call.text(0)));
+    define(
+        "quote_ident",
+        TEXT,
+        List.of(TEXT),
+        1,
+        call -> Identifiers.quote(call.text(0), call.execution()::makeRoomForRow));
   }
 
   /** Lets psql's {@code \dt+} show its other columns. */

@@ -14,4 +14,9 @@ public interface Accumulator {
   void merge(Bytes state);
 
   @Nullable Object result();
+
+  /** Does the same, and runs a check between values if that takes a pass over them. */
+  default @Nullable Object result(Runnable check) {
+    return result();
+  }
 }

@@ -287,8 +287,16 @@ final class Accumulators {
 
     @Override
     public @Nullable Object result() {
+      return result(() -> {});
+    }
+
+    @Override
+    public @Nullable Object result(Runnable check) {
       Accumulator accumulator = inner.newAccumulator();
-      values.forEach(accumulator::add);
+      for (Object value : values) {
+        check.run();
+        accumulator.add(value);
+      }
       return accumulator.result();
     }
   }

@@ -108,6 +108,7 @@ final class Arguments {
   /** Returns an argument of any type as PostgreSQL prints it. */
   String printed(int index) {
     frame.passElement(value(index));
+    willPrint(value(index));
     return TextFormat.format(type(index), value(index), zone());
   }
 
@@ -129,6 +130,16 @@ final class Arguments {
   void willMake(long characters) {
     TextFunctions.checkLength(characters);
     frame.hold(Math.max(characters, 0));
+  }
+
+  /** Does the same where the result must not count towards a stored expression's limit. */
+  void willBuild(long characters) {
+    TextFunctions.checkLength(characters);
+    frame.makeRoom(characters);
+  }
+
+  void willPrint(@Nullable Object value) {
+    frame.makeRoomToPrint(value);
   }
 
   long now() {

@@ -3,6 +3,7 @@ package io.anabranch.model.expr;
 import io.anabranch.base.Bytes;
 import io.anabranch.model.row.RowView;
 import io.anabranch.model.schema.Layout;
+import io.anabranch.model.type.PrintedLengths;
 import io.anabranch.model.type.Zone;
 import java.security.SecureRandom;
 import java.util.List;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class Frame {
   private static final RandomGenerator SECURE = new SecureRandom();
   private static final @Nullable Object[] NO_INPUTS = {};
+
+  /** A value of so few steps is short however it is escaped. */
+  private static final long FEW_STEPS = 20_000;
 
   private final RowView view;
   private final List<? extends @Nullable Object> parameters;
@@ -143,6 +147,20 @@ public final class Frame {
   void hold(long characters) {
     if (steps != null) {
       steps.hold(characters);
+    }
+  }
+
+  /** Takes room until {@link #releaseTo} for a text that is being made. */
+  void makeRoom(long characters) {
+    if (steps != null) {
+      steps.makeRoom(characters);
+    }
+  }
+
+  /** Does the same for the text of a jsonb value or an array. */
+  void makeRoomToPrint(@Nullable Object value) {
+    if (steps != null && Steps.of(value) > FEW_STEPS) {
+      steps.makeRoom(PrintedLengths.of(value));
     }
   }
 

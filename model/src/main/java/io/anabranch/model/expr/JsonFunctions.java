@@ -333,7 +333,11 @@ final class JsonFunctions {
       case Long _ when type.isTimestamp() ->
           new Json.Text(
               printed.get().replaceFirst(" ", "T").replaceFirst("[+-]\\d\\d(?=$| BC)", "$0:00"));
-      default -> new Json.Text(printed.get());
+      default -> {
+        var text = new Json.Text(printed.get());
+        a.willPrint(text);
+        yield text;
+      }
     };
   }
 

@@ -35,6 +35,7 @@ import io.anabranch.model.type.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import java.util.random.RandomGenerator;
@@ -119,6 +120,13 @@ final class NodeCompiler {
     }
     boolean zoned = Casts.dependsOnSession(from, to);
     Zone fixed = Revisions.zoneOfCast(from, to, cast.revision());
+    if ((from.isArray() || from.kind() == Type.Kind.JSONB)
+        && (to.isText() || to.kind() == Type.Kind.JSON)) {
+      return printing(
+          operand,
+          (frame, value) ->
+              Casts.convert(from, to, value, cast.explicit(), zoned ? frame.zone() : fixed));
+    }
     boolean ofArrays = from.isArray() && to.isArray();
     return frame -> {
       Object value = frame.counted(operand.value(frame));
@@ -131,6 +139,20 @@ final class NodeCompiler {
               ? Casts.convertArray(
                   from, to, (ArrayValue) value, cast.explicit(), zone, frame::passElement)
               : Casts.convert(from, to, value, cast.explicit(), zone));
+    };
+  }
+
+  /** Converts a value to a text that escapes can make far longer. */
+  private static Node printing(Node operand, BiFunction<Frame, Object, @Nullable Object> convert) {
+    return frame -> {
+      Object value = frame.counted(operand.value(frame));
+      long earlier = frame.heldSoFar();
+      try {
+        frame.makeRoomToPrint(value);
+        return value == null ? null : frame.counted(convert.apply(frame, value));
+      } finally {
+        frame.releaseTo(earlier);
+      }
     };
   }
 

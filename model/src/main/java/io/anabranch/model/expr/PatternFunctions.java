@@ -146,7 +146,7 @@ final class PatternFunctions {
     int from = 0;
     while (from <= a.text(0).length() && match.find(from)) {
       a.take(a.text(2).length());
-      appendReplacement(out.append(a.text(0), copied, match.start()), a.text(2), match);
+      appendReplacement(a, out.append(a.text(0), copied, match.start()), a.text(2), match);
       copied = match.end();
       if (!flags.contains("g")) {
         break;
@@ -160,7 +160,8 @@ final class PatternFunctions {
     return out.append(a.text(0), copied, a.text(0).length()).toString();
   }
 
-  private static void appendReplacement(StringBuilder out, String replacement, Search match) {
+  private static void appendReplacement(
+      Arguments a, StringBuilder out, String replacement, Search match) {
     for (int i = 0; i < replacement.length(); i++) {
       int group =
           (replacement.charAt(i) == '\\' && i + 1 < replacement.length())
@@ -174,7 +175,7 @@ final class PatternFunctions {
         out.append(replacement.charAt(i));
         i += replacement.startsWith("\\\\", i) ? 1 : 0;
       }
-      TextFunctions.checkLength(out.length());
+      a.willBuild(out.length());
     }
   }
 }

@@ -145,7 +145,7 @@ public final class Steps {
   /** Counts characters that stay on the heap, where a long value takes whole pages. */
   void hold(long characters) {
     held += characters < UNRESERVED ? characters : Math.ceilDiv(characters, 1 << 20) << 20;
-    if (held <= Math.max(UNRESERVED, reserved)) {
+    if (held <= UNRESERVED) {
       return;
     }
     if (held > MOST_HELD) {
@@ -155,8 +155,21 @@ public final class Steps {
           "an expression holds more than %d MB of values at once".formatted(MOST_HELD >> 20));
     }
     LargeWork.expect(held);
-    room.accept(HEAP_PER_CHARACTER * (held - reserved));
-    reserved = held;
+    reserve(held);
+  }
+
+  /** Takes room until {@link #releaseTo} for a result that is being made, which no limit counts. */
+  void makeRoom(long characters) {
+    if (characters > UNRESERVED) {
+      reserve(held + (Math.ceilDiv(characters, 1 << 20) << 20));
+    }
+  }
+
+  private void reserve(long characters) {
+    if (characters > reserved) {
+      room.accept(HEAP_PER_CHARACTER * (characters - reserved));
+      reserved = characters;
+    }
   }
 
   /** Lets go of all that was held since {@link #held} gave this count. */

@@ -121,7 +121,7 @@ final class TextFunctions {
         });
     library
         .define("replace", TEXT, TEXT, TEXT, TEXT)
-        .as(a -> replace(a.text(0), a.text(1), a.text(2)));
+        .as(a -> replace(a, a.text(0), a.text(1), a.text(2)));
     library
         .define("translate", TEXT, TEXT, TEXT, TEXT)
         .as(a -> translate(a.text(0), a.text(1), a.text(2)));
@@ -130,7 +130,7 @@ final class TextFunctions {
     library.define("rpad", TEXT, TEXT, INTEGER).as(a -> pad(a, " ", false));
     library.define("lpad", TEXT, TEXT, INTEGER, TEXT).as(a -> pad(a, a.text(2), true));
     library.define("rpad", TEXT, TEXT, INTEGER, TEXT).as(a -> pad(a, a.text(2), false));
-    library.define("quote_literal", TEXT, TEXT).as(a -> quote(a.text(0)));
+    library.define("quote_literal", TEXT, TEXT).as(a -> quote(a, a.text(0)));
   }
 
   static String lower(String text) {
@@ -234,13 +234,14 @@ final class TextFunctions {
     return left ? padding + kept : kept + padding;
   }
 
-  private static String replace(String text, String from, String to) {
+  private static String replace(Arguments a, String text, String from, String to) {
     if (from.isEmpty()) {
       return text;
     }
     TextSearch search = new TextSearch(from);
-    checkLength(text.length() + search.allIn(text).count() * (to.length() - from.length()));
-    StringBuilder out = new StringBuilder();
+    long length = text.length() + search.allIn(text).count() * (to.length() - from.length());
+    a.willBuild(length);
+    StringBuilder out = new StringBuilder(Math.max(0, (int) length));
     int copied = 0;
     for (int at = search.in(text, 0); at >= 0; at = search.in(text, copied)) {
       out.append(text, copied, at).append(to);
@@ -264,7 +265,7 @@ final class TextFunctions {
 
   private static String join(Arguments a, int first, String separator) {
     List<String> parts = a.notNull(first).mapToObj(a::printed).toList();
-    checkLength(parts.stream().mapToLong(part -> (long) part.length() + separator.length()).sum());
+    a.willBuild(parts.stream().mapToLong(part -> (long) part.length() + separator.length()).sum());
     return String.join(separator, parts);
   }
 
@@ -289,16 +290,15 @@ final class TextFunctions {
       if (kind.equals("s")) {
         out.append(a.nullable(index) == null ? "" : a.printed(index));
       } else {
-        out.append(a.nullable(index) == null ? "NULL" : quote(a.printed(index)));
+        out.append(a.nullable(index) == null ? "NULL" : quote(a, a.printed(index)));
       }
-      checkLength(out.length());
+      a.willBuild(out.length());
     }
     return item.appendTail(out).toString();
   }
 
-  private static String quote(String text) {
-    return checked(
-        (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'");
+  private static String quote(Arguments a, String text) {
+    return Texts.quote(text.contains("\\") ? "E'" : "'", text, "\\'", "'", a::willBuild);
   }
 
   static String checked(String text) {

@@ -2,6 +2,7 @@ package io.anabranch.model.type;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 
 /** PostgreSQL's rules for how long a name is, and which names need quotes. */
@@ -41,9 +42,14 @@ public final class Identifiers {
 
   /** Returns the name as SQL, quoted if it needs to be. */
   public static String quote(String name) {
+    return quote(name, _ -> {});
+  }
+
+  /** Does the same for a text of any length, as {@link Texts#quote} does. */
+  public static String quote(String name, LongConsumer willBuild) {
     boolean plain =
         PLAIN.matcher(name).matches() && !RESERVED.contains(name) && !SPECIAL.contains(name);
-    return plain ? name : '"' + name.replace("\"", "\"\"") + '"';
+    return plain ? name : Texts.quote("\"", name, "\"", "\"", willBuild);
   }
 
   /** Cuts a name to at most that many bytes, between characters. */

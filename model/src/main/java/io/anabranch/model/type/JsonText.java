@@ -41,6 +41,11 @@ final class JsonText {
 
   private static final int FEW_ELEMENTS = 1_000;
 
+  /** From this length on a text is measured before it is quoted, so that its buffer never grows. */
+  private static final int LONG_TEXT = 32 << 10;
+
+  private static final String ESCAPED = "\"\\\b\f\n\r\t";
+
   private final JsonParser parser;
 
   /** Whether arrays and objects get their contents, or are only checked. */
@@ -241,11 +246,21 @@ final class JsonText {
     out.append(']');
   }
 
-  static String quote(String text) {
-    StringBuilder out = new StringBuilder("\"");
+  static long quotedLength(String text) {
+    long length = 2;
     for (int i = 0; i < text.length(); i++) {
       char c = text.charAt(i);
-      int escape = "\"\\\b\f\n\r\t".indexOf(c);
+      length += ESCAPED.indexOf(c) >= 0 ? 2 : c < ' ' ? 6 : 1;
+    }
+    return length;
+  }
+
+  static String quote(String text) {
+    int room = text.length() < LONG_TEXT ? text.length() + 2 : Math.toIntExact(quotedLength(text));
+    StringBuilder out = new StringBuilder(room).append('"');
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      int escape = ESCAPED.indexOf(c);
       if (escape >= 0) {
         out.append('\\').append("\"\\bfnrt".charAt(escape));
       } else if (c < ' ') {

@@ -5,6 +5,7 @@ import com.google.common.base.Utf8;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import java.nio.charset.StandardCharsets;
+import java.util.function.LongConsumer;
 
 /** Text as SQL sees it: a sequence of code points, without NUL, in the order of its UTF-8 bytes. */
 public final class Texts {
@@ -14,6 +15,27 @@ public final class Texts {
   private static final String GAP = " ... ";
 
   private Texts() {}
+
+  /**
+   * Puts a text between marks, and writes some of its characters twice.
+   *
+   * @param willBuild is told the result's length first, and may refuse it
+   */
+  public static String quote(
+      String open, String text, String doubled, String close, LongConsumer willBuild) {
+    CharMatcher twice = CharMatcher.anyOf(doubled);
+    long length = (long) open.length() + text.length() + twice.countIn(text) + close.length();
+    willBuild.accept(length);
+    StringBuilder out = new StringBuilder(Math.toIntExact(length)).append(open);
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      out.append(c);
+      if (twice.matches(c)) {
+        out.append(c);
+      }
+    }
+    return out.append(close).toString();
+  }
 
   /** Decodes a client's bytes, refusing what is not text. */
   public static String fromUtf8(byte[] bytes, int from, int length) {

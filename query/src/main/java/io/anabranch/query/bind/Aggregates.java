@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * from all of a group's values.
  */
 record Aggregates(Names names, Binder binder) {
-  private static final Set<String> OF_ALL_VALUES =
+  static final Set<String> OF_ALL_VALUES =
       Set.of(
           "array_agg",
           "json_agg",
@@ -143,10 +143,13 @@ record Aggregates(Names names, Binder binder) {
           call,
           List.of(value),
           result,
-          (rows, _) -> {
+          (rows, execution) -> {
             // The rows are distinct already, and an accumulator that made them so would sort them.
             Accumulator accumulator = aggregate.ofAllValues().newAccumulator();
-            rows.forEach(row -> accumulator.add(row.getFirst()));
+            for (List<Object> row : rows) {
+              execution.checkCancelled();
+              accumulator.add(row.getFirst());
+            }
             return accumulator.result();
           });
     }

@@ -10,6 +10,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Typing;
 import io.anabranch.model.type.ArrayValue;
+import io.anabranch.model.type.Texts;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.run.Execution;
@@ -39,7 +40,7 @@ final class SetFunctions {
   /** The fields of what _pg_expandarray returns, which is held as an array of the two. */
   static final List<String> EXPANDED_FIELDS = List.of("x", "n");
 
-  private static final Set<String> NAMES =
+  static final Set<String> NAMES =
       Set.of(
           "generate_series",
           "unnest",
@@ -180,14 +181,14 @@ final class SetFunctions {
                 .map(row ->
                     List.of(
                         row.stream()
-                            .map(SetFunctions::fieldOfRecord)
+                            .map(field -> fieldOfRecord(field, execution))
                             .collect(Collectors.joining(",", "(", ")")))));
   }
 
-  private static String fieldOfRecord(@Nullable Object value) {
+  private static String fieldOfRecord(@Nullable Object value, Execution execution) {
     String text = Objects.toString(value, "");
     return value != null && (text.isEmpty() || QUOTED_IN_RECORD.matchesAnyOf(text))
-        ? '"' + text.replace("\\", "\\\\").replace("\"", "\"\"") + '"'
+        ? Texts.quote("\"", text, "\\\"", "\"", execution::makeRoomForRow)
         : text;
   }
 

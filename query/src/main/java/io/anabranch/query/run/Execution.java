@@ -79,7 +79,7 @@ public final class Execution implements AutoCloseable {
   }
 
   /** Keeps room for the longest row that the statement has computed, and for sending it on. */
-  void makeRoomForRow(long bytes) {
+  public void makeRoomForRow(long bytes) {
     if (bytes > longestRow) {
       memory.reserve(COPIES_OF_A_ROW * (bytes - longestRow), "a computed row");
       longestRow = bytes;

@@ -89,7 +89,7 @@ public interface Fold {
   private static Fold accumulating(
       Aggregate aggregate, BiConsumer<Accumulator, Object> step, int copies) {
     boolean grows = aggregate.distinct() || aggregate.function() == Aggregate.Function.STRING_AGG;
-    return (_, room) ->
+    return (execution, room) ->
         new State() {
           private final Accumulator accumulator = aggregate.newAccumulator();
           private long counted;
@@ -111,7 +111,7 @@ public interface Fold {
 
           @Override
           public @Nullable Object result() {
-            return accumulator.result();
+            return accumulator.result(execution::checkCancelled);
           }
         };
   }

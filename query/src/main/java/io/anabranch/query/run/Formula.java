@@ -7,6 +7,8 @@ import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
 import io.anabranch.model.schema.Layout;
+import io.anabranch.model.type.Json;
+import io.anabranch.model.type.PrintedLengths;
 import io.anabranch.model.type.Type;
 import java.util.Arrays;
 import java.util.List;
@@ -39,19 +41,29 @@ public final class Formula {
     long made = 0;
     for (int i = 0; i < values.length; i++) {
       values[i] = formulas.get(i).evaluate(execution);
+      if (formulas.get(i).makesValue && values[i] instanceof Json json) {
+        // Measuring it prints it.
+        long least = PrintedLengths.of(json);
+        requireWithinLimit(bytes + least);
+        execution.makeRoomForRow(made + least);
+      }
       long length = RowSizes.content(values[i]);
       bytes += length;
-      if (bytes > QueryLimits.COMPUTED_ROW_BYTES) {
-        throw new SqlException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "a computed row is over the limit of " + QueryLimits.COMPUTED_ROW_BYTES + " bytes");
-      }
+      requireWithinLimit(bytes);
       if (formulas.get(i).makesValue) {
         made += Heap.ofArray(length);
         execution.makeRoomForRow(made);
       }
     }
     return Arrays.asList(values);
+  }
+
+  private static void requireWithinLimit(long rowBytes) {
+    if (rowBytes > QueryLimits.COMPUTED_ROW_BYTES) {
+      throw new SqlException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a computed row is over the limit of " + QueryLimits.COMPUTED_ROW_BYTES + " bytes");
+    }
   }
 
   private static boolean callsFunction(Expr expr) {
