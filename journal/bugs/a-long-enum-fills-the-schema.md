@@ -11,3 +11,6 @@
 **Fix.** [An enum is encoded once](../enums-encoded-once.md) in each schema and change, and 226 such tables fit.
 
 **Tests.** `AppendixTest`, `SchemaLimitsTest` and the script.
+
+**What is left.** The limit still counts the enum for each column, as `a-long-enum-counts-for-each-column.py` shows. With 200 such tables, the heaps of a shard node and of the catalog each had one copy of it. The count stands for the copies in trees' records, which a change of the enum encodes all at once.
+A trial build that did not count columns took 600 tables, but then refused `ADD VALUE` beside one older branch: the branches would have needed 60 MB a shard, and had 37. It would admit schemas whose enum cannot be changed, so the count stays.

@@ -15,5 +15,6 @@ A value that is found counts its steps again. So a replica that lacks it compute
 **Cost.** Under an index with a function of text, an update or delete computes the old row's entry once more, and the feed each row's. A process keeps up to 4 MB of values.
 
 **What is left.** A replica computes in apply what it does not have: when it replays its log, as a branch's follower, or if 4 MB of newer slow values came before the commit. The leader's loop also computes the entry of another row that has the same unique value, and an entry that fails.
+`replica-computes-a-slow-index-entry-as-it-applies.py` shows the first two, with three such rows on an overloaded machine: a branch's failover took 43 s in place of 0.6, and a start 56 s in place of 22.
 
 **Tests.** `TableRulesTest.aSlowEntryIsComputedOnceAndCountsAlikeWhenItIsFound`, and the script, on three replicas with a branch.
