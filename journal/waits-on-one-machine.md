@@ -104,7 +104,16 @@ Then we tried slowing large commits. A turn of over 60 ms lengthened all later r
 | 7409b1c0 | 73 to 116 | 211 to 254 | 802 to 1,241 | 31 to 42 |
 | With lingering rests | 41 to 86 | 173 to 201 | 690 to 1,524 | 38 to 47 |
 
-Neither change was kept: every run still broke the rule, the slowest write was no better, and large commits held their locks longer. Scans are not paced at all, and were not tried.
+Neither change was kept: every run still broke the rule, the slowest write was no better, and large commits held their locks longer.
+
+Last we paced scans. While the brake acted or the machine was full, each slice of a scan was followed by a rest of five times its length, up to 250 ms. These runs are of b42ca4f9, on eight cores of a busy machine.
+
+| Two runs each | Writes over 300 ms | p99, ms | Slowest, ms | Large commits |
+| --- | --- | --- | --- | --- |
+| As shipped | 51, 35 | 196, 210 | 692, 620 | 3, 3 |
+| With paced scans | 35, 75 | 202, 248 | 806, 846 | 2, 3 |
+
+That gained nothing, and was not kept. With scans paced, the shards' loops and the compactions each still took up to 0.9 cores on a node. Compactions always get 12 times the rate of writes, so no pace reaches them beside a large commit.
 
 ### A seed that resumes
 
