@@ -26,6 +26,6 @@ Four runs of the script came before the fix. One on the real disk held no write 
 The other held them for 699 ms in its first copy, waiting for a majority's disks while production's nodes were nearly idle. We suspect the shared disk under the model, and did not trace it.
 In the fourth, the model could not keep up with 730 updates a second even with no build, and writes fell 43 s behind. So a shard's rate of writes to cold rows is bound by the time of one read. Reading those rows ahead, off the shard's loop, was not tried.
 
-**Cost.** These merges were no slower, but for the first on the model. A build of over 512 MB, or a check of as many files, may be slower on a disk that needs a deep queue for its speed. That was not measured, nor were many machines.
+**Cost.** These merges were no slower, but for the first on the model. In one later run of the script on the real disk, the merge took 24 s and held a write for 133 ms, against 19 s and 66 ms in the one before the fix. A build of over 512 MB, or a check of as many files, may be slower on a disk that needs a deep queue for its speed. That was not measured, nor were many machines.
 
 **Test.** `TablesTest.onlyAReadPastTheCacheWaitsWhileTheDiskHasTwoPieces`. The script stays open.
