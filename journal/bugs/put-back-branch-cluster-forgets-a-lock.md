@@ -8,4 +8,6 @@ Suspected by independent model-run testing of 70dcf0bd, and then seen: for as lo
 
 **What stays.** Writes pass until that look. A lost `branch unlock` leaves the branch locked, until the command is run again.
 
+By reading, a shard cannot close that gap alone, since its copy is the same as after a plain restart. It would have to hear from the catalog after every start before it takes a branch's writes, and branches would then take none while the catalog is down. That was not built.
+
 **Tests.** `LostLockTest`, and the script.

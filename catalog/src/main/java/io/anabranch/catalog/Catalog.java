@@ -79,6 +79,7 @@ public final class Catalog implements AutoCloseable {
   private final Topology topology;
   private final SchemaLimit schemaLimit;
   private final BranchRoom branchRoom;
+  private final HeapShares heap;
   private final HeapShares.Sizing sizing;
   private final Map<NodeId, String> machines;
   private final Shards production;
@@ -137,8 +138,9 @@ public final class Catalog implements AutoCloseable {
     rebuildAfter = settings.rebuildAfter();
     headStartRows = settings.headStartRows();
     topology = layout.topology();
-    this.schemaLimit = settings.heap().schemas();
-    this.branchRoom = settings.heap().branches();
+    this.schemaLimit = settings.limits().schemas();
+    this.branchRoom = settings.limits().branches();
+    this.heap = settings.heap();
     this.sizing = settings.sizing();
     this.machines =
         settings.members().stream().collect(Collectors.toMap(Member::id, Member::machine));
@@ -294,8 +296,7 @@ public final class Catalog implements AutoCloseable {
             schemaLimit,
             branchRoom);
     var layouts = new Layouts(term, layout, transport, scheduler);
-    var healer =
-        new Healer(term, layouts, scheduler, rebuildAfter, new HeapShares(schemaLimit, branchRoom));
+    var healer = new Healer(term, layouts, scheduler, rebuildAfter, heap);
     var staleness = new StalenessCheck(leader);
     ApiService.Leading leading = api.lead(leader, layouts, healer, sizing, staleness);
     var dispatcher = new Dispatcher(leader, staleness, headStartRows);

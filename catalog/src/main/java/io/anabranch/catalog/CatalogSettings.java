@@ -14,7 +14,8 @@ import java.util.List;
  *
  * @param members every node of the cluster, in the order to show them
  * @param adminToken the secret of the built-in administrator
- * @param heap what the nodes had when this one started
+ * @param heap what the nodes of its file had when this one started, with which a move is compared
+ * @param limits what new DDL and branches may take, which also allows for nodes that the file lacks
  * @param headStartRows the least rows of a merge that is built during its review
  */
 public record CatalogSettings(
@@ -24,6 +25,7 @@ public record CatalogSettings(
     List<Member> members,
     Token adminToken,
     HeapShares heap,
+    HeapShares limits,
     HeapShares.Sizing sizing,
     LogCursor.Opener savedLogs,
     long headStartRows) {

@@ -128,6 +128,7 @@ final class TestCatalog implements AutoCloseable {
             members,
             new Token(ADMIN_TOKEN),
             HeapShares.of(schemaBytes, branchBytes),
+            HeapShares.of(schemaBytes, branchBytes),
             (_, _) -> HeapShares.of(schemaBytes, branchBytes),
             _ -> {
               throw new AssertionError("these shards send no base");

@@ -29,6 +29,7 @@ record CatalogService(Catalog catalog, HttpApi api, MirrorMetrics metrics) imple
             members,
             new Token(node.secret(ClusterCredentials.ADMIN_TOKEN)),
             Memory.heapShares(node.cluster(), node.topology()),
+            Memory.cautiousShares(node.cluster(), node.topology()),
             Memory::heapShares,
             SavedLog::at,
             CatalogSettings.HEAD_START_ROWS);

@@ -9,6 +9,7 @@ import io.anabranch.net.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -63,22 +64,25 @@ public final class Memory {
     return memory < SMALL_BYTES ? 0 : Math.clamp(memory / 8, 160L << 20, 2L << 30);
   }
 
-  /**
-   * Returns the heap for one shard's schema, and for its branches, where each is least. A node that
-   * is newer than the file is taken to be as small as any other of its kind.
-   */
+  /** Returns the heap for one shard's schema, and for its branches, where each is least. */
   static HeapShares heapShares(ClusterConfig cluster, Topology topology) {
+    return leastShares(cluster, node -> Placement.shardsOn(node, topology).size());
+  }
+
+  /** Like that, but a node that the file lacks is taken to be as small as any of its kind. */
+  static HeapShares cautiousShares(ClusterConfig cluster, Topology topology) {
     Set<String> listed = cluster.nodes().stream().map(NodeConfig::id).collect(Collectors.toSet());
+    return heapShares(cluster, topology)
+        .least(leastShares(cluster, node -> Placement.mostShardsOnOthers(listed, node, topology)));
+  }
+
+  private static HeapShares leastShares(ClusterConfig cluster, ToIntFunction<NodeConfig> replicas) {
     return cluster.nodes().stream()
         .map(node ->
             HeapShares.ofNode(
                 Placement.kindOf(node),
                 heapBytes(node),
-                node.role() == NodeRole.SHARD
-                    ? Math.max(
-                        Placement.shardsOn(node, topology).size(),
-                        Placement.mostShardsOnOthers(listed, node, topology))
-                    : 1))
+                node.role() == NodeRole.SHARD ? replicas.applyAsInt(node) : 1))
         .reduce(HeapShares::least)
         .orElseThrow();
   }

@@ -12,6 +12,7 @@ import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Wire;
 import io.anabranch.base.version.Release;
 import io.anabranch.base.version.VersionGate;
+import io.anabranch.catalog.drive.HeapShares;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Peer;
@@ -237,7 +238,11 @@ class PlacementTest {
     Topology moved = Placement.of(ClusterConfig.read(swapped));
     assertThat(moved.production()).doesNotContainAnyElementsOf(Placement.of(old).production());
 
-    assertThat(Memory.heapShares(old, moved)).isEqualTo(Memory.heapShares(old, Placement.of(old)));
+    HeapShares before = Memory.heapShares(old, Placement.of(old));
+    assertThat(Memory.cautiousShares(old, moved)).isEqualTo(before);
+    assertThat(Memory.heapShares(old, moved).schemas().heapBytes())
+        .as("no guess may excuse a move")
+        .isGreaterThan(before.schemas().heapBytes());
   }
 
   @Test

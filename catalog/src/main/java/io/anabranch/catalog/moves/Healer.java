@@ -125,6 +125,11 @@ public final class Healer {
     }
   }
 
+  /** Returns the present shares, with which those after any move are compared. */
+  public HeapShares heap() {
+    return heap;
+  }
+
   static List<ShardLayout> heal(
       ClusterLayout layout,
       NodeKind kind,

@@ -44,7 +44,7 @@ final class ConfigCommands {
 
   ConfigCommands(Leader leader, Layouts layouts, Healer healer, HeapShares.Sizing sizing) {
     this.term = leader.term();
-    this.heap = new HeapShares(leader.schemaLimit(), leader.branchRoom());
+    this.heap = healer.heap();
     this.sizing = sizing;
     this.layouts = layouts;
     this.healer = healer;

@@ -254,6 +254,7 @@ public final class Cluster implements AutoCloseable {
                 members,
                 ADMIN,
                 HeapShares.of(64 << 20, 64 << 20),
+                HeapShares.of(64 << 20, 64 << 20),
                 (_, _) -> HeapShares.of(64 << 20, 64 << 20),
                 SavedLog::at,
                 buildsAhead ? 0 : CatalogSettings.HEAD_START_ROWS),
