@@ -27,3 +27,7 @@ What independent testing of 70dcf0bd suspected, and what came of it. Merges ran 
 | A branch cluster that is put back forgets a lock | Seen, and [fixed](bugs/put-back-branch-cluster-forgets-a-lock.md). |
 | `"paused": 1` is taken for true | Seen, and left, since scripts may send it. |
 | After 2,001 DDL statements, a repeated `Idempotency-Key` gets 404 | Not run. By the code the repeat changes nothing, and only its operation is forgotten. |
+| The guard of stacked branches mixes different histories | Seen, and [fixed](bugs/migrations-of-two-histories-are-taken-for-one.md). One replica, as for the next three. |
+| A content type stays doubled if its permission was granted | Seen, and [fixed](bugs/granted-permission-keeps-a-doubled-content-type.md). |
+| Django's drop and re-creation of a foreign key gets `0A000` | Seen, and [fixed](bugs/django-cannot-alter-a-foreign-key-twice.md). |
+| A revert makes `record-migrations` refuse unrelated branches | Seen for a merge that changed no table, and [fixed](bugs/revert-of-a-view-refuses-every-older-recording.md). |

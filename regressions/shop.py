@@ -41,6 +41,9 @@ class Shop:
     def migrate_branch(self, name):
         """Migrates a new branch, and returns "ok" or the error."""
         self._cluster.branch(name)
+        return self.migrate(name)
+
+    def migrate(self, name):
         return self._migrate(self._cluster.must("url", name, "--migration")["url"])
 
     def _migrate(self, url):

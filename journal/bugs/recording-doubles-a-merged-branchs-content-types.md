@@ -4,6 +4,6 @@ Found by independent model-run testing of 85347c78. After `record-migrations` th
 
 **Cause.** Production got the rows under new ids, and the feed brought them back beside the branch's own.
 
-**Fix.** The command deletes the branch's own permissions and content types once production's have arrived, as it does for the history. One that another own row refers to by a foreign key stays.
+**Fix.** The command deletes the branch's own permissions and content types once production's have arrived, as it does for the history. One that another own row refers to [stayed at first](granted-permission-keeps-a-doubled-content-type.md).
 
 **Tests.** `MigrationToolsTest.theContentTypesAndPermissionsThatDjangoInsertedReachProduction`, and the script of this name.

@@ -8,6 +8,4 @@
 
 **Fix.** The same: `memo` shares no edit with the downgrade, whose version it would replace.
 
-**Test.** `MigrationToolsTest.anAlembicHeadIsReplacedOnlyByABranchThatRanItToo`.
-
-That test holds the rule, and only the script runs the downgrade.
+**Test.** `MigrationToolsTest.anAlembicHeadDoesNotCoverARevisionThatProductionHasDowngraded`.

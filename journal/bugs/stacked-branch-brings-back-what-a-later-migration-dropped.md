@@ -6,6 +6,6 @@ Found by independent model-run testing of 768ecd60. A lower branch merged a colu
 
 **Fix.** A branch that lists a merge's migrations, and is older than it, is refused if its diff has one of that merge's statements.
 
-**What stays.** With Alembic, which lists only its head, this is not checked. Its recording is refused there, since production's head is another.
+**What stayed.** Alembic, and a renamed table, until [a later fix](stacked-undo-beside-a-rename-is-not-run.md).
 
 **Tests.** `MigrationToolsTest.aStackedBranchDoesNotBringBackWhatProductionHasDropped`, and the script of this name.

@@ -8,6 +8,6 @@ Found by independent model-run testing of 85347c78. One branch added a column. A
 
 **Along the way.** Alembic lists only its head, so a branch that went on from a revision has the rows of one that undid it. It counts as stacked only if it shares one of the merge's objects. If it shares none, its recording is refused instead.
 
-**What stays.** Alembic's revisions in one transaction leave no trace of the earlier ones, so such a branch merges, and only its recording is refused.
+**What stayed.** Such Alembic branches, until [a later fix](stacked-undo-beside-a-rename-is-not-run.md).
 
 **Tests.** `MigrationToolsTest.aStackedMigrationThatUndoesASharedOneIsNotTakenAsRun`, and the script of this name.

@@ -8,6 +8,6 @@ Found by independent model-run testing of 7409b1c0. [The first guard](stacked-mi
 
 **Failed tries.** Counting every gained statement refused ordinary stacked branches, since an index, view or default that both made is made again under production's ids. So did counting every gained edit of a column, and every `ADD COLUMN`.
 
-**What stays.** An undo goes unnoticed if the branch also renames the table, and it is of something other than a new column, or production has other changes too. `stacked-undo-beside-a-rename-is-not-run.py` shows that.
+**What stayed.** An undo beside a rename, until [a later fix](stacked-undo-beside-a-rename-is-not-run.md) replaced this one.
 
 **Tests.** `MigrationToolsTest.norIsItRecorded`, and the script of this name.

@@ -31,7 +31,8 @@ def main():
     if not CONTROL:
         cluster.sql("memo", *work)
     cluster.must("record-migrations", "tax")
-    cluster.merge("memo")
+    if cluster.cli("merge", "request", "memo")[0] != 3:
+        cluster.merge("memo")
     code, _ = cluster.cli("record-migrations", "memo")
     listed = cluster.sql("production", "SELECT tax FROM invoices", "SELECT version_num FROM alembic_version")
     expect(("tax",) in listed, True, f"after exit {code}, whether production's heads {listed} include tax")

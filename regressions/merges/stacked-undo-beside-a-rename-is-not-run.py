@@ -4,7 +4,7 @@ Trigger: migration 1 sets a default. A stacked branch runs it, and migration 2, 
 table. Both are merged and recorded. In the control the upper branch is created after the lower has merged.
 Right: production has no default, or the upper branch is refused.
 
-Status: open
+Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
 

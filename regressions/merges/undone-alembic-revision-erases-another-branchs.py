@@ -31,7 +31,8 @@ def main():
     cluster.branch("tax", *upgrade("tax"))
     cluster.merge("tax")
     cluster.must("record-migrations", "tax")
-    cluster.merge("memo")
+    if cluster.cli("merge", "request", "memo")[0] != 3:
+        cluster.merge("memo")
     cluster.cli("record-migrations", "memo")
     cluster.sql("production", "SELECT tax FROM invoices")
     listed = cluster.sql("production", "SELECT version_num FROM alembic_version")

@@ -29,7 +29,8 @@ def main():
     cluster.branch("tax", *memo, *tax)
     cluster.merge("tax")
     cluster.must("record-migrations", "tax")
-    cluster.merge("memo")
+    if cluster.cli("merge", "request", "memo")[0] != 3:
+        cluster.merge("memo")
     cluster.cli("record-migrations", "memo")
     cluster.sql("production", "SELECT tax FROM invoices")
     expect(cluster.sql("production", "SELECT version FROM schema_migrations"), [(3,)], "production's version")

@@ -103,6 +103,11 @@ public final class MigrationTables {
     return table.equals("alembic_version");
   }
 
+  /** Returns whether these are Alembic's or golang-migrate's, which list no earlier version. */
+  public static boolean keepsOnlyThePresent(List<String> columns) {
+    return columns.contains("version_num") || columns.equals(List.of("version", "dirty"));
+  }
+
   public static boolean isKnown(String table) {
     return NAMES.contains(table.toLowerCase(Locale.ROOT));
   }

@@ -2,6 +2,7 @@ package io.anabranch.catalog.drive;
 
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Problem;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.CatalogTerm;
@@ -92,7 +93,7 @@ final class MergeDriver implements SwitchDriver.Owner {
       SharedMigrations.requireMergeable(now, branch(now), diff, merge.review().histories());
       start(draft, merge, plan.proposal(), apart);
       if (change.isEmpty()) {
-        complete(draft, diff, SwitchReport.NONE);
+        complete(draft, diff, SwitchReport.NONE, version);
       } else {
         long id = draft.nextOrder();
         SwitchPlan own =
@@ -203,6 +204,8 @@ final class MergeDriver implements SwitchDriver.Owner {
           Failure.refused(
               "production's schema changed during the merge, and with it the diff; request the merge again"));
     }
+    SharedMigrations.requireMergeable(
+        state, branch, diff, state.merge(mergeId).review().histories());
   }
 
   @Override
@@ -262,16 +265,18 @@ final class MergeDriver implements SwitchDriver.Owner {
   @Override
   public void swapped(Draft draft, Switch change, SwitchReport report) {
     MergeResult diff = draft.state().diff(branch(draft.state()));
+    long onto = draft.state().production().current().version();
     Keeping.swapped(draft, change.plan().change());
     Keeping.open(draft, mergeId);
-    complete(draft, diff, report);
+    complete(draft, diff, report, onto);
   }
 
-  private void complete(Draft draft, MergeResult diff, SwitchReport report) {
+  private void complete(Draft draft, MergeResult diff, SwitchReport report, long onto) {
     Merge merge = draft.state().merge(mergeId);
     Branch branch = draft.state().branch(merge.branch());
     long version = draft.state().production().current().version();
-    draft.put(merge.merged(report, draft.now()));
+    Merge merged = merge.merged(report, draft.now());
+    draft.put(VersionGate.allows(6) ? merged.with(merge.migrations().withOnto(onto)) : merged);
     draft.audit(
         task.user(), "merge.merged", branch.name(), "production's schema is at version " + version);
     draft.end(task.done());

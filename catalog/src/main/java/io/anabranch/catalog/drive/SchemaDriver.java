@@ -106,8 +106,11 @@ final class SchemaDriver implements SwitchDriver.Owner {
 
   void rebase() {
     run(() -> {
-      boolean rewrites = !Rewrites.of(term.state().branch(database).definition().edits()).isEmpty();
-      Map<String, OwnHistory> histories = rewrites ? Summary.histories(ownWrites()) : Map.of();
+      CatalogState state = term.state();
+      Map<String, OwnHistory> histories =
+          SharedMigrations.mayRefuse(state, state.branch(database))
+              ? Summary.histories(ownWrites())
+              : Map.of();
       term.update(draft -> planRebase(draft, Set.of(), histories));
     });
   }
@@ -316,12 +319,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
     List<List<Parsed>> parsed = ddl.statements().stream().map(Parser::parse).toList();
     long seed = leader.scheduler().random().nextLong();
     Schema schema = term.state().schema(database);
-    var editor =
-        new SchemaEditor(
-            schema,
-            new EditContext(term::reserveNumber, term.now(), seed)
-                .onShards(leader.production().count()),
-            ViewDefinitions::bind);
+    SchemaEditor editor = editorOf(schema, seed);
     if (!database.equals(DatabaseId.PRODUCTION)) {
       Branch.Definition branch = term.state().branch(database).definition();
       editor.editAfter(branch.edits(), branch.columnsOnceChecked());
@@ -333,16 +331,21 @@ final class SchemaDriver implements SwitchDriver.Owner {
       editor.load(table ->
           database.equals(DatabaseId.PRODUCTION) && filledTables().noneMatch(table::equals));
     }
-    var notices = new ArrayList<SqlNotice>();
-    for (int i = 0; i < parsed.size(); i++) {
-      for (Parsed statement : parsed.get(i)) {
-        notices.addAll(
-            editor.run(
-                asDdl(statement), ddl.timeZoneOf(i), ddl.hasIsoIntervals(i), ddl.placementOf(i)));
-      }
-    }
+    List<SqlNotice> notices = runAll(editor, ddl, parsed);
     SchemaChange change = editor.change();
     leader.schemaLimit().require(schema, change);
+    if (!database.equals(DatabaseId.PRODUCTION) && Boolean.TRUE.equals(ddl.migration())) {
+      CatalogState state = term.state();
+      MissedMigrations.requireNoneNeeded(
+          state,
+          state.branch(database),
+          change,
+          rebased -> {
+            SchemaEditor trial = editorOf(rebased, seed);
+            runAll(trial, ddl, parsed);
+            return trial.change();
+          });
+    }
     remember(editor.onceChecked());
     return ddl.loads() && database.equals(DatabaseId.PRODUCTION)
         ? new Edited(
@@ -351,6 +354,27 @@ final class SchemaDriver implements SwitchDriver.Owner {
             notices,
             editor.takenForEmpty()::contains)
         : new Edited(schema.version(), change, notices, _ -> true);
+  }
+
+  private SchemaEditor editorOf(Schema schema, long seed) {
+    return new SchemaEditor(
+        schema,
+        new EditContext(term::reserveNumber, term.now(), seed)
+            .onShards(leader.production().count()),
+        ViewDefinitions::bind);
+  }
+
+  private static List<SqlNotice> runAll(
+      SchemaEditor editor, Task.RunDdl ddl, List<List<Parsed>> parsed) {
+    var notices = new ArrayList<SqlNotice>();
+    for (int i = 0; i < parsed.size(); i++) {
+      for (Parsed statement : parsed.get(i)) {
+        notices.addAll(
+            editor.run(
+                asDdl(statement), ddl.timeZoneOf(i), ddl.hasIsoIntervals(i), ddl.placementOf(i)));
+      }
+    }
+    return notices;
   }
 
   private static Ddl asDdl(Parsed parsed) {

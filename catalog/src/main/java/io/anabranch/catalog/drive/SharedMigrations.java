@@ -1,26 +1,24 @@
 package io.anabranch.catalog.drive;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
-import io.anabranch.api.Diff;
+import com.google.common.hash.Hashing;
 import io.anabranch.api.MergeStatus;
+import io.anabranch.base.MigrationTables;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.merge.MergeResult;
-import io.anabranch.merge.ThreeWayMerge;
-import io.anabranch.model.change.TableChange;
-import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Column;
 import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,108 +57,86 @@ public final class SharedMigrations {
     throw new Stopped(Failure.refused(reason));
   }
 
+  /** Returns whether a branch's histories can matter, since reading them asks every shard. */
+  static boolean mayRefuse(CatalogState state, Branch branch) {
+    return !Rewrites.of(branch.definition().edits()).isEmpty()
+        || missedBy(state, branch).anyMatch(merge -> !historyOf(merge).listed().isEmpty());
+  }
+
+  /** Returns the other branches' merges since a branch's base. */
+  static Stream<Merge> missedBy(CatalogState state, Branch branch) {
+    return state.merges().values().stream()
+        .filter(merge -> merge.state() == MergeStatus.State.MERGED)
+        .filter(merge -> !merge.branch().equals(branch.id()))
+        .filter(merge -> ended(merge).isAfter(branch.created().time()))
+        .filter(merge -> {
+          Long onto = merge.migrations().onto();
+          return onto != null && onto >= branch.definition().baseVersion();
+        });
+  }
+
   private static Optional<String> cancelledEdit(
       CatalogState state, Branch branch, Supplier<MergeResult> diffs, OwnHistory own) {
-    List<Merge> related =
-        state.merges().values().stream()
-            .filter(merge -> merge.state() == MergeStatus.State.MERGED)
-            .filter(merge -> !merge.branch().equals(branch.id()))
-            .filter(merge -> ended(merge).isAfter(branch.created().time()))
-            .filter(merge ->
-                own.hasRunAny(historyOf(merge).listed())
-                    || historyOf(merge).hasRunAny(own.listed()))
-            .toList();
-    if (related.isEmpty()) {
-      return Optional.empty();
-    }
-    long version = branch.definition().baseVersion();
-    Schema base = state.production().at(version);
-    Set<String> sinceBase =
-        objectsOf(ThreeWayMerge.script(base, state.production().since(version)));
-    List<MergeResult.Change> edits = ThreeWayMerge.script(base, branch.definition().edits());
-    MergeResult diff = diffs.get();
-    List<Merge> lower = new ArrayList<>();
-    for (Merge merge : related) {
-      Set<Long> older = listedBefore(state, merge);
-      Set<Long> ours = Sets.difference(own.listed(), older);
-      Set<Long> merged = Sets.difference(historyOf(merge).listed(), older);
-      // One that no longer lists a migration has undone it, or gone on from it as Alembic does.
-      boolean wentOn = !Collections.disjoint(objectsOf(merge), objectsOf(edits));
-      if (!merged.isEmpty() && ours.containsAll(merged)) {
-        // Production has undone a shared edit if the branch would make that again.
-        Optional<String> again = statementOf(merge, diff.changes().stream());
-        if (again.isPresent()) {
-          return Optional.of(unshared(branch, merge, again.get()));
-        }
-      }
-      if (Collections.disjoint(objectsOf(merge), sinceBase)) {
-        continue;
-      }
-      if (isStacked(ours, merged, wentOn && own.hasRun(merged))) {
-        lower.add(merge);
-      } else if (isStacked(merged, ours, wentOn && historyOf(merge).hasRun(ours))
-          && !diff.changes().isEmpty()) {
-        return Optional.of(unshared(branch, merge, diff.changes().getFirst().object()));
-      }
-    }
-    if (lower.isEmpty()) {
-      return Optional.empty();
-    }
-    // What both made is made again under production's ids, so its own statements do not count.
-    List<MergeResult.Change> gains =
-        ThreeWayMerge.script(state.schema(branch.id()), diff.forBranch()).stream()
-            .filter(gain -> !edits.contains(gain))
-            .toList();
-    // If production has changed nothing else, it is theirs whatever the branch calls its table.
-    boolean onlyThose =
-        lower.stream()
-            .flatMap(merge -> objectsOf(merge).stream())
-            .collect(Collectors.toSet())
-            .containsAll(sinceBase);
-    return lower.stream()
+    Supplier<MergeResult> diff = Suppliers.memoize(diffs::get);
+    return missedBy(state, branch)
+        .filter(merge -> sharesHistory(own, merge) || hasHeads(merge))
         .flatMap(merge ->
-            Stream.concat(
-                    statementOf(merge, gains.stream()).stream(),
-                    diff.forBranch().tables().stream()
-                        .flatMap(SharedMigrations::gainedColumns)
-                        .filter(column -> onlyThose || objectsOf(merge).contains(column)))
-                .map(object -> unshared(branch, merge, object)))
+            unshared(state, branch, diff.get(), own, merge).stream()
+                .map(edit ->
+                    ("branch %s shares migrations with merge %d of branch %s, but only one side has %s, so a later migration that undid it would count as run and do nothing."
+                            + " Run the migrations on a new branch")
+                        .formatted(branch.name(), merge.id(), merge.branchName(), edit)))
         .findFirst();
   }
 
-  /** Returns the object of the first of these statements that a merge has run. */
-  private static Optional<String> statementOf(Merge merge, Stream<MergeResult.Change> statements) {
-    return statements
-        .filter(
-            each -> merge.proposal().changes().contains(new Diff.Change(each.object(), each.sql())))
-        .map(MergeResult.Change::object)
-        .findFirst();
+  /** Describes an edit of a migration that both have run, which one of them no longer has. */
+  private static Optional<String> unshared(
+      CatalogState state, Branch branch, MergeResult diff, OwnHistory own, Merge merge) {
+    var edits = new SharedEdits(state.production(), branch.definition(), merge);
+    Set<Long> older = listedBefore(state, merge);
+    Set<Long> ours = Sets.difference(own.listed(), older);
+    Set<Long> merged = Sets.difference(historyOf(merge).listed(), older);
+    // One that no longer lists a migration has undone it, or gone on from it as Alembic does.
+    boolean wentOn = keepsOnlyThePresent(state, merge) || edits.overlap();
+    if (isStacked(ours, merged, wentOn && own.hasRun(merged))) {
+      return edits.lackedByBranch().or(() -> edits.broughtBackBy(diff));
+    }
+    if (isStacked(merged, ours, wentOn && historyOf(merge).hasRun(ours))) {
+      return diff.changes().stream().findFirst().map(SharedEdits::describe);
+    }
+    if (sharesHistory(own, merge)) {
+      return edits.broughtBackBy(diff);
+    }
+    // Alembic's revisions in one transaction leave no row of the earlier ones, only their edits.
+    return !diff.changes().isEmpty() && edits.overlap()
+        ? edits.lackedByBranch().or(() -> edits.broughtBackBy(diff))
+        : Optional.empty();
   }
 
-  private static Stream<String> gainedColumns(TableChange change) {
-    return change instanceof TableChange.Altered table
-        ? table.after().visibleColumns().stream()
-            .filter(column -> table.before().findColumn(column.name()).isEmpty())
-            .map(column -> "column " + table.after().name() + "." + column.name())
-        : Stream.empty();
+  private static boolean sharesHistory(OwnHistory own, Merge merge) {
+    return own.hasRunAny(historyOf(merge).listed()) || historyOf(merge).hasRunAny(own.listed());
   }
 
-  private static String unshared(Branch branch, Merge merge, String object) {
-    return ("branch %s shares migrations with merge %d of branch %s, but only one of them has their edit of %s, so a later migration that undid it would count as run and do nothing."
-            + " Run the migrations on a new branch")
-        .formatted(branch.name(), merge.id(), merge.branchName(), object);
+  private static boolean hasHeads(Merge merge) {
+    return listingTables(merge).anyMatch(MigrationTables::keepsOnlyHeads);
+  }
+
+  private static boolean keepsOnlyThePresent(CatalogState state, Merge merge) {
+    return listingTables(merge)
+        .flatMap(name -> state.production().current().findTable(name).stream())
+        .map(table -> table.visibleColumns().stream().map(Column::name).toList())
+        .anyMatch(MigrationTables::keepsOnlyThePresent);
+  }
+
+  private static Stream<String> listingTables(Merge merge) {
+    return Stream.ofNullable(merge.review().histories())
+        .flatMap(histories -> histories.entrySet().stream())
+        .filter(table -> !table.getValue().listed().isEmpty())
+        .map(Map.Entry::getKey);
   }
 
   private static boolean isStacked(Set<Long> upper, Set<Long> lower, boolean wentOn) {
     return !lower.isEmpty() && !lower.containsAll(upper) && (wentOn || upper.containsAll(lower));
-  }
-
-  private static Set<String> objectsOf(List<MergeResult.Change> script) {
-    return script.stream().map(MergeResult.Change::object).collect(Collectors.toSet());
-  }
-
-  private static Set<String> objectsOf(Merge merge) {
-    return merge.proposal().changes().stream().map(Diff.Change::object).collect(Collectors.toSet());
   }
 
   private static OwnHistory historyOf(Merge merge) {
@@ -210,6 +186,17 @@ public final class SharedMigrations {
   private static OwnHistory joined(@Nullable Map<String, OwnHistory> histories) {
     return histories == null
         ? OwnHistory.NONE
-        : histories.values().stream().reduce(OwnHistory::and).orElse(OwnHistory.NONE);
+        : histories.entrySet().stream()
+            .map(table -> within(table.getKey(), table.getValue()))
+            .reduce(OwnHistory.NONE, OwnHistory::and);
+  }
+
+  /** Two histories may each have a migration of one name, such as "1". */
+  private static OwnHistory within(String table, OwnHistory history) {
+    long salt = Hashing.sha256().hashUnencodedChars(table).asLong();
+    UnaryOperator<Set<Long>> salted =
+        names -> names.stream().map(name -> name ^ salt).collect(Collectors.toSet());
+    return new OwnHistory(
+        salted.apply(history.listed()), salted.apply(history.removed()), Set.of());
   }
 }

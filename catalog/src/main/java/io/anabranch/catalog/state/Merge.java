@@ -123,6 +123,7 @@ public record Merge(
    * @param apart the edited branches that shared none of its edits, if that was looked at
    * @param lost the tables whose own rows it went with, and a reset discarded before a recording
    * @param begun a recording that may have committed, and has not said so
+   * @param onto the version of production's schema that it changed; null before version 6
    */
   public record Migrations(
       @Nullable List<Recordings.Mark> recorded,
@@ -130,26 +131,32 @@ public record Merge(
       @Nullable Instant recordedAt,
       @Nullable List<DatabaseId> apart,
       @Nullable List<String> lost,
-      @Nullable List<Recordings.Mark> begun) {
+      @Nullable List<Recordings.Mark> begun,
+      @Nullable Long onto) {
     Migrations withRecorded(@Nullable List<Recordings.Mark> marks, Instant now) {
-      return new Migrations(marks, under, recordedAt == null ? now : recordedAt, apart, lost, null);
+      return new Migrations(
+          marks, under, recordedAt == null ? now : recordedAt, apart, lost, null, onto);
     }
 
     Migrations withUnder(List<DatabaseId> branches) {
-      return new Migrations(recorded, branches, recordedAt, apart, lost, begun);
+      return new Migrations(recorded, branches, recordedAt, apart, lost, begun, onto);
     }
 
     public Migrations withApart(List<DatabaseId> branches) {
       return new Migrations(
-          recorded, under, recordedAt, branches.isEmpty() ? null : branches, lost, begun);
+          recorded, under, recordedAt, branches.isEmpty() ? null : branches, lost, begun, onto);
     }
 
     Migrations withLost(List<String> tables) {
-      return new Migrations(recorded, under, recordedAt, apart, tables, begun);
+      return new Migrations(recorded, under, recordedAt, apart, tables, begun, onto);
     }
 
     public Migrations withBegun(@Nullable List<Recordings.Mark> next) {
-      return new Migrations(recorded, under, recordedAt, apart, lost, next);
+      return new Migrations(recorded, under, recordedAt, apart, lost, next, onto);
+    }
+
+    public Migrations withOnto(long version) {
+      return new Migrations(recorded, under, recordedAt, apart, lost, begun, version);
     }
 
     boolean isApart(DatabaseId other) {
@@ -162,7 +169,9 @@ public record Merge(
   }
 
   public Migrations migrations() {
-    return migrated == null ? new Migrations(null, List.of(), null, null, null, null) : migrated;
+    return migrated == null
+        ? new Migrations(null, List.of(), null, null, null, null, null)
+        : migrated;
   }
 
   public Merge with(Migrations next) {

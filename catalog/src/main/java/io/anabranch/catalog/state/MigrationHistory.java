@@ -272,9 +272,11 @@ public final class MigrationHistory {
   public static Merge reverting(CatalogState state, Merge merge, SchemaChange revert) {
     Set<TableId> tables = revert.tables().stream().map(TableChange::id).collect(Collectors.toSet());
     Instant recordedAt = merge.migrations().recordedAt();
+    Long onto = merge.migrations().onto();
     List<DatabaseId> under =
         state.branches().values().stream()
             .filter(branch -> recordedAt == null || branch.created().time().isBefore(recordedAt))
+            .filter(branch -> onto == null || branch.definition().baseVersion() > onto)
             .filter(branch ->
                 state.production().changesSince(branch.definition().baseVersion()).stream()
                     .flatMap(change -> change.tables().stream())

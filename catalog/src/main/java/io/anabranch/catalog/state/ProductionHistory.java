@@ -122,6 +122,12 @@ public record ProductionHistory(
         schema, Stream.concat(lacking.stream(), changes.stream()).toList(), current, keys, values);
   }
 
+  /** Returns the net change between two versions. */
+  public SchemaChange between(long from, long to) {
+    return new ProductionHistory(oldest, changes.subList(0, indexOf(to)), at(to), keys, values)
+        .since(from);
+  }
+
   ProductionHistory from(long version) {
     return new ProductionHistory(
         at(version), List.copyOf(changesSince(version)), current, keys, values);

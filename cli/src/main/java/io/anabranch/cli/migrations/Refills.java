@@ -1,15 +1,16 @@
 package io.anabranch.cli.migrations;
 
-import io.anabranch.base.SqlState;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -25,6 +26,10 @@ record Refills(Connection production, Connection branch, Map<String, String> sch
 
   private static final String TYPES = "django_content_type";
   private static final String PERMISSIONS = "auth_permission";
+  private static final String CONSTRAINT_VIOLATIONS = "23";
+
+  /** A column with a foreign key, by quoted names. */
+  private record Referrer(String table, String column) {}
 
   /** Returns the inserts of those that production lacks. */
   List<String> statements() throws SQLException {
@@ -51,7 +56,7 @@ record Refills(Connection production, Connection branch, Map<String, String> sch
 
   /**
    * Deletes the branch's own rows that it also shows as production's, since Django expects one of
-   * each. One that another row refers to stays.
+   * each. Rows that refer to one are given production's first, unless a constraint forbids that.
    */
   void removeDoubles() throws SQLException {
     if (hasTypes()) {
@@ -65,22 +70,51 @@ record Refills(Connection production, Connection branch, Map<String, String> sch
   private void removeDoubles(String table, String idsAndNames) throws SQLException {
     Set<List<String>> recorded = read(production, idsAndNames, 1).keySet();
     Collection<List<String>> seen = read(branch, idsAndNames, 1).values();
-    Set<List<String>> arrived =
-        seen.stream()
-            .filter(row -> recorded.contains(row.subList(0, 1)))
-            .map(row -> row.subList(1, row.size()))
-            .collect(Collectors.toSet());
+    Map<List<String>, String> arrived = new HashMap<>();
+    seen.stream()
+        .filter(row -> recorded.contains(row.subList(0, 1)))
+        .forEach(row -> arrived.put(row.subList(1, row.size()), row.getFirst()));
+    List<Referrer> referrers = null;
     for (List<String> row : seen) {
-      if (!recorded.contains(row.subList(0, 1)) && arrived.contains(row.subList(1, row.size()))) {
-        try (Statement delete = branch.createStatement()) {
-          delete.execute("DELETE FROM " + name(table) + " WHERE id = " + row.getFirst());
-        } catch (SQLException e) {
-          if (!SqlState.FOREIGN_KEY_VIOLATION.code().equals(e.getSQLState())) {
-            throw e;
-          }
+      String copy = arrived.get(row.subList(1, row.size()));
+      if (copy != null && !recorded.contains(row.subList(0, 1))) {
+        referrers = referrers == null ? referrersOf(table) : referrers;
+        replace(table, row.getFirst(), copy, referrers);
+      }
+    }
+  }
+
+  private void replace(String table, String own, String copy, List<Referrer> referrers)
+      throws SQLException {
+    try (Statement write = branch.createStatement()) {
+      for (Referrer each : referrers) {
+        write.execute(
+            "UPDATE %1$s SET %2$s = %3$s WHERE %2$s = %4$s"
+                .formatted(each.table(), each.column(), copy, own));
+      }
+      write.execute("DELETE FROM " + name(table) + " WHERE id = " + own);
+    } catch (SQLException e) {
+      if (!Objects.requireNonNullElse(e.getSQLState(), "").startsWith(CONSTRAINT_VIOLATIONS)) {
+        throw e;
+      }
+    }
+  }
+
+  private List<Referrer> referrersOf(String table) throws SQLException {
+    List<Referrer> referrers = new ArrayList<>();
+    try (ResultSet keys =
+        branch.getMetaData().getExportedKeys(null, schemaByTable.get(table), table)) {
+      while (keys.next()) {
+        if (keys.getString("PKCOLUMN_NAME").equals("id")) {
+          referrers.add(
+              new Referrer(
+                  HistoryTable.prefixOf(keys.getString("FKTABLE_SCHEM"))
+                      + HistoryTable.quote(keys.getString("FKTABLE_NAME")),
+                  HistoryTable.quote(keys.getString("FKCOLUMN_NAME"))));
         }
       }
     }
+    return referrers;
   }
 
   private boolean hasTypes() throws SQLException {

@@ -16,6 +16,7 @@ import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.TableId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -43,7 +44,8 @@ record MigrationStep(MigrationStage committed, MigrationStage before, MigrationS
     if (before.table().name().equals(MigrationTables.CONTENT_TYPES)) {
       return;
     }
-    requireKeys(parents, true);
+    requireUniqueKeys();
+    requireForeignKeys(parents, true);
     TableRules.keys(before.table()).forEach(this::requireAnyOrderOfRows);
   }
 
@@ -107,7 +109,8 @@ record MigrationStep(MigrationStage committed, MigrationStage before, MigrationS
     return Exprs.columns(value).isEmpty() && Exprs.volatility(value) != Volatility.VOLATILE;
   }
 
-  void requireDdlHidesNothing(Map<TableId, MigrationStep> parents) {
+  /** Leaves out the foreign keys. */
+  void requireDdlHidesNothing() {
     for (Column column : before.table().columns()) {
       require(
           isComputed(column.id()) || before.surelyComputes(column),
@@ -121,28 +124,36 @@ record MigrationStep(MigrationStage committed, MigrationStage before, MigrationS
     TableRules.checks(before.table())
         .forEach(check ->
             require(stays(check) || before.surelyMeets(check), "the expression of", check.name()));
-    requireKeys(parents, false);
+    requireUniqueKeys();
   }
 
-  private void requireKeys(Map<TableId, MigrationStep> parents, boolean mayDefer) {
+  private void requireUniqueKeys() {
     TableRules.keys(before.table())
         .forEach(key -> require(stays(key) || before.surelyMeets(key), "unique key", key.name()));
-    for (ForeignKey key : before.table().foreignKeys()) {
-      MigrationStep parent = parents.get(key.parent());
-      require(
-          !key.valid()
-              || (stays(key)
-                  && (parent == null || key.referenced().stream().allMatch(parent::isSame)))
-              || before.surelyMeets(key, parent == null ? null : parent.before)
-              || (mayDefer && waitsForCommit(key, parent)),
-          "foreign key",
-          key.name());
-    }
+  }
+
+  void requireForeignKeys(Map<TableId, MigrationStep> parents, boolean mayDefer) {
+    untestedForeignKey(parents, mayDefer)
+        .ifPresent(key -> require(false, "foreign key", key.name()));
+  }
+
+  Optional<ForeignKey> untestedForeignKey(Map<TableId, MigrationStep> parents, boolean mayDefer) {
+    return before.table().foreignKeys().stream()
+        .filter(key -> !isTested(key, parents.get(key.parent()), mayDefer))
+        .findFirst();
+  }
+
+  private boolean isTested(ForeignKey key, @Nullable MigrationStep parent, boolean mayDefer) {
+    return !key.valid()
+        || (stays(key) && (parent == null || key.referenced().stream().allMatch(parent::isSame)))
+        || before.surelyMeets(key, parent == null ? null : parent.before)
+        || (mayDefer && waitsForCommit(key, parent));
   }
 
   private boolean waitsForCommit(ForeignKey key, @Nullable MigrationStep parent) {
     return key.isInitiallyDeferred()
-        && TableRules.enforces(committed.table(), key)
+        // One that was added again has been checked at once.
+        && committed.table().findForeignKey(key.id()).filter(ForeignKey::valid).isPresent()
         && committed.surelyMeets(key, parent == null ? null : parent.committed);
   }
 

@@ -39,6 +39,7 @@ public final class SchemaEditor {
   private final ConstantBudget constants = new ConstantBudget();
   private final Set<ColumnId> onceChecked = new LinkedHashSet<>();
   private BiConsumer<Ddl, Runnable> watch = (_, edit) -> edit.run();
+  private Runnable atEnd = () -> {};
 
   /** Starts a series of statements, which are given one by one. */
   public SchemaEditor(Schema base, EditContext context, ViewBinder viewBinder) {
@@ -92,7 +93,9 @@ public final class SchemaEditor {
 
   /** Takes the statements for a migration's, on a branch that has these edits already. */
   public void migrateAfter(SchemaChange unmerged) {
-    addWatch(new MigrationWatch(schema, unmerged)::run);
+    var migration = new MigrationWatch(schema, unmerged);
+    addWatch(migration::run);
+    atEnd = migration::end;
   }
 
   /** The last to be added is the first to judge a statement. */
@@ -116,8 +119,9 @@ public final class SchemaEditor {
     return loading.replaced();
   }
 
-  /** Returns the net change so far. */
+  /** Returns the net change so far, or throws if a migration may not end here. */
   public SchemaChange change() {
+    atEnd.run();
     return schema.change();
   }
 

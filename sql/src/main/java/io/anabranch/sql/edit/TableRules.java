@@ -66,8 +66,17 @@ final class TableRules {
             .filter(check -> Fallibility.canFail(check.condition())));
   }
 
+  /** Returns whether a table has this key, or an equal one, and it is valid. */
   static boolean enforces(Table table, ForeignKey key) {
-    return table.foreignKeys().stream().anyMatch(own -> own.id() == key.id() && own.valid());
+    return table.foreignKeys().stream()
+        .anyMatch(own -> own.valid() && (own.id() == key.id() || areEqual(own, key)));
+  }
+
+  private static boolean areEqual(ForeignKey one, ForeignKey other) {
+    return one.columns().equals(other.columns())
+        && one.parent().equals(other.parent())
+        && one.referenced().equals(other.referenced())
+        && one.options().equals(other.options());
   }
 
   private static Expr computes(Index index) {

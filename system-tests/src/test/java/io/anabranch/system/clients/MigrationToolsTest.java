@@ -38,6 +38,8 @@ class MigrationToolsTest {
   private static final String INVOICES = "CREATE TABLE invoices (id int PRIMARY KEY)";
   private static final String HISTORY =
       "CREATE TABLE knex_migrations (id serial PRIMARY KEY, name text, at timestamptz)";
+  private static final String HEADS =
+      "CREATE TABLE alembic_version (version_num text PRIMARY KEY); INSERT INTO alembic_version VALUES ('base')";
   @AutoClose private static final TestCluster cluster = TestCluster.start(3, 1);
   @AutoClose private static final Postgres postgres = Postgres.start();
   @TempDir private static Path folder;
@@ -439,26 +441,26 @@ class MigrationToolsTest {
         INVOICES,
         "CREATE TABLE alembic_version (version_num text PRIMARY KEY)",
         "INSERT INTO alembic_version VALUES ('base')");
+    // The catalog remembers the migrations that other tests have merged.
+    String tax = "tax before a " + first;
     branch("tried");
     branch("stacked");
-    revise(branch("tax"), "ADD tax int", "tax");
+    revise(branch("tax"), "ADD tax int", tax);
     merge("tax");
-    revise("tried", "ADD tax int", "tax");
+    revise("tried", "ADD tax int", tax);
     revise("tried", "DROP tax", "base");
-    revise("tried", "ADD memo int", "memo");
-    revise("stacked", "ADD tax int", "tax");
-    revise("stacked", "ADD due int", "due");
+    revise("tried", "ADD memo int", "memo before a " + first);
+    revise("stacked", "ADD tax int", tax);
+    revise("stacked", "ADD due int", "due before a " + first);
     if (first.equals("merge")) {
-      merge("tried");
+      assertUnshared("merge", "request", "tried");
     } else if (first.equals("rebase")) {
-      api.await(api.rebaseBranch("tried"), _ -> {});
+      assertUnshared("branch", "rebase", "tried");
       api.await(api.rebaseBranch("stacked"), _ -> {});
     }
     cluster.ok("record-migrations", "tax");
-    if (!first.equals("merge")) {
-      merge("tried");
-    }
-    assertRefused("tried", "another branch has recorded");
+    assertUnshared("merge", "request", "tried");
+    assertRefused("tried", "unmerged edits");
     release("stacked");
   }
 
@@ -606,6 +608,7 @@ class MigrationToolsTest {
         "CREATE TABLE django_migrations (id serial PRIMARY KEY, app text, name text)",
         "CREATE TABLE django_content_type (id serial PRIMARY KEY, app_label text, model text, UNIQUE (app_label, model))",
         "CREATE TABLE auth_permission (id serial PRIMARY KEY, name text, content_type_id int REFERENCES django_content_type, codename text, UNIQUE (content_type_id, codename))",
+        "CREATE TABLE grants (permission_id int PRIMARY KEY REFERENCES auth_permission INITIALLY DEFERRED)",
         "INSERT INTO django_content_type (app_label, model) VALUES ('shop', 'bill')",
         "INSERT INTO auth_permission (name, content_type_id, codename) SELECT 'Add', id, 'add' FROM django_content_type");
     cluster.execute(
@@ -615,7 +618,10 @@ class MigrationToolsTest {
         "INSERT INTO django_content_type (app_label, model) VALUES ('shop', 'refund')",
         "INSERT INTO auth_permission (name, content_type_id, codename) SELECT 'It''s void', id, 'void' FROM django_content_type",
         "INSERT INTO django_migrations (app, name) VALUES ('shop', 'refund')");
-    release("refund");
+    merge("refund");
+    cluster.execute(
+        "refund", "INSERT INTO grants SELECT id FROM auth_permission WHERE codename = 'void'");
+    assertThat(cluster.ok("record-migrations", "refund").get("statements")).isNotEmpty();
     assertThat(cluster.ok("record-migrations", "refund").get("statements")).isEmpty();
 
     for (String database : List.of(PRODUCTION, "refund")) {
@@ -626,7 +632,15 @@ class MigrationToolsTest {
           .containsExactlyInAnyOrder(
               "bill|add|Add", "bill|void|It's void", "refund|void|It's void");
     }
-    cluster.execute(PRODUCTION, "DELETE FROM auth_permission", "DROP TABLE auth_permission");
+    assertThat(
+            cluster.query(
+                "refund", "SELECT codename FROM grants JOIN auth_permission ON id = permission_id"))
+        .containsExactly("void", "void");
+    cluster.execute(
+        PRODUCTION,
+        "DROP TABLE grants",
+        "DELETE FROM auth_permission",
+        "DROP TABLE auth_permission");
   }
 
   @ParameterizedTest
@@ -653,6 +667,8 @@ class MigrationToolsTest {
     "ADD code int, DROP code; ALTER TABLE parts RENAME TO renamed, false",
     "ADD code int, DROP code, false",
     "'ADD kept int, ADD code int', 'DROP code, ADD memo int', false",
+    "ALTER account SET DEFAULT 3, ALTER account DROP DEFAULT; ALTER TABLE parts RENAME TO renamed, false",
+    "ADD code int; COMMENT ON COLUMN parts.code IS $$c$$, RENAME TO renamed; COMMENT ON COLUMN renamed.code IS NULL, false",
     "ADD code int; CREATE INDEX ON parts (code), RENAME TO renamed, true"
   })
   void norIsItRecorded(String first, String second, boolean keepsIt) throws Exception {
@@ -683,6 +699,95 @@ class MigrationToolsTest {
     release("hotfix");
     assertThat(cluster.run("merge", "request", "upper").json().toString())
         .contains("column invoices.mistake", "on a new branch");
+  }
+
+  @Test
+  void norDoesARenameOrARebaseHideAnUndo() throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HISTORY);
+    for (String name : List.of("lower", "undoing", "renaming")) {
+      migrate(branch(name), "slip");
+    }
+    cluster.execute("undoing", "ALTER TABLE invoices DROP slip, ADD memo int", ran("no slip"));
+    cluster.execute("renaming", "ALTER TABLE invoices RENAME TO bills", ran("bills"));
+    release("lower");
+    assertUnshared("branch", "rebase", "undoing");
+    cluster.execute(branch("hotfix"), "ALTER TABLE invoices DROP slip", ran("mend the slip"));
+    release("hotfix");
+    assertUnshared("merge", "request", "renaming");
+  }
+
+  @Test
+  void norDoesAlembic() throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HEADS);
+    for (String name : List.of("lower", "undoing", "keeping")) {
+      revise(branch(name), "ADD slip int", "slip");
+    }
+    revise("undoing", "DROP slip, ADD memo int", "no slip");
+    revise("keeping", "ADD memo int", "slip and memo");
+    cluster.execute(
+        branch("together"),
+        "ALTER TABLE invoices ADD slip int; UPDATE alembic_version SET version_num = 'slip';"
+            + " ALTER TABLE invoices ADD due int; UPDATE alembic_version SET version_num = 'slip and due'");
+    release("lower");
+    assertUnshared("merge", "request", "undoing");
+    revise(branch("hotfix"), "DROP slip", "mend the slip");
+    release("hotfix");
+    assertUnshared("merge", "request", "keeping");
+    assertUnshared("merge", "request", "together");
+  }
+
+  @Test
+  void migrationsOfOneNameInTwoHistoriesAreNotTakenForOne() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE invoices (id int PRIMARY KEY, n int)",
+        "CREATE TABLE schema_migrations (version text PRIMARY KEY)",
+        "CREATE TABLE __diesel_schema_migrations (version text PRIMARY KEY)");
+    String raise = "ALTER TABLE invoices ALTER n TYPE int USING n + 5";
+    cluster.execute(branch("shop"), raise, "INSERT INTO schema_migrations VALUES ('0001')");
+    cluster.execute(
+        branch("post"), raise, "INSERT INTO __diesel_schema_migrations VALUES ('0001')");
+    merge("shop");
+    assertThat(cluster.run("merge", "request", "post").json().toString())
+        .contains("list different migrations");
+  }
+
+  @Test
+  void aRevertOfAViewLeavesOlderBranchesTheirRecording() throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HISTORY);
+    migrate(branch("older"), "older");
+    cluster.execute(branch("view"), "CREATE VIEW ids AS SELECT id FROM invoices", ran("view"));
+    merge("view");
+    cluster.ok("merge", "revert", "view");
+    release("older");
+    assertThat(history(PRODUCTION)).containsExactly("older");
+  }
+
+  @Test
+  void aMigrationThatNeedsOneWhichTheBranchOnlyListsAsksForARebase() throws Exception {
+    String migrating = "SET anabranch.migration = on";
+    String loosen =
+        "BEGIN; ALTER TABLE invoices ALTER po DROP NOT NULL; " + ran("loosen") + "; COMMIT";
+    cluster.execute(PRODUCTION, "CREATE TABLE invoices (id int PRIMARY KEY, po int)", HISTORY);
+    branch("older");
+    cluster.execute(branch("strict"), "ALTER TABLE invoices ALTER po SET NOT NULL", ran("strict"));
+    release("strict");
+    api.waitForBranch("older");
+
+    cluster.execute("older", migrating, "ALTER TABLE invoices ADD memo int", ran("beside strict"));
+    Sql.assertFails(
+        "55000", "branch rebase older", () -> cluster.execute("older", migrating, loosen));
+    api.await(api.rebaseBranch("older"), _ -> {});
+    cluster.execute("older", migrating, loosen);
+    release("older");
+    cluster.execute(PRODUCTION, "INSERT INTO invoices (id) VALUES (1)");
+    assertThat(history(PRODUCTION)).containsExactly("strict", "beside strict", "loosen");
+  }
+
+  private static void assertUnshared(String... command) {
+    Outcome outcome = cluster.run(command);
+    assertThat(outcome.exitCode()).isEqualTo(3);
+    assertThat(outcome.json().toString()).contains("shares migrations", "on a new branch");
   }
 
   @Test
@@ -738,16 +843,15 @@ class MigrationToolsTest {
         INVOICES,
         "CREATE TABLE alembic_version (version_num text PRIMARY KEY)",
         "INSERT INTO alembic_version VALUES ('base')");
-    revise(branch("tried"), "ADD tax int", "tax");
+    revise(branch("tried"), "ADD tax int", "head");
     revise("tried", "DROP tax", "base");
-    revise("tried", "ADD memo int", "memo");
-    revise(branch("stacked"), "ADD tax int", "tax");
+    revise("tried", "ADD memo int", "beside the head");
+    revise(branch("stacked"), "ADD tax int", "head");
     revise("stacked", "ADD due int", "due");
     branch("idle");
-    revise(branch("tax"), "ADD tax int", "tax");
+    revise(branch("tax"), "ADD tax int", "head");
     release("tax");
-    merge("tried");
-    assertRefused("tried", "another branch has recorded");
+    assertUnshared("merge", "request", "tried");
     release("stacked");
 
     api.await(api.rebaseBranch("idle"), _ -> {});
@@ -794,8 +898,24 @@ class MigrationToolsTest {
     step("tried", "DROP tax, ADD memo int", 2);
     step(branch("tax"), "ADD tax int", 3);
     release("tax");
-    merge("tried");
-    assertRefused("tried", "another branch has recorded");
+    assertUnshared("merge", "request", "tried");
+    assertRefused("tried", "unmerged edits");
+  }
+
+  @Test
+  void anAlembicHeadDoesNotCoverARevisionThatProductionHasDowngraded() throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HEADS);
+    for (String name : List.of("tax", "memo")) {
+      revise(branch(name), "ADD tax int", "downgraded");
+    }
+    revise("memo", "ADD memo int", "over the downgraded");
+    release("tax");
+    api.await(api.rebaseBranch("memo"), _ -> {});
+    revise(branch("undo"), "DROP tax", "base");
+    release("undo");
+    api.await(api.rebaseBranch("memo"), _ -> {});
+    merge("memo");
+    assertRefused("memo", "another branch has recorded");
   }
 
   private static void step(String branch, String edit, int version) throws Exception {

@@ -220,6 +220,28 @@ class MigrationSessionsTest {
   }
 
   @Test
+  void aForeignKeyMayBeDroppedAndAddedAgainAroundItsColumnsChange() throws SQLException {
+    String add = "ALTER TABLE @ ADD CONSTRAINT fk FOREIGN KEY (up) REFERENCES @ INITIALLY DEFERRED";
+    String drop = "ALTER TABLE @ DROP CONSTRAINT fk";
+    migrate(name, "ALTER TABLE @ ADD up int", add, "UPDATE @ SET up = n");
+    for (String hiding :
+        List.of(drop, drop + "; UPDATE @ SET up = 1;" + add, drop + ";" + add + " NOT VALID")) {
+      assertThatThrownBy(() -> migrate(name, hiding), hiding).hasMessageContaining("half way");
+    }
+    migrate(name, drop + "; ALTER TABLE @ ALTER up SET NOT NULL;" + add);
+    onProduction("UPDATE @ SET n = 9 WHERE id = 1");
+    assertThat(apply(name)).isEqualTo(MergeStatus.State.BLOCKED);
+    onProduction("UPDATE @ SET n = 1 WHERE id = 1");
+    api.applyMerge(name, false);
+    api.awaitMerge(name, _ -> {});
+    api.waitForBranch(name);
+
+    migrate(name, drop, add, drop, add);
+    String twice = drop + "; UPDATE @ SET up = n + 9;" + add + "; UPDATE @ SET up = 1";
+    assertThatThrownBy(() -> migrate(name, twice)).hasMessageContaining("half way");
+  }
+
+  @Test
   void theUsualStepsOfAMigrationHideNothing() throws SQLException {
     migrate(
         name,
