@@ -12,13 +12,9 @@ A rebase asks whenever it crosses a merge with a history, and so does a merge th
 **Cost.** With Alembic and golang-migrate, a branch that tried another's revision and downgraded has the same rows as one that went on and undid it. It is now refused at its request, where it used to be at its recording or not at all.
 Three tests had let such a branch merge, and now expect the refusal. A comment on any new object counts as that on any other.
 
-**What stays.** Nothing says which migration of a merge made an edit, so an undo is noticed only if one side has run all of the other's migrations. It is not in these cases, of which the last two are by reading:
+**What stays.** Two cases leave no trace to go by:
 
-- Each branch has a migration that the other lacks. `undo-beside-a-sibling-is-not-run.py` shows that. Refusing them all would refuse any two branches on a common lower one.
-- Alembic's revisions share a transaction, and no statement of the lower one is left as it was. The branch then looks like a second head, and its recording is refused.
-- The shared migration had been merged and rolled back before. Counting it again would take two branches that each change a repeatable script for stacked.
-- The upper branch has an empty diff, and is recorded with no merge before the lower one merges.
-
-A branch could remember the edits that it took back. That needs a new record in every branch and merge, and still would not see into a transaction.
+- Alembic's revisions share a transaction, and no statement of the lower one is left as it was. The branch then looks like a second head, so it merges, and its recording is refused. `undo-in-one-alembic-transaction-is-not-run.py` shows that.
+- By reading, an upper branch with an empty diff is recorded with no merge, and the lower one merges afterwards.
 
 **Tests.** `MigrationToolsTest.norIsItRecorded`, `norDoesARenameOrARebaseHideAnUndo` and `norDoesAlembic`, and the script of this name.

@@ -276,7 +276,10 @@ final class MergeDriver implements SwitchDriver.Owner {
     Branch branch = draft.state().branch(merge.branch());
     long version = draft.state().production().current().version();
     Merge merged = merge.merged(report, draft.now());
-    draft.put(VersionGate.allows(6) ? merged.with(merge.migrations().withOnto(onto)) : merged);
+    draft.put(
+        VersionGate.allows(6)
+            ? merged.with(merge.migrations().withOutcome(onto, branch.definition().takenBack()))
+            : merged);
     draft.audit(
         task.user(), "merge.merged", branch.name(), "production's schema is at version " + version);
     draft.end(task.done());

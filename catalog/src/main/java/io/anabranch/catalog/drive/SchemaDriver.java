@@ -570,7 +570,10 @@ final class SchemaDriver implements SwitchDriver.Owner {
   private void recordEdit(Draft draft, SwitchPlan.Anchor anchor) {
     Branch branch = draft.state().branch(database);
 
-    draft.put(branch.with(branch.definition().edited(anchor.edits(), task.user())));
+    Set<String> takenBack = TakenBack.after(draft.state(), branch, anchor.edits());
+    draft.put(
+        branch.with(
+            branch.definition().edited(anchor.edits(), task.user()).withTakenBack(takenBack)));
     var voided =
         Failure.refused(
             "the branch was edited after this merge was requested, which voids any approval; request it again");

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a branch with production as another branch's merge left it. It goes by {@link Effects},
@@ -31,6 +32,7 @@ final class SharedEdits {
   private final Merge merge;
   private final Schema base;
   private final SchemaChange edits;
+  private final @Nullable Set<String> takenBack;
   private final Supplier<SchemaChange> throughMerge;
 
   /** Takes a merge that came after the branch's base. */
@@ -40,6 +42,7 @@ final class SharedEdits {
     this.merge = merge;
     this.base = production.at(branch.baseVersion());
     this.edits = branch.edits();
+    this.takenBack = branch.takenBack();
     long after = merge.proposal().changes().isEmpty() ? onto : onto + 1;
     this.throughMerge = Suppliers.memoize(() -> production.between(branch.baseVersion(), after));
   }
@@ -54,6 +57,33 @@ final class SharedEdits {
     MergeResult lacked = ThreeWayMerge.merge(base, edits, throughMerge.get());
     Set<String> merged = Objects.requireNonNullElse(merge.scope(), Scope.NONE).effects();
     return repeated(lacked, edits.applyTo(base), comparable(merged), lacked.isClean());
+  }
+
+  /** Describes a table or column that the branch made a second time, so that it starts empty. */
+  Optional<String> madeAgain() {
+    if (takenBack == null) {
+      return Optional.empty();
+    }
+    Set<String> own =
+        Sets.difference(
+            takenBack, Objects.requireNonNullElse(merge.migrations().takenBack(), Set.of()));
+    return TakenBack.onlyIn(throughMerge.get().applyTo(base), base)
+        .filter(own::contains)
+        .findFirst()
+        .map(object -> "their edit of " + object);
+  }
+
+  /**
+   * Describes an edit that only one side has, if the other has taken any back. Nothing tells
+   * whether that was of a migration which both ran.
+   */
+  Optional<String> perhapsUndone(MergeResult diff) {
+    Optional<String> lacked =
+        takenBack == null ? Optional.empty() : lackedByBranch().or(this::madeAgain);
+    return lacked.or(() ->
+        merge.migrations().takenBack() == null
+            ? Optional.empty()
+            : diff.changes().stream().findFirst().map(SharedEdits::describe));
   }
 
   /** Describes an edit that the merge had made needless, and that a diff has all the same. */

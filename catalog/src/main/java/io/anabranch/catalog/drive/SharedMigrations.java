@@ -13,6 +13,7 @@ import io.anabranch.merge.MergeResult;
 import io.anabranch.model.schema.Column;
 import io.anabranch.protocol.OwnWriteRequests.OwnHistory;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -99,10 +100,14 @@ public final class SharedMigrations {
     // One that no longer lists a migration has undone it, or gone on from it as Alembic does.
     boolean wentOn = keepsOnlyThePresent(state, merge) || edits.overlap();
     if (isStacked(ours, merged, wentOn && own.hasRun(merged))) {
-      return edits.lackedByBranch().or(() -> edits.broughtBackBy(diff));
+      return edits.lackedByBranch().or(edits::madeAgain).or(() -> edits.broughtBackBy(diff));
     }
     if (isStacked(merged, ours, wentOn && historyOf(merge).hasRun(ours))) {
       return diff.changes().stream().findFirst().map(SharedEdits::describe);
+    }
+    Set<Long> listed = historyOf(merge).listed();
+    if (!Collections.disjoint(own.listed(), listed) && !own.listed().equals(listed)) {
+      return edits.perhapsUndone(diff).or(() -> edits.broughtBackBy(diff));
     }
     if (sharesHistory(own, merge)) {
       return edits.broughtBackBy(diff);

@@ -59,6 +59,8 @@ public record Branch(
    * @param resetHistory the tables whose own rows a reset discarded while the edits stayed; null if
    *     there are none
    * @param onceChecked production's columns under checks that it added and dropped again, or null
+   * @param takenBack the tables and columns that it added and dropped again; null unless it has
+   *     taken back an edit of any kind
    */
   public record Definition(
       long baseVersion,
@@ -67,17 +69,25 @@ public record Branch(
       long revision,
       Set<String> editors,
       @Nullable List<String> resetHistory,
-      @Nullable Set<ColumnId> onceChecked) {
+      @Nullable Set<ColumnId> onceChecked,
+      @Nullable Set<String> takenBack) {
     public static Definition unedited(long productionVersion) {
       return new Definition(
-          productionVersion, SchemaChange.NONE, productionVersion, 0, Set.of(), null, null);
+          productionVersion, SchemaChange.NONE, productionVersion, 0, Set.of(), null, null, null);
     }
 
     public Definition edited(SchemaChange allEdits, String editor) {
       Set<String> allEditors = new TreeSet<>(editors);
       allEditors.add(editor);
       return new Definition(
-          baseVersion, allEdits, version + 1, revision + 1, allEditors, resetHistory, onceChecked);
+          baseVersion,
+          allEdits,
+          version + 1,
+          revision + 1,
+          allEditors,
+          resetHistory,
+          onceChecked,
+          takenBack);
     }
 
     public Definition rebased(SwitchPlan.Anchor anchor) {
@@ -88,18 +98,25 @@ public record Branch(
           revision,
           anchor.edits().isEmpty() ? Set.of() : editors,
           anchor.edits().isEmpty() ? null : resetHistory,
-          anchor.edits().isEmpty() && !edits.isEmpty() ? null : onceChecked);
+          anchor.edits().isEmpty() && !edits.isEmpty() ? null : onceChecked,
+          anchor.edits().isEmpty() && !edits.isEmpty() ? null : takenBack);
     }
 
     public Definition withResetHistory(List<String> tables) {
       Set<String> all = new TreeSet<>(tables);
       all.addAll(historyThatWasReset());
       return new Definition(
-          baseVersion, edits, version, revision, editors, List.copyOf(all), onceChecked);
+          baseVersion, edits, version, revision, editors, List.copyOf(all), onceChecked, takenBack);
     }
 
     public Definition withOnceChecked(Set<ColumnId> columns) {
-      return new Definition(baseVersion, edits, version, revision, editors, resetHistory, columns);
+      return new Definition(
+          baseVersion, edits, version, revision, editors, resetHistory, columns, takenBack);
+    }
+
+    public Definition withTakenBack(@Nullable Set<String> objects) {
+      return new Definition(
+          baseVersion, edits, version, revision, editors, resetHistory, onceChecked, objects);
     }
 
     public Set<ColumnId> columnsOnceChecked() {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,6 +125,7 @@ public record Merge(
    * @param lost the tables whose own rows it went with, and a reset discarded before a recording
    * @param begun a recording that may have committed, and has not said so
    * @param onto the version of production's schema that it changed; null before version 6
+   * @param takenBack as its branch's definition had it
    */
   public record Migrations(
       @Nullable List<Recordings.Mark> recorded,
@@ -132,31 +134,39 @@ public record Merge(
       @Nullable List<DatabaseId> apart,
       @Nullable List<String> lost,
       @Nullable List<Recordings.Mark> begun,
-      @Nullable Long onto) {
+      @Nullable Long onto,
+      @Nullable Set<String> takenBack) {
     Migrations withRecorded(@Nullable List<Recordings.Mark> marks, Instant now) {
       return new Migrations(
-          marks, under, recordedAt == null ? now : recordedAt, apart, lost, null, onto);
+          marks, under, recordedAt == null ? now : recordedAt, apart, lost, null, onto, takenBack);
     }
 
     Migrations withUnder(List<DatabaseId> branches) {
-      return new Migrations(recorded, branches, recordedAt, apart, lost, begun, onto);
+      return new Migrations(recorded, branches, recordedAt, apart, lost, begun, onto, takenBack);
     }
 
     public Migrations withApart(List<DatabaseId> branches) {
       return new Migrations(
-          recorded, under, recordedAt, branches.isEmpty() ? null : branches, lost, begun, onto);
+          recorded,
+          under,
+          recordedAt,
+          branches.isEmpty() ? null : branches,
+          lost,
+          begun,
+          onto,
+          takenBack);
     }
 
     Migrations withLost(List<String> tables) {
-      return new Migrations(recorded, under, recordedAt, apart, tables, begun, onto);
+      return new Migrations(recorded, under, recordedAt, apart, tables, begun, onto, takenBack);
     }
 
     public Migrations withBegun(@Nullable List<Recordings.Mark> next) {
-      return new Migrations(recorded, under, recordedAt, apart, lost, next, onto);
+      return new Migrations(recorded, under, recordedAt, apart, lost, next, onto, takenBack);
     }
 
-    public Migrations withOnto(long version) {
-      return new Migrations(recorded, under, recordedAt, apart, lost, begun, version);
+    public Migrations withOutcome(long version, @Nullable Set<String> objects) {
+      return new Migrations(recorded, under, recordedAt, apart, lost, begun, version, objects);
     }
 
     boolean isApart(DatabaseId other) {
@@ -170,7 +180,7 @@ public record Merge(
 
   public Migrations migrations() {
     return migrated == null
-        ? new Migrations(null, List.of(), null, null, null, null, null)
+        ? new Migrations(null, List.of(), null, null, null, null, null, null)
         : migrated;
   }
 

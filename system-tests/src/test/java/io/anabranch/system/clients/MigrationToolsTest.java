@@ -716,6 +716,35 @@ class MigrationToolsTest {
     assertUnshared("merge", "request", "renaming");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"undoing", "keeping"})
+  void norDoesAMigrationThatTheOtherBranchLacks(String first) throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HISTORY);
+    String shared = "before_" + first;
+    migrate(branch("undoing"), shared);
+    migrate(branch("keeping"), shared);
+    migrate("keeping", "beside_" + first);
+    cluster.execute(
+        "undoing", "ALTER TABLE invoices DROP " + shared + ", ADD memo int", ran("no " + shared));
+    merge(first);
+    assertUnshared("merge", "request", first.equals("undoing") ? "keeping" : "undoing");
+  }
+
+  @Test
+  void norDoesAColumnThatIsAddedAgain() throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HISTORY);
+    for (String name : List.of("lower", "emptying", "tidying")) {
+      migrate(branch(name), "token");
+    }
+    cluster.execute(
+        "emptying", "ALTER TABLE invoices DROP token, ADD token int", ran("new tokens"));
+    migrate("tidying", "spare");
+    cluster.execute("tidying", "ALTER TABLE invoices DROP spare, ADD memo int", ran("no spare"));
+    merge("lower");
+    assertUnshared("merge", "request", "emptying");
+    merge("tidying");
+  }
+
   @Test
   void norDoesAlembic() throws Exception {
     cluster.execute(PRODUCTION, INVOICES, HEADS);

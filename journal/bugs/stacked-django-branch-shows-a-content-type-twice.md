@@ -1,0 +1,7 @@
+# A stacked Django branch shows a content type twice
+
+Found by independent model-run testing of b42ca4f9. It is open. Both branches insert a new model's content type. Once the lower is recorded, the upper shows production's row beside its own, and Django's next lookup fails.
+
+**Cause.** `record-migrations` removes doubles only on the branch that it records.
+
+**Why it stays.** It would have to write to other people's branches, which may be locked or under review. No fix was built.
