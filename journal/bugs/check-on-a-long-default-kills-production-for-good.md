@@ -19,10 +19,12 @@ So a catalog that takes up a change which some shard lacks now measures it again
 
 **A branch node that 0.4.0 left so.** It logs the change before it places it, so it ended at each start of this build too, as it decoded the rule that it had just encoded at 270 MB.
 A new encoding would not do, since 0.4.0 could not read it and apply may not ask for the version. But `Expr.Updated` already computes inputs once, in both releases.
-So `PackedRules` stores a rule with its long constants as such inputs, if they repeat by more than a sixteenth of the node's heap. The catalog admits at most half of that. Planning unpacks it, so every replica chooses the same trees.
-The change then takes effect. The catalog would have refused all later DDL on that branch, and now refuses only what repeats more.
+So `PackedRules` stores a rule with its long constants as such inputs, if they repeat by more than half of the node's heap. Planning unpacks it, so every replica chooses the same trees.
+The change then takes effect. The catalog would have refused all later DDL on that branch, and now refuses only what adds a repetition.
 
 **Tests of that.** `PackedRulesTest`, `SchemaLimitsTest.aBranchWhoseEditsPassedALaxerLimitTakesDdlThatRepeatsNoMore`, and `long-default-of-0.4.0-still-ends-a-branch-node.py`, which failed before. It passes with three replicas.
 
-**What is left.** By reading, the same repetition in an index, or spread over many checks, still needs one start with more memory, which the script plays with `way-back`. Such a branch is over the branches' room until its column is dropped.
-A replica of 0.4.0 that is given a store with a packed rule would not know it for the planned one, and would build it again under another number. That takes a rule which its own heap can hold and its peer's sixteenth cannot. It was not played.
+**What independent model-run testing of that fix found.** It first packed from a sixteenth of the heap, which 0.4.0 can hold. A replica that went back to 0.4.0 then built the rule again under another number, and had to fetch a snapshot. No node of 0.4.0 can hold half of its heap twice.
+And the catalog first compared sums, so a branch could trade its packed check for 30 that are not packed, which ended the node. It now compares each check and index. `packed-rule-parts-a-replica-that-goes-back.py` and `branch-of-0.4.0-swaps-its-long-check-and-ends-the-node.py` show these.
+
+**What is left.** A check that repeats less can still end the node, as `shorter-check-of-0.4.0-still-ends-a-branch-node.py` shows. By reading, so can an index, or many checks. Those need one start with more memory, which the first script plays with `way-back`.

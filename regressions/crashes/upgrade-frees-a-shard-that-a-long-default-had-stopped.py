@@ -2,7 +2,7 @@
 
 RELEASED_040 names a built checkout of 0.4.0. With the argument `branch` the statement runs on a branch.
 With `way-back` it does what docs/limits.md says: a start with more memory, in which the column is dropped.
-With `replicated` it has three replicas. The control's check reads the column three times.
+With `replicated` it has three replicas, and with `fewer` a shorter check. The control's check reads the column three times.
 
 Status: fixed
 """
@@ -16,12 +16,13 @@ import psycopg2
 from lib import CONTROL, HOME, Bug, Cluster, expect, run, until
 
 KEYS = [f"text_{n}" for n in range(1500)]
+MENTIONS = 3 if CONTROL else 700 if "fewer" in sys.argv else len(KEYS)
 DATABASE, NODE = ("texts", "branch-1") if "branch" in sys.argv else ("production", "production-1")
 
 
 def alter(cluster):
     default = json.dumps({key: "x" * 100 for key in KEYS})
-    has_all = " AND ".join(f"texts ? '{key}'" for key in (KEYS[:3] if CONTROL else KEYS))
+    has_all = " AND ".join(f"texts ? '{key}'" for key in KEYS[:MENTIONS])
     try:
         cluster.sql(DATABASE, f"ALTER TABLE shops ADD texts jsonb DEFAULT '{default}' CHECK ({has_all})")
     except psycopg2.Error:

@@ -72,6 +72,10 @@ class SchemaLimitsTest extends CatalogFixture {
     catalog.ddl("b", "ALTER TABLE t ADD other int");
     assertThat(catalog.columns("b")).contains("a", "other");
     assertRefused("each mention", "b", "ALTER TABLE t ADD CHECK (a <> '')");
+    assertRefused(
+        "each mention",
+        "b",
+        "ALTER TABLE t DROP CONSTRAINT t_a_check, " + each(400, "ADD CHECK (a <> '%d')", ", "));
   }
 
   @Test

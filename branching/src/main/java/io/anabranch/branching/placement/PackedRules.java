@@ -17,8 +17,8 @@ import java.util.function.UnaryOperator;
  * whichever form they keep.
  */
 public final class PackedRules {
-  /** At least twice what the catalog admits on this node. */
-  static final long MOST_REPEATED_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  /** 0.4.0 holds a rule's bytes twice at once, so a node that packs one could not go back to it. */
+  static final long MOST_REPEATED_BYTES = Runtime.getRuntime().maxMemory() / 2;
 
   private static final int LEAST_CONSTANT_BYTES = 128;
 

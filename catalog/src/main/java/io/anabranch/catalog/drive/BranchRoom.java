@@ -69,8 +69,8 @@ public record BranchRoom(long heapBytes) {
 
   /** Throws unless there is room for what a branch gains by its next base and edits. */
   void require(CatalogState state, Branch.Definition now, SwitchPlan.Anchor next) {
-    // 0.4.0 admitted edits that repeat more, and their branches still take other DDL.
-    if (Repetitions.bytesOf(next.edits()) > Repetitions.bytesOf(now.edits())) {
+    // 0.4.0 admitted edits beyond this limit, and their branches still take other DDL.
+    if (Repetitions.addsAny(now.edits(), next.edits())) {
       Repetitions.requireRoom(next.edits(), heapBytes);
     }
     if (state.branches().size() <= 1) {

@@ -12,10 +12,10 @@ import io.anabranch.model.expr.Environment;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
-import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.Values;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -52,29 +53,56 @@ final class Repetitions {
     }
   }
 
+  /** What one check, index or mapping of a table repeats. */
+  private record Repeated(TableId table, Object where, long bytes) {}
+
   static long bytesOf(SchemaChange change) {
-    return change.tables().stream()
-        .mapToLong(table -> table instanceof TableChange.Altered altered ? bytesOf(altered) : 0)
-        .sum();
+    return in(change).mapToLong(Repeated::bytes).sum();
   }
 
-  private static long bytesOf(TableChange.Altered change) {
+  /** Returns whether later edits repeat something that the earlier ones did not. */
+  static boolean addsAny(SchemaChange earlier, SchemaChange later) {
+    Set<Repeated> known = in(earlier).collect(Collectors.toSet());
+    return !in(later).allMatch(known::contains);
+  }
+
+  private static Stream<Repeated> in(SchemaChange change) {
+    return change.tables().stream()
+        .flatMap(
+            table -> table instanceof TableChange.Altered altered ? in(altered) : Stream.empty())
+        .filter(repeated -> repeated.bytes() > 0);
+  }
+
+  private static Stream<Repeated> in(TableChange.Altered change) {
     Map<ColumnId, Expr> values = change.rows().valuesById();
     Map<ColumnId, Long> sizes = new HashMap<>();
     ToLongFunction<ColumnId> size =
         column ->
             sizes.computeIfAbsent(column, _ -> bytesOf(Objects.requireNonNull(values.get(column))));
+    ToLongFunction<Stream<Expr>> mentioned =
+        rules ->
+            rules
+                .flatMap(Exprs::walk)
+                .mapToLong(part ->
+                    part instanceof Expr.ColumnRef read ? size.applyAsLong(read.column()) : 0)
+                .sum();
     Set<Expr> seen = Sets.newIdentityHashSet();
-    return change.rows().values().stream()
+    long inValues =
+        change.rows().values().stream()
             .flatMap(Exprs::walk)
             .filter(part -> part instanceof Expr.Constant && !seen.add(part))
             .mapToLong(Repetitions::writtenBytes)
-            .sum()
-        + rules(change.after())
-            .flatMap(Exprs::walk)
-            .mapToLong(
-                part -> part instanceof Expr.ColumnRef read ? size.applyAsLong(read.column()) : 0)
             .sum();
+    Table table = change.after();
+    return Streams.concat(
+        Stream.of(new Repeated(table.id(), change.rows(), inValues)),
+        table.checks().stream()
+            .map(check ->
+                new Repeated(
+                    table.id(), check, mentioned.applyAsLong(Stream.of(check.condition())))),
+        table.indexes().stream()
+            .map(index ->
+                new Repeated(table.id(), index, mentioned.applyAsLong(expressionsOf(index)))));
   }
 
   private static long bytesOf(Expr value) {
@@ -83,11 +111,9 @@ final class Repetitions {
         : Math.max(writtenBytes(value), computedBytes(value));
   }
 
-  private static Stream<Expr> rules(Table table) {
-    return Streams.concat(
-        table.checks().stream().map(Check::condition),
-        table.indexes().stream().flatMap(index -> index.parts().stream()).map(Index.Part::value),
-        table.indexes().stream().flatMap(index -> Stream.ofNullable(index.predicate())));
+  private static Stream<Expr> expressionsOf(Index index) {
+    return Stream.concat(
+        index.parts().stream().map(Index.Part::value), Stream.ofNullable(index.predicate()));
   }
 
   private static long writtenBytes(Expr value) {
