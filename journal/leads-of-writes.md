@@ -17,7 +17,7 @@ Independent model-run testing of 70dcf0bd suspected these, and had no script for
 | A new enum's `typarray` does not fit an `integer` in its transaction | Ran: it did not. Fixed. |
 | A branch's `INSERT` ignores its transaction's `RESTART` | Ran: it did. [Fixed](bugs/first-insert-undoes-an-identitys-lower-start.md). |
 | `client_min_messages = info` is refused | Fixed. |
-| PostgreSQL refuses the dump of a column `xmin`, or of a generated `array::text` | Ran: it refuses both tables, and Anabranch takes them. [Fixed in part](bugs/postgres-refuses-a-dump-with-xmin-or-an-array-cast.md). |
+| PostgreSQL refuses the dump of a column `xmin`, or of a generated `array::text` | Ran: it refuses both tables, and Anabranch takes them. [Still open](bugs/postgres-refuses-a-dump-with-xmin-or-an-array-cast.md). |
 | An error's description can come from a stale plan | Not run. `WaysIn` compares descriptions after errors, and passes. |
 | `pg_dump` is quadratic in the number of tables; errors name no constraint or column in their fields | The first was not run. The second is a known issue. |
 | Serial values wait for every shard after a cold start of shard 0 | Ran, with two shards on three nodes each, and shard 1 down. An election in shard 0 held nothing. After its cold start, a serial and a sequence gave `57P03` in 20 s, naming shard 1, and an insert with its own id passed. With shard 1 back, values went on with no repeat. That is what the manual says. |

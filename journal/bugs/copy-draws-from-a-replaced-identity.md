@@ -6,7 +6,7 @@
 
 **Cause.** [The fix for sequences](copy-draws-from-before-a-restart.md) left out identities, which have no `RESTART`.
 
-**Fix.** A `COPY` that counts any column reads each batch's rows, then the newest schema, and draws by the identity's new start and step. A value that its older type cannot hold gives `22003`. Any other new default does not reach it: its rows count as written before the merge.
+**Fix.** A `COPY` that counts any column reads each batch's rows, then the newest schema, and draws by the identity's new start and step. A value that its older type cannot hold gives `40001`, and the `COPY` can be run again. At first that was `22003`, which independent model-run testing of a89127c9 reported. Any other new default does not reach it: its rows count as written before the merge.
 
 **Cost.** Such a `COPY` has smaller batches, and reads the schema for each.
 

@@ -1,6 +1,5 @@
 """PostgreSQL refuses the dump of a table with a column `xmin`, or with a generated column that casts an array to text.
 
-A new column `xmin` is refused, so it is loaded as one of an earlier release would be.
 Right: every table that was accepted loads. The control has another name, and casts a number.
 
 Status: open, unchecked
@@ -17,8 +16,7 @@ COLUMNS = {
 
 def main():
     cluster, postgres = Cluster(shards=1), Postgres()
-    tables = [f"CREATE TABLE {name} (id int PRIMARY KEY, {more})" for name, more in COLUMNS.items()]
-    cluster.sql("production", "SET anabranch.loading = on", *tables)
+    cluster.sql("production", *(f"CREATE TABLE {name} (id int PRIMARY KEY, {more})" for name, more in COLUMNS.items()))
     script = subprocess.run(["pg_dump", cluster.url()], check=True, capture_output=True, text=True).stdout
     print(subprocess.run(["psql", postgres.url, "-X"], input=script, capture_output=True, text=True).stderr, end="")
     loaded = rows(postgres.connect(), "SELECT tablename FROM pg_tables WHERE schemaname = 'public' ORDER BY 1")

@@ -184,12 +184,6 @@ DELETE FROM eshelves USING ejobs WHERE id = job
 ROLLBACK
 SELECT shelf, count(*) FROM ebooks GROUP BY shelf
 
--- A table's column cannot have the name of a system column, but a view's can
-CREATE TABLE eboxes (id int PRIMARY KEY, xmin int)
-ALTER TABLE eshelves ADD ctid int
-ALTER TABLE ebooks RENAME shelf TO tableoid
-CREATE VIEW eboxes AS SELECT 1 AS xmin
-
 -- The first insert after other DDL draws once
 CREATE TABLE efirsts (id serial PRIMARY KEY)
 CREATE TABLE eseconds (id serial PRIMARY KEY)

@@ -12,7 +12,6 @@ import io.anabranch.model.schema.Sequence;
 import io.anabranch.model.schema.SequenceCalls;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
-import io.anabranch.model.type.Values;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.query.run.Execution;
 import io.anabranch.query.run.ParameterSlots;
@@ -67,8 +66,20 @@ public final class Defaults {
                   Sequences.class,
                   Sequences.class,
                   () -> new Sequences(each -> session.draws().newest(each, false)));
-          return Values.fitInteger(type, session.draws().next(sequences.of(planned)));
+          return requireWithin(planned, session.draws().next(sequences.of(planned)));
         });
+  }
+
+  /** An identity may have been widened since the plan, whose rows still have the earlier type. */
+  private static long requireWithin(Counter planned, long value) {
+    if (!planned.isSequence() && value > planned.range().maximum()) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access due to a concurrent schema change",
+          "Column \"" + planned.name() + "\" now has values that its earlier type cannot hold.",
+          "Run the transaction again.");
+    }
+    return value;
   }
 
   /** Has a run's further rows draw from its sequences and identities as they are now. */

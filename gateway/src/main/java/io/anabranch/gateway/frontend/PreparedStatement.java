@@ -1,13 +1,13 @@
 package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.model.type.EnumType;
 import io.anabranch.model.type.Type;
 import io.anabranch.model.type.Zone;
 import io.anabranch.query.bind.Positions;
 import io.anabranch.query.bind.ResultColumn;
+import io.anabranch.sql.bind.Parameters;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -76,20 +76,32 @@ final class PreparedStatement {
 
   /**
    * Does something that plans {@link #shared}. If a merge has left a parameter between columns of
-   * two types, the statement from then on declares the types that it was prepared with.
+   * two types, the statement from then on declares the type that it was prepared with.
    */
   <T> T keepingTypes(Function<SharedStatement, T> planning) {
-    SharedStatement given = Objects.requireNonNull(shared);
-    try {
-      return planning.apply(given);
-    } catch (SqlException e) {
-      if (e.state() != SqlState.AMBIGUOUS_PARAMETER || !parametersSettled) {
-        throw e;
+    while (true) {
+      SharedStatement given = Objects.requireNonNull(shared);
+      try {
+        return planning.apply(given);
+      } catch (SqlException e) {
+        List<@Nullable Type> types = new ArrayList<>(given.declaredTypes());
+        int parameter =
+            IntStream.range(0, types.size())
+                .filter(i -> types.get(i) == null && isMendedByItsType(e, i))
+                .findFirst()
+                .orElseThrow(() -> e);
+        types.set(parameter, parameterTypes.get(parameter));
+        shared = given.withTypes(types);
+        withOwnLiterals = null;
       }
-      shared = given.withTypes(new ArrayList<>(parameterTypes));
-      withOwnLiterals = null;
-      return planning.apply(shared);
     }
+  }
+
+  /** A declared parameter is converted unchecked, so a time could be read in the wrong zone. */
+  private boolean isMendedByItsType(SqlException error, int parameter) {
+    return parametersSettled
+        && Objects.equals(Parameters.inconsistent(parameter).getMessage(), error.getMessage())
+        && (parameterTypes.get(parameter).isInteger() || parameterTypes.get(parameter).isText());
   }
 
   /** Returns the columns that the client expects, which are these if it has been told of none. */

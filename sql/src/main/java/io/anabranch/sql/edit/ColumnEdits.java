@@ -23,14 +23,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What one statement does to a table's columns, and to their values in the rows that exist. */
 final class ColumnEdits {
   private static final int MAX_COLUMNS = 1600;
-  private static final Set<String> SYSTEM_COLUMNS =
-      Set.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
 
   private final SchemaDraft schema;
   private final TableDraft table;
@@ -356,13 +353,6 @@ final class ColumnEdits {
       schema.skipOrThrow(
           ifNotExists,
           new SqlException(SqlState.DUPLICATE_COLUMN, table.describe(name) + " already exists"));
-    } else if (SYSTEM_COLUMNS.contains(name) && !schema.isLoading()) {
-      // A dump may be of a table that an earlier release allowed.
-      throw new SqlException(
-          SqlState.DUPLICATE_COLUMN,
-          "column name \"" + name + "\" conflicts with a system column name",
-          "PostgreSQL would refuse the dump of this table.",
-          "Choose another name, or SET anabranch.loading = on to load a table that has it.");
     }
     return !taken;
   }

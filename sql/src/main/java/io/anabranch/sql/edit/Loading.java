@@ -37,6 +37,7 @@ final class Loading {
 
   private final SchemaDraft schema;
   private final Set<TableId> replaced = new HashSet<>();
+  private boolean on;
   private Predicate<TableId> isEmpty = _ -> false;
 
   Loading(SchemaDraft schema) {
@@ -44,7 +45,7 @@ final class Loading {
   }
 
   void begin(Predicate<TableId> emptyTables) {
-    schema.beginLoading();
+    on = true;
     isEmpty = emptyTables;
   }
 
@@ -55,14 +56,14 @@ final class Loading {
 
   void created(TableDraft table) {
     table.awaitsKey =
-        schema.isLoading()
+        on
             && table.shardKey == null
             && table.placement == TablePlacement.SHARDED
             && !schema.context().oneShard();
   }
 
   void skip(Ddl.Skipped statement) {
-    if (!schema.isLoading()) {
+    if (!on) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           statement.construct() + " is not supported",
@@ -87,7 +88,7 @@ final class Loading {
    * were routed the old way out of it.
    */
   void prepareFor(Ddl.AlterTable alter) {
-    if (!schema.isLoading()
+    if (!on
         || alter.actions().size() != 1
         || !(alter.actions().getFirst() instanceof TableAction.AddConstraint(Ddl.PrimaryKey key))) {
       return;

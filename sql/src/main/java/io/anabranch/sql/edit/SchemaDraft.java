@@ -45,7 +45,6 @@ final class SchemaDraft {
   private final Map<Long, Definition> definitions = new TreeMap<>();
   private @Nullable Set<String> keptNames;
   private EditContext context;
-  private boolean loading;
   private SchemaChange unmerged = SchemaChange.NONE;
 
   SchemaDraft(Schema base, EditContext context) {
@@ -57,15 +56,6 @@ final class SchemaDraft {
     this.namespacesBefore = base.namespaces();
     this.namespaces = new HashSet<>(namespacesBefore);
     base.tables().forEach(table -> add(new TableDraft(table)));
-  }
-
-  /** Notes that the statements are a dump's. */
-  void beginLoading() {
-    loading = true;
-  }
-
-  boolean isLoading() {
-    return loading;
   }
 
   /** Returns the SQL schemas other than public, to be edited in place. */

@@ -83,19 +83,6 @@ class LoadingTest {
     assertThat(cluster.ok("schema", PRODUCTION).get("sql").asText()).contains("of a table");
   }
 
-  @Test
-  void anEarlierReleasesColumnWithASystemColumnsNameLoadsAndWorks() throws Exception {
-    String create = "CREATE TABLE IF NOT EXISTS boxes (id int PRIMARY KEY, xmin int)";
-    Sql.assertFails("42701", "system column", () -> cluster.execute(PRODUCTION, create));
-    load(create);
-    cluster.execute(
-        PRODUCTION,
-        create,
-        "ALTER TABLE boxes ADD IF NOT EXISTS xmin int, ALTER xmin TYPE bigint",
-        "INSERT INTO boxes VALUES (1, 2)");
-    assertThat(cluster.query(PRODUCTION, "SELECT xmin FROM boxes")).containsExactly("2");
-  }
-
   private static URI loadingUrl() {
     return URI.create(
         cluster.url(PRODUCTION)

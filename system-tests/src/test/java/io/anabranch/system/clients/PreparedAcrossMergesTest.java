@@ -585,6 +585,25 @@ class PreparedAcrossMergesTest {
   }
 
   @Test
+  void aParameterThatKeepsItsTypeLetsNoTimeBeReadInAnotherZone() throws Exception {
+    cluster.execute(
+        PRODUCTION,
+        "CREATE TABLE zoned_loads (id int PRIMARY KEY, a int, b int, due timestamp, seen timestamp)");
+    try (var client = new RawClient(cluster.url(PRODUCTION))) {
+      say(
+          client,
+          "Query PREPARE beside AS UPDATE zoned_loads SET a = $1, b = $1 WHERE due = $2",
+          "Query PREPARE twice AS UPDATE zoned_loads SET due = $1, seen = $1");
+      merge(
+          "tokyo",
+          "SET timezone = 'Asia/Tokyo'; ALTER TABLE zoned_loads ALTER a TYPE bigint, ALTER due TYPE timestamptz");
+
+      assertThat(say(client, "Query EXECUTE beside(1, '2027-01-01')")).contains("E 0A000");
+      assertThat(say(client, "Query EXECUTE twice('2027-01-01')")).contains("E 42P08");
+    }
+  }
+
+  @Test
   void anAliasUnderWhichAnotherColumnHasMovedIsRefused() throws Exception {
     cluster.execute(
         PRODUCTION,

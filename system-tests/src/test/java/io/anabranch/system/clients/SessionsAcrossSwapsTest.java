@@ -121,8 +121,8 @@ class SessionsAcrossSwapsTest {
         "INSERT INTO arrivals (n) VALUES (0)");
     copyAfterNewIdentity("near", 1, "int", 1000);
     Sql.assertFails(
-        "22003",
-        "integer out of range",
+        "40001",
+        "concurrent schema change",
         () -> copyAfterNewIdentity("far", 2, "bigint", 5_000_000_000L));
     assertThat(cluster.query(PRODUCTION, "SELECT n, id FROM arrivals WHERE n > 0"))
         .containsExactly("1|1000");
