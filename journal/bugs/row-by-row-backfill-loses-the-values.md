@@ -14,3 +14,5 @@ That may be in any table, since a migration can move a column between two. Where
 **What stays.** Rows that a program reads and then inserts one by one cannot be told from a test's. They are only counted as staying behind.
 
 **Tests.** `MergeRequestTest`: `aFillRowByRowIsRefusedWhetherOrNotTheMergeDestroysItsSource`, `rowsCopiedToAnotherTableAreRefusedOnceTheMergeDestroysTheirSource`.
+
+Since 0.5.0 any row written before the request needs `--without-rows`, so a test's write no longer passes by itself. The script expected that it did until a run of all scripts showed it, and now expects the refusal.

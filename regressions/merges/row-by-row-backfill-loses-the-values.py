@@ -18,7 +18,8 @@ def main():
         "INSERT INTO invoices SELECT g, g * 10 FROM generate_series(1, 50) g",
     )
     cluster.branch("note", "ALTER TABLE invoices ADD note text", "UPDATE invoices SET dollars = 0 WHERE id = 1")
-    expect(cluster.cli("merge", "request", "note")[0], 0, "the exit code for a test write, where nothing is destroyed")
+    expect(cluster.cli("merge", "request", "note")[0], 3, "the exit code for any write before the request")
+    cluster.must("merge", "request", "note", "--without-rows")
     cluster.branch("cents", "ALTER TABLE invoices ADD cents bigint NOT NULL DEFAULT 0")
     fills = [
         f"UPDATE invoices SET cents = {dollars * 100} WHERE id = {key}"
