@@ -67,3 +67,20 @@ No test or script was deleted, and no fault test's seed or limit changed. Those 
 | `MigrationToolsTest`, and the script of an interrupted recording | Stricter. The command now dies at its commit, and a rollback with no change of schema is refused too |
 | `move-ends-repeatable-read-transactions` | As strict. The move may now wait, but must say so and end after the transaction |
 | `BackupLifeTest` | Right. A catalog that moves alone is [no longer a copy](bugs/moved-catalog-holds-the-backup.md), so every node moves. Its assertions are unchanged |
+
+## Changes from b42ca4f9 to 8448fb3e, judged by a model that wrote none of them
+
+By reading only. No test or script was deleted, and no fault test's seed or limit changed. Those not listed only gained cases, or follow a new signature or variable.
+
+| Test | Verdict |
+| --- | --- |
+| `PlantedBugs` | As strict. Two plants [choose a write on which they are real bugs](two-timeouts.md). Every plant must still be found |
+| `RestoreTest` | Stricter. An assumption is now an assertion, and the wait that avoided the bug is gone. Both tests finish the upgrade first, which the fix needs, so none holds the users of another history before that |
+| `PlacementTest`, `generated-changes-of-machines` | Right. Generations now follow the clock. With a clock of 1970 the test still demands exactly 3, and the script reads the number from the file |
+| `PreparedAcrossMergesTest` | Right, and **a loss of the product**. Four exact values are errors again, since converting back [moved stored times](bugs/time-read-and-written-back-drifts-after-a-merge.md). Each error's code is demanded, and so are the values in the merge's zone |
+| `MigrationToolsTest`, three tests of a downgraded revision | Rightly changed, but they **hold less**. They demand a refusal [at the request](bugs/stacked-undo-beside-a-rename-is-not-run.md), where the branch used to merge. Its recording is then refused only for unmerged edits. A new test reaches the recording's own guard for Alembic, but none of the three does, for golang-migrate or for a branch that was edited between a merge and its recording |
+| The three scripts of those tests | **Eased.** They skip the merge after any exit code of 3, whatever its reason, and their last check then passes with nothing recorded. The tests do demand the reason |
+| `MigrationToolsTest`, content types | Stricter. A granted permission must survive the recording |
+| `ArchiverTest` | As strict. Its helper fails on another report, where it used to wait on |
+| `upgrade-frees-a-shard-that-a-long-default-had-stopped` | Stricter. A branch must also keep its check and follow production |
+| `row-by-row-backfill-loses-the-values` | Right. A test's write now needs `--without-rows`, as the changelog says, and the script demands both the refusal and that way on |
