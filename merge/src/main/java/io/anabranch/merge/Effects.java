@@ -52,6 +52,11 @@ public final class Effects {
     return !effect.startsWith(LATER);
   }
 
+  /** Returns the id of an effect's object, or a schema's name. */
+  public static String objectOf(String effect) {
+    return effect.substring(effect.lastIndexOf(' ') + 1);
+  }
+
   private void addObject(ObjectChange change) {
     Record before = change.before();
     Record after = change.after();

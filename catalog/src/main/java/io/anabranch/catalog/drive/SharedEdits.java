@@ -74,16 +74,23 @@ final class SharedEdits {
   }
 
   /**
-   * Describes an edit that only one side has, if the other has taken any back. Nothing tells
+   * Describes an edit that only one side has, and that the other may have taken back. Nothing tells
    * whether that was of a migration which both ran.
    */
   Optional<String> perhapsUndone(MergeResult diff) {
-    Optional<String> lacked =
-        takenBack == null ? Optional.empty() : lackedByBranch().or(this::madeAgain);
-    return lacked.or(() ->
-        merge.migrations().takenBack() == null
-            ? Optional.empty()
-            : diff.changes().stream().findFirst().map(SharedEdits::describe));
+    return Optional.ofNullable(takenBack)
+        .flatMap(note ->
+            keptBy(ThreeWayMerge.merge(base, edits, throughMerge.get()), edits.applyTo(base), note))
+        .or(this::madeAgain)
+        .or(() ->
+            Optional.ofNullable(merge.migrations().takenBack())
+                .flatMap(note -> keptBy(diff, production.current(), note)));
+  }
+
+  private static Optional<String> keptBy(MergeResult diff, Schema from, Set<String> note) {
+    return diff.isClean()
+        ? TakenBack.madeBy(from, diff.forProduction(), note)
+        : Optional.of("one of their edits");
   }
 
   /** Describes an edit that the merge had made needless, and that a diff has all the same. */

@@ -59,8 +59,7 @@ public record Branch(
    * @param resetHistory the tables whose own rows a reset discarded while the edits stayed; null if
    *     there are none
    * @param onceChecked production's columns under checks that it added and dropped again, or null
-   * @param takenBack the tables and columns that it added and dropped again; null unless it has
-   *     taken back an edit of any kind
+   * @param takenBack the ids and names of the objects whose edits it has taken back, or null
    */
   public record Definition(
       long baseVersion,

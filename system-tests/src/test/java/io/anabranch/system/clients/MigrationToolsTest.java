@@ -730,6 +730,39 @@ class MigrationToolsTest {
     assertUnshared("merge", "request", first.equals("undoing") ? "keeping" : "undoing");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"trying", "bystander"})
+  void aBranchMayTakeBackWhatItNeverShared(String first) throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HISTORY);
+    migrate(branch("trying"), "common_" + first);
+    migrate(branch("bystander"), "common_" + first);
+    migrate("bystander", "kept_" + first);
+    migrate("trying", "tried_" + first);
+    cluster.execute("trying", "CREATE INDEX tried ON invoices (tried_" + first + ")");
+    cluster.execute(
+        "trying",
+        "ALTER TABLE invoices DROP tried_" + first + ", ADD memo int",
+        ran("no " + first));
+    merge(first);
+    merge(first.equals("trying") ? "bystander" : "trying");
+    cluster.execute(
+        PRODUCTION, "SELECT common_%1$s, kept_%1$s, memo FROM invoices".formatted(first));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"moving", "staying"})
+  void butNotASharedColumnUnderAnotherName(String first) throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HISTORY);
+    String shared = "named_" + first;
+    migrate(branch("moving"), shared);
+    migrate(branch("staying"), shared);
+    migrate("staying", "next_to_" + first);
+    cluster.execute("moving", "ALTER TABLE invoices RENAME " + shared + " TO moved");
+    cluster.execute("moving", "ALTER TABLE invoices DROP moved, ADD memo int", ran("no " + shared));
+    merge(first);
+    assertUnshared("merge", "request", first.equals("moving") ? "staying" : "moving");
+  }
+
   @Test
   void norDoesAColumnThatIsAddedAgain() throws Exception {
     cluster.execute(PRODUCTION, INVOICES, HISTORY);

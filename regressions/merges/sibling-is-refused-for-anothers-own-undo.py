@@ -1,0 +1,36 @@
+"""A branch is not refused because a sibling took back an edit that they never shared.
+
+Trigger: two branches share migration 2, which adds a field. One then adds a field of its own and removes it again, and
+merges. The other has only added a field to another model. In the control the first keeps its field.
+Right: the other merges too.
+
+Status: fixed
+"""
+import os
+
+from lib import CONTROL, Cluster, expect, run
+from shop import Shop
+
+ADD = "AddField('%s', '%s', models.IntegerField(null=True))"
+
+
+def main():
+    cluster = Cluster(shards=1, memory="512MB")
+    shop = Shop(cluster)
+    folder = f"{cluster.dir}/project/shop/migrations"
+    shop.migration(2, ADD % ("Invoice", "shared"))
+    shop.migration(3, ADD % ("Client", "note"))
+    os.rename(f"{folder}/m3.py", f"{folder}/m3_note.py")
+    assert shop.migrate_branch("innocent") == "ok"
+    os.remove(f"{folder}/m3_note.py")
+    shop.migration(3, ADD % ("Invoice", "trial"))
+    shop.migration(4, ADD % ("Invoice", "more") if CONTROL else "migrations.RemoveField('Invoice', 'trial')")
+    assert shop.migrate_branch("other") == "ok"
+    cluster.merge("other"), cluster.must("record-migrations", "other")
+    answers = [cluster.cli(*words, "innocent") for words in (["merge", "request"], ["branch", "rebase"])]
+    expect([answer for code, answer in answers if code], [], "the refusals of the request and of a rebase")
+    cluster.merge("innocent"), cluster.must("record-migrations", "innocent")
+    expect(cluster.sql("production", "SELECT shared, note FROM shop_invoice, shop_client"), [], "the rows")
+
+
+run(main)
