@@ -31,7 +31,7 @@ def main():
     if not CONTROL:
         cluster.sql("memo", *work)
     cluster.must("record-migrations", "tax")
-    if cluster.cli("merge", "request", "memo")[0] != 3:
+    if "shares migrations" not in str(cluster.cli("merge", "request", "memo")):
         cluster.merge("memo")
     code, _ = cluster.cli("record-migrations", "memo")
     listed = cluster.sql("production", "SELECT tax FROM invoices", "SELECT version_num FROM alembic_version")

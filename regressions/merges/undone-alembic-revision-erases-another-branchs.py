@@ -31,7 +31,7 @@ def main():
     cluster.branch("tax", *upgrade("tax"))
     cluster.merge("tax")
     cluster.must("record-migrations", "tax")
-    if cluster.cli("merge", "request", "memo")[0] != 3:
+    if "shares migrations" not in str(cluster.cli("merge", "request", "memo")):
         cluster.merge("memo")
     cluster.cli("record-migrations", "memo")
     cluster.sql("production", "SELECT tax FROM invoices")

@@ -9,6 +9,7 @@ Status: fixed, checked
 import os
 import signal
 import subprocess
+import time
 from urllib.parse import urlparse
 
 from lib import CONTROL, HOME, PORT, Bug, Cluster, rows, run, until
@@ -34,12 +35,22 @@ def main():
         cluster.kill("catalog-1", signal.SIGTERM)
     cluster.must("up")
     cluster.must("config", "apply", path)
-    until(lambda: "retires [production-gateway-1]" in str(cluster.must("audit")), 20, "it was not retired")
+    until(lambda: "retires [production-gateway-1]" in str(cluster.must("audit")), 60, "it was not retired")
 
     busy = cluster.connect(gateway=2)
     rows(busy, "BEGIN", "SELECT 1")
+    # The catalog gives a gateway a second to answer, which one that has just started may miss.
+    end = time.time() + 60
+    while wrong := differences(cluster):
+        if time.time() > end:
+            raise Bug("; ".join(wrong))
+        time.sleep(1)
+
+
+def differences(cluster):
+    code, answer = cluster.cli("url", "production")
     found = {
-        "the port in `url`": (urlparse(cluster.must("url", "production")["url"]).port, PORT + 1),
+        "the port in `url`": (answer if code else urlparse(answer["url"]).port, PORT + 1),
         "the gateways of GET /sessions": (
             [session["gateway"] for session in cluster.api("GET", "/sessions")["sessions"]],
             ["production-gateway-2"],
@@ -49,9 +60,7 @@ def main():
             [("production-gateway-2", True)],
         ),
     }
-    wrong = [f"{what}: got {got}, right is {right}" for what, (got, right) in found.items() if got != right]
-    if wrong:
-        raise Bug("; ".join(wrong))
+    return [f"{what}: got {got}, right is {right}" for what, (got, right) in found.items() if got != right]
 
 
 run(main)

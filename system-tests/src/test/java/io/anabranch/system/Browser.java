@@ -3,9 +3,11 @@ package io.anabranch.system;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.security.auth.module.UnixSystem;
+import io.anabranch.testkit.cluster.PortRange;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,9 +24,17 @@ import org.openqa.selenium.chrome.ChromeOptions;
 
 /** Headless Chromium, for a page that redraws itself: every step waits for what it needs. */
 final class Browser implements AutoCloseable {
+  /** Left to itself, the driver may take a port that a cluster has claimed. */
+  private final PortRange ports;
+
   private final ChromeDriver driver;
 
   Browser() {
+    try {
+      ports = PortRange.claim();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     var options =
         new ChromeOptions()
             .setBinary(onPath("chromium"))
@@ -43,7 +53,10 @@ final class Browser implements AutoCloseable {
     }
     driver =
         new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver")).build(),
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(onPath("chromedriver"))
+                .usingPort(ports.first())
+                .build(),
             options);
   }
 
@@ -180,6 +193,10 @@ final class Browser implements AutoCloseable {
 
   @Override
   public void close() {
-    driver.quit();
+    try (ports) {
+      driver.quit();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -221,7 +221,11 @@ public final class Monitors {
   }
 
   private ClusterStatus.Node ask(NodeConfig node) throws IOException {
-    return ask(node, "/status", ClusterStatus.Node.class);
+    ClusterStatus.Node answer = ask(node, "/status", ClusterStatus.Node.class);
+    if (!node.id().equals(answer.id())) {
+      throw new IOException("another program answers at " + node.monitorUrl());
+    }
+    return answer;
   }
 
   private <T> T ask(NodeConfig node, String path, Class<T> answer) throws IOException {
