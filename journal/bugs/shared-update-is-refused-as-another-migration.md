@@ -4,4 +4,6 @@ Found by independent model-run testing of b42ca4f9. It is open. 0.4.0 merged bot
 
 **Cause.** An equal rewrite counts as shared only if one branch has run all of the other's migrations, since nothing says which migration made it.
 
-**Why it stays.** Passing any two histories that overlap would run an update once that two different migrations each have. That is a wrong answer, where this is a refusal that a new branch gets round. No fix was built.
+**Tried.** A build passed any two histories that overlap. Two branches then shared a new column, and each multiplied a value of 10 by 100 in a migration of its own. Both were merged and recorded, and production had 1,000 where 100,000 is right.
+
+**Why it stays.** That is a wrong answer, where this is a refusal that a new branch gets round. A safe fix must know which migration made a rewrite, and a branch's history is read as a set, with no order.

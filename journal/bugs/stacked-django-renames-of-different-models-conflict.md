@@ -1,7 +1,11 @@
-# Stacked renames of different Django models conflict
+# Stacked renames of different Django models conflicted
 
-Found by independent model-run testing of b42ca4f9. It is open. The lower branch renames one model, and the upper one that and another.
+Found by independent model-run testing of b42ca4f9. The lower branch renamed one model, and the upper one that and another.
 
-**Cause.** `ModelNames` passes two updates of the content types only if no row is in both.
+**Cause.** `ModelNames` passed two updates of the content types only if no row was in both.
 
-**Why it stays.** The merge would have to leave out the shared steps of a column and run the rest, which changes how production's rows are computed. No fix was built.
+**Fix.** The renames that both sides began with are left out, and only the rest must be of different rows.
+
+**What stays.** They still conflict if production renamed a third model before the shared one.
+
+**Tests.** `MigrationToolsTest.aStackedBranchRenamesAnotherModelAndShowsEachOnce`, and the script of this name.

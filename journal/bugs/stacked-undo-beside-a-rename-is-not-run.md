@@ -12,9 +12,6 @@ A rebase asks whenever it crosses a merge with a history, and so does a merge th
 **Cost.** With Alembic and golang-migrate, a branch that tried another's revision and downgraded has the same rows as one that went on and undid it. It is now refused at its request, where it used to be at its recording or not at all.
 Three tests had let such a branch merge, and now expect the refusal. A comment on any new object counts as that on any other.
 
-**What stays.** Two cases leave no trace to go by:
-
-- Alembic's revisions share a transaction, and no statement of the lower one is left as it was. The branch then looks like a second head, so it merges, and its recording is refused. `undo-in-one-alembic-transaction-is-not-run.py` shows that.
-- By reading, an upper branch with an empty diff is recorded with no merge, and the lower one merges afterwards.
+**What stays.** One case leaves no trace to go by. Alembic's revisions share a transaction, and no statement of the lower one is left as it was. The branch then looks like a second head, so it merges, and its recording is refused. `undo-in-one-alembic-transaction-is-not-run.py` shows that.
 
 **Tests.** `MigrationToolsTest.norIsItRecorded`, `norDoesARenameOrARebaseHideAnUndo` and `norDoesAlembic`, and the script of this name.

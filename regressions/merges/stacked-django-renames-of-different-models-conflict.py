@@ -3,7 +3,7 @@
 Trigger: the lower branch renames Invoice. The upper runs that migration, and one that renames Client. In the control
 its second migration adds a field. Right: both merge, and production's content types have the new names.
 
-Status: open, unchecked
+Status: fixed
 """
 from lib import CONTROL, Cluster, expect, run
 from shop import Shop

@@ -9,6 +9,7 @@ import io.anabranch.model.schema.ColumnId;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Django renames a model by an update of its content type's row. Two updates of one column
@@ -18,7 +19,8 @@ final class ModelNames {
   private ModelNames() {}
 
   /**
-   * Returns whether each side has only given some rows a constant there, and never the same row.
+   * Returns whether each side has only given some rows a constant there, and never the same row
+   * since the steps that both began with.
    */
   static boolean areSetApart(Side one, Side other, ColumnId column) {
     if (!one.base().name().equals(MigrationTables.CONTENT_TYPES)) {
@@ -26,7 +28,26 @@ final class ModelNames {
     }
     List<Expr> ours = renamedIds(one, column);
     List<Expr> theirs = renamedIds(other, column);
-    return !ours.isEmpty() && !theirs.isEmpty() && Collections.disjoint(ours, theirs);
+    int shared = commonSteps(one, other);
+    return !ours.isEmpty()
+        && !theirs.isEmpty()
+        && shared < Math.max(ours.size(), theirs.size())
+        && Collections.disjoint(
+            ours.subList(shared, ours.size()), theirs.subList(shared, theirs.size()));
+  }
+
+  /** Returns how many of a side's first fills are renames that the other began with too. */
+  static int sharedRenames(Side one, Side other, ColumnId column) {
+    return areSetApart(one, other, column) ? commonSteps(one, other) : 0;
+  }
+
+  private static int commonSteps(Side one, Side other) {
+    int most = Math.min(one.lineage().fills().size(), other.lineage().fills().size());
+    return (int)
+        IntStream.range(0, most)
+            .mapToObj(ColumnLineage::versionOf)
+            .takeWhile(step -> one.versions().of(step).equals(other.versions().of(step)))
+            .count();
   }
 
   /** Returns none if the side has filled anything in another way. */

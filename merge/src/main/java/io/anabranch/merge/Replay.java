@@ -59,7 +59,9 @@ final class Replay {
       ColumnLineage.Fill fill = lineage.fills().get(index);
       ColumnId version = ColumnLineage.versionOf(index);
       ColumnId column = fill.column().id();
-      if (!needed.contains(column) || failed.contains(column)) {
+      if (!needed.contains(column)
+          || failed.contains(column)
+          || index < ModelNames.sharedRenames(target, author, column)) {
         continue;
       }
       // A fill that reads a failed one would only repeat its conflict.

@@ -32,8 +32,10 @@ final class MissedMigrations {
       Branch branch,
       SchemaChange change,
       Function<Schema, SchemaChange> statements) {
+    // A merge may have been recorded by hand, of which the catalog hears nothing.
     if (SharedMigrations.missedBy(state, branch)
-        .noneMatch(merge -> merge.migrations().recordedAt() != null)) {
+        .noneMatch(merge ->
+            merge.migrations().recordedAt() != null || SharedMigrations.listsMigrations(merge))) {
       return;
     }
     Set<String> lost = lost(state, branch, change, statements);
@@ -42,7 +44,7 @@ final class MissedMigrations {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "this migration changes %s as production has it, but the branch is from before that; run: anabranch branch rebase %s"
               .formatted(lost.iterator().next(), branch.name()),
-          "The branch lists migrations that production has recorded since, and lacks their edits.",
+          "The branch may list migrations that production has merged since, and lacks their edits.",
           "Run the migration again after the rebase.");
     }
   }

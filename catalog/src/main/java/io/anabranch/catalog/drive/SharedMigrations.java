@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -49,9 +50,40 @@ public final class SharedMigrations {
 
   /** Does so only for edits that cancel out, which leave a branch nothing to merge. */
   public static void requireRecordable(
-      CatalogState state, Branch branch, Map<String, OwnHistory> histories) {
-    cancelledEdit(state, branch, () -> state.diff(branch), joined(histories))
+      CatalogState state,
+      Branch branch,
+      Map<String, OwnHistory> histories,
+      Function<Branch, Map<String, OwnHistory>> historiesOf) {
+    OwnHistory own = joined(histories);
+    cancelledEdit(state, branch, () -> state.diff(branch), own)
+        .or(() -> unmergedEdit(state, branch, own, historiesOf))
         .ifPresent(SharedMigrations::refuse);
+  }
+
+  /** A recording with no merge leaves nothing to compare a later merge with. */
+  private static Optional<String> unmergedEdit(
+      CatalogState state,
+      Branch branch,
+      OwnHistory own,
+      Function<Branch, Map<String, OwnHistory>> historiesOf) {
+    Set<String> note = branch.definition().takenBack();
+    if (note == null || !branch.definition().edits().isEmpty() || own.listed().isEmpty()) {
+      return Optional.empty();
+    }
+    return state.branches().values().stream()
+        .filter(other -> !other.definition().edits().isEmpty())
+        .flatMap(other ->
+            TakenBack.madeBy(
+                state.production().at(other.definition().baseVersion()),
+                other.definition().edits(),
+                note)
+                .filter(_ -> own.hasRunAny(joined(historiesOf.apply(other)).listed()))
+                .map(edit ->
+                    ("branch %s shares migrations with branch %s, which alone has %s, so that could be merged after its undo is recorded."
+                            + " Drop that branch, or merge it and run the later migrations on a new branch")
+                        .formatted(branch.name(), other.name(), edit))
+                .stream())
+        .findFirst();
   }
 
   private static void refuse(String reason) {
@@ -61,7 +93,11 @@ public final class SharedMigrations {
   /** Returns whether a branch's histories can matter, since reading them asks every shard. */
   static boolean mayRefuse(CatalogState state, Branch branch) {
     return !Rewrites.of(branch.definition().edits()).isEmpty()
-        || missedBy(state, branch).anyMatch(merge -> !historyOf(merge).listed().isEmpty());
+        || missedBy(state, branch).anyMatch(SharedMigrations::listsMigrations);
+  }
+
+  static boolean listsMigrations(Merge merge) {
+    return !historyOf(merge).listed().isEmpty();
   }
 
   /** Returns the other branches' merges since a branch's base. */

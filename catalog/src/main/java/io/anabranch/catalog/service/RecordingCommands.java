@@ -42,7 +42,12 @@ final class RecordingCommands {
     Branch branch = Guards.startedBranch(state, name);
     Summarize summarize = MigrationHistory.summarize(state, branch);
     List<Summary> shards = leader.branches().askAll(summarize);
-    SharedMigrations.requireRecordable(state, branch, Summary.histories(shards));
+    SharedMigrations.requireRecordable(
+        state,
+        branch,
+        Summary.histories(shards),
+        other ->
+            Summary.histories(leader.branches().askAll(MigrationHistory.summarize(state, other))));
     var guard = new RowGuard(state, branch, shards);
     return MigrationHistory.of(
         state,

@@ -70,8 +70,7 @@ public final class HistoryCopy {
     this.production = production;
     this.branch = branch;
     this.feed = feed;
-    Map<String, String> present = schemaByTable(production);
-    present.entrySet().retainAll(schemaByTable(branch).entrySet());
+    Map<String, String> present = inBoth(production, branch);
     this.tables = tables(present, named);
     String schema = present.get(KNEX_LOCK);
     this.knexLock = schema == null ? null : HistoryTable.describe(production, schema, KNEX_LOCK);
@@ -179,6 +178,19 @@ public final class HistoryCopy {
     }
   }
 
+  /** Deletes a branch's own content types and permissions that production has got from another. */
+  public static void removeUnusedRefills(Connection production, Connection branch)
+      throws SQLException {
+    new Refills(production, branch, inBoth(production, branch)).removeDoubles(Refills.InUse.KEEP);
+  }
+
+  private static Map<String, String> inBoth(Connection production, Connection branch)
+      throws SQLException {
+    Map<String, String> present = schemaByTable(production);
+    present.entrySet().retainAll(schemaByTable(branch).entrySet());
+    return present;
+  }
+
   private void removeOwnRows() throws SQLException {
     lock();
     List<HistoryTable.Row> lockRows = knexLock == null ? List.of() : knexLock.read(production);
@@ -192,7 +204,7 @@ public final class HistoryCopy {
       List<HistoryTable.Row> rows = Objects.requireNonNull(recorded.get(entry.getKey()));
       execute(branch, table.doubles(rows, table.read(branch, rows)));
     }
-    refills.removeDoubles();
+    refills.removeDoubles(Refills.InUse.REPLACE);
     production.commit();
   }
 

@@ -601,6 +601,37 @@ class MigrationToolsTest {
   }
 
   @Test
+  void aStackedBranchRenamesAnotherModelAndShowsEachOnce() throws Exception {
+    String rename = "UPDATE django_content_type SET model = '%s' WHERE django_content_type.id = %d";
+    String ran = "INSERT INTO django_migrations (app, name) VALUES ('shop', '%s')";
+    String models = "SELECT model FROM django_content_type ORDER BY model";
+    cluster.execute(
+        PRODUCTION,
+        "SET anabranch.placement = single",
+        "CREATE TABLE django_migrations (id serial PRIMARY KEY, app text, name text)",
+        "CREATE TABLE django_content_type (id serial PRIMARY KEY, app_label text, model text, UNIQUE (app_label, model))",
+        "INSERT INTO django_content_type (app_label, model) VALUES ('shop', 'invoice'), ('shop', 'client')");
+    for (String name : List.of("lower", "upper")) {
+      cluster.execute(
+          branch(name),
+          "SET anabranch.migration = on",
+          rename.formatted("bill", 1),
+          ran.formatted("bills"),
+          "INSERT INTO django_content_type (app_label, model) VALUES ('shop', 'fee')");
+    }
+    cluster.execute(
+        "upper",
+        "SET anabranch.migration = on",
+        rename.formatted("buyer", 2),
+        ran.formatted("buyers"));
+    release("lower");
+    cluster.ok("branch", "rebase", "upper");
+    assertThat(cluster.query("upper", models)).containsExactly("bill", "buyer", "fee");
+    release("upper");
+    assertThat(cluster.query(PRODUCTION, models)).containsExactly("bill", "buyer", "fee");
+  }
+
+  @Test
   void theContentTypesAndPermissionsThatDjangoInsertedReachProduction() throws Exception {
     cluster.execute(
         PRODUCTION,
@@ -844,6 +875,37 @@ class MigrationToolsTest {
     release("older");
     cluster.execute(PRODUCTION, "INSERT INTO invoices (id) VALUES (1)");
     assertThat(history(PRODUCTION)).containsExactly("strict", "beside strict", "loosen");
+  }
+
+  @Test
+  void soDoesOneThatWasRecordedByHand() throws Exception {
+    cluster.execute(PRODUCTION, "CREATE TABLE invoices (id int PRIMARY KEY, po int)", HISTORY);
+    branch("older");
+    cluster.execute(branch("strict"), "ALTER TABLE invoices ALTER po SET NOT NULL", ran("faked"));
+    merge("strict");
+    cluster.execute(PRODUCTION, ran("faked"));
+    Sql.assertFails(
+        "55000",
+        "branch rebase older",
+        () ->
+            cluster.execute(
+                "older",
+                "SET anabranch.migration = on",
+                "ALTER TABLE invoices ALTER po DROP NOT NULL"));
+  }
+
+  @Test
+  void anUndoIsNotRecordedWhileItsMigrationMayYetBeMerged() throws Exception {
+    cluster.execute(PRODUCTION, INVOICES, HISTORY);
+    migrate(branch("lower"), "pending");
+    migrate(branch("upper"), "pending");
+    cluster.execute("upper", "ALTER TABLE invoices DROP pending", ran("no pending"));
+    assertUnshared("record-migrations", "upper");
+
+    cluster.execute(branch("apart"), "ALTER TABLE invoices ADD pending int", ran("its own"));
+    cluster.execute("apart", "ALTER TABLE invoices DROP pending", ran("not its own"));
+    cluster.ok("record-migrations", "apart");
+    assertThat(history(PRODUCTION)).containsExactly("its own", "not its own");
   }
 
   private static void assertUnshared(String... command) {
