@@ -48,7 +48,6 @@ Only the backfill is slower beyond the noise, by about 40%. Each batch now names
 
 | fix | cost, by reading |
 | --- | --- |
-| With one replica, a swap checks its new files | They are read once more, and again after a wait |
 | Only cheap shadows are kept current for a revert | A revert with a costly way back scans or copies its table |
 | Build records have a checksum | Until `upgrade finish`, a resumed build reads all its files back |
 | Reads are linked only under a constant `LIMIT` | Other queries within one shard key go read by read |
@@ -58,8 +57,8 @@ Only the backfill is slower beyond the noise, by about 40%. Each batch now names
 | A new replica votes only with its data | About 300 ms for each move |
 | A block of a sequence is confirmed every 2 s | Draws wait while shard 0 is down for longer |
 | A transaction under way sees a sequence's `RESTART` | One more round trip for a statement whose default draws from a named sequence |
-| A `COPY` sees an identity's new start | If it leaves out a serial or identity column, its batches are smaller, and it reads the schema for each |
-| A locked branch refuses `nextval` | On a branch, one more round trip for each sequence that a statement names in `nextval` or `setval` |
+| Guards of stacked migrations | Beside a tool's history, a branch's DDL lists its effects twice, and may run one more diff |
+| A rebase removes doubled content types | With Django's tables, the command waits for the feed and logs in to both databases |
 
 ## Confirming the order of commits
 
@@ -78,3 +77,20 @@ Only the backfill is slower beyond the noise, by about 40%. Each batch now names
 A query across shards loses an eighth of its rate, and 40% beside writes through two gateways. That pays for [the order of commits](bugs/slow-query-sees-a-later-commit-without-the-earlier.md). The other rows overlap.
 
 At 6583c879, `anabranch bench --shards 4 --replicas 3 --rows 5000000 --warm-up 5 --idle 3 --settle 15` made its first branch in 1.8, 1.6 and 2.0 s, against 5.4, 1.4 and 1.6 on 0.4.0. The cycle took 11.9, 9.8 and 10.3 s, against 18.9, 9.1 and 10.6. Every row was right. The first pair met a busy host.
+
+## The last fixes
+
+bff529c1 and 70dcf0bd ran in turn on 32 cores. The first four rows are from `anabranch bench --shards 1 --replicas 1 --rows 16000000 --warm-up 3 --idle 2 --settle 3`.
+The others ran in `psql` on four shards of three replicas, after one or two rounds to warm up.
+
+| seconds | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| first branch | 5.4, 5.6, 3.9 | 4.5, 4.4, 4.8 |
+| alter on the branch | 4.2, 5.3, 3.0 | 4.6, 4.6, 4.8 |
+| **merge** | 4.3, 3.1, 3.0 | **6.3, 6.4, 5.8** |
+| **its swap phase** | 0.15, 0.13, 0.14 | **1.5, 1.5, 1.3** |
+| **`COPY` of 500,000 rows that leaves out a serial column** | 1.32, 1.18, 1.29 | **1.63, 1.49, 1.58** |
+| **3,000 statements of `nextval` on a branch** | 4.9, 4.4, 4.6 | **8.2, 6.7, 7.3** |
+
+With one replica, a large merge takes twice as long. By reading, two fixes add to that, and we did not time them apart: a lone replica checks its new files before the swap, and a build's reads past the page cache take turns at the disk.
+The longer swap phase held no write for over 43 ms. Such a `COPY` takes a quarter longer, and now reads the schema for each batch. On a branch `nextval` takes 60% longer, with a round trip that asks whether the branch is locked.
