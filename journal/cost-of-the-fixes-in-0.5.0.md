@@ -58,7 +58,6 @@ Only the backfill is slower beyond the noise, by about 40%. Each batch now names
 | A block of a sequence is confirmed every 2 s | Draws wait while shard 0 is down for longer |
 | A transaction under way sees a sequence's `RESTART` | One more round trip for a statement whose default draws from a named sequence |
 | Guards of stacked migrations | Beside a tool's history, a branch's DDL lists its effects twice, and may run one more diff |
-| A rebase removes doubled content types | With Django's tables, the command waits for the feed and logs in to both databases |
 
 ## Confirming the order of commits
 

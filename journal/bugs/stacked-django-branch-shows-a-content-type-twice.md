@@ -1,13 +1,9 @@
-# A stacked Django branch showed a content type twice
+# A stacked Django branch shows a content type twice
 
-Found by independent model-run testing of b42ca4f9. Both branches inserted a new model's content type. Once the lower was recorded, the upper showed production's row beside its own, and Django's next lookup failed.
+Found by independent model-run testing of b42ca4f9. It is open. Both branches insert a new model's content type. Once the lower is recorded, the upper shows production's row beside its own, and Django's next lookup fails.
 
 **Cause.** `record-migrations` removes doubles only on the branch that it records.
 
-**Fix.** The command `branch rebase` removes them too, on the branch that it rebases.
+**Why it stays.** It would have to write to other people's branches, which may be locked or under review.
 
-**What stays.** The branch shows both rows until then. A double stays if other rows refer to it, since rewriting those could hide from a request that a migration wrote them. It also stays on a paused or locked branch, if the user may not read production, and after a rebase through the API.
-
-**Cost.** That command reads the branch's schema. With Django's tables it also waits for the feed, and logs in to both databases.
-
-**Tests.** `MigrationToolsTest.aStackedBranchRenamesAnotherModelAndShowsEachOnce`, and the script of this name.
+**What failed.** For a while the command `branch rebase` deleted the doubles. Independent model-run testing of f45e0d7d found that it had to log in to production for that. So it never worked for a user with only the role `developer`, warned at each such rebase, and waited for a silent gateway of production's. That was worse than the bug, and was undone.

@@ -8,4 +8,4 @@ Found by independent model-run testing of b42ca4f9. The lower branch renamed one
 
 **What stays.** They still conflict if production renamed a third model before the shared one.
 
-**Tests.** `MigrationToolsTest.aStackedBranchRenamesAnotherModelAndShowsEachOnce`, and the script of this name.
+**Tests.** `MigrationToolsTest.aStackedBranchRenamesAnotherModel`, and the script of this name.

@@ -60,8 +60,9 @@ def use_the_check(cluster):
 def main():
     cluster = Cluster(shards=1, replicas=3 if "replicated" in sys.argv else 1, home=os.environ["RELEASED_040"])
     cluster.sql("production", "CREATE TABLE shops (id int PRIMARY KEY)", "CREATE TABLE orders (id int PRIMARY KEY)")
-    cluster.sql("production", "INSERT INTO orders VALUES (1)", "INSERT INTO shops VALUES (1)")
+    cluster.sql("production", "INSERT INTO orders VALUES (1)")
     if DATABASE != "production":
+        cluster.sql("production", "INSERT INTO shops VALUES (1)")
         cluster.branch(DATABASE)
     client = threading.Thread(target=alter, args=(cluster,), daemon=True)
     client.start()

@@ -4,7 +4,7 @@ Trigger: both branches run a migration that creates a model, so each inserts its
 recorded, and the upper is rebased. Its next migration renames that model. The control makes the upper after the recording.
 Right: the branch has one such content type, and the migration runs.
 
-Status: fixed
+Status: open, unchecked
 """
 from lib import CONTROL, Cluster, expect, run
 from shop import CREATE, Shop

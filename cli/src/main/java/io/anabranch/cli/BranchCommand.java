@@ -1,13 +1,8 @@
 package io.anabranch.cli;
 
 import io.anabranch.api.ApiClient;
-import io.anabranch.api.ApiException;
 import io.anabranch.api.Operation;
 import io.anabranch.api.Verification;
-import io.anabranch.base.MigrationTables;
-import io.anabranch.cli.migrations.HistoryCopy;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -129,26 +124,7 @@ final class BranchCommand extends Subcommand {
 
   @Command(name = "rebase", description = "Take production's newer schema changes into the branch.")
   void rebase(@Parameters(paramLabel = "NAME") String name) {
-    ApiClient client = tool.client();
-    follow(client, client.rebaseBranch(name));
-    removeDoubles(client, name);
-    printState(client, name);
-  }
-
-  /** A rebase asks for neither the role to read production nor a branch that takes writes. */
-  private void removeDoubles(ApiClient client, String name) {
-    try {
-      if (client.schema(name).sql().contains(MigrationTables.CONTENT_TYPES)) {
-        client.waitForBranch(name);
-        try (Connection production = connect(client.url("production").url());
-            Connection branch = connect(client.url(name).url())) {
-          HistoryCopy.removeUnusedRefills(production, branch);
-        }
-      }
-    } catch (ApiException | SQLException e) {
-      System.err.println(
-          Words.plain("Rebased, but Django's content types were not compared: " + e.getMessage()));
-    }
+    change(name, ApiClient::rebaseBranch);
   }
 
   @Command(

@@ -19,8 +19,8 @@ final class ModelNames {
   private ModelNames() {}
 
   /**
-   * Returns whether each side has only given some rows a constant there, and never the same row
-   * since the steps that both began with.
+   * Returns whether each side has only given some rows a constant there, and none of the other's
+   * rows since the steps that both began with.
    */
   static boolean areSetApart(Side one, Side other, ColumnId column) {
     if (!one.base().name().equals(MigrationTables.CONTENT_TYPES)) {
@@ -32,8 +32,8 @@ final class ModelNames {
     return !ours.isEmpty()
         && !theirs.isEmpty()
         && shared < Math.max(ours.size(), theirs.size())
-        && Collections.disjoint(
-            ours.subList(shared, ours.size()), theirs.subList(shared, theirs.size()));
+        && Collections.disjoint(ours.subList(shared, ours.size()), theirs)
+        && Collections.disjoint(theirs.subList(shared, theirs.size()), ours);
   }
 
   /** Returns how many of a side's first fills are renames that the other began with too. */

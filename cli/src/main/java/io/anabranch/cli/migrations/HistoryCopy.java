@@ -70,7 +70,8 @@ public final class HistoryCopy {
     this.production = production;
     this.branch = branch;
     this.feed = feed;
-    Map<String, String> present = inBoth(production, branch);
+    Map<String, String> present = schemaByTable(production);
+    present.entrySet().retainAll(schemaByTable(branch).entrySet());
     this.tables = tables(present, named);
     String schema = present.get(KNEX_LOCK);
     this.knexLock = schema == null ? null : HistoryTable.describe(production, schema, KNEX_LOCK);
@@ -178,19 +179,6 @@ public final class HistoryCopy {
     }
   }
 
-  /** Deletes a branch's own content types and permissions that production has got from another. */
-  public static void removeUnusedRefills(Connection production, Connection branch)
-      throws SQLException {
-    new Refills(production, branch, inBoth(production, branch)).removeDoubles(Refills.InUse.KEEP);
-  }
-
-  private static Map<String, String> inBoth(Connection production, Connection branch)
-      throws SQLException {
-    Map<String, String> present = schemaByTable(production);
-    present.entrySet().retainAll(schemaByTable(branch).entrySet());
-    return present;
-  }
-
   private void removeOwnRows() throws SQLException {
     lock();
     List<HistoryTable.Row> lockRows = knexLock == null ? List.of() : knexLock.read(production);
@@ -204,7 +192,7 @@ public final class HistoryCopy {
       List<HistoryTable.Row> rows = Objects.requireNonNull(recorded.get(entry.getKey()));
       execute(branch, table.doubles(rows, table.read(branch, rows)));
     }
-    refills.removeDoubles(Refills.InUse.REPLACE);
+    refills.removeDoubles();
     production.commit();
   }
 

@@ -28,14 +28,6 @@ record Refills(Connection production, Connection branch, Map<String, String> sch
   private static final String PERMISSIONS = "auth_permission";
   private static final String CONSTRAINT_VIOLATIONS = "23";
 
-  /** What becomes of a double to which other rows refer. */
-  enum InUse {
-    /** They are given production's row, unless a constraint forbids that. */
-    REPLACE,
-    /** They may be a migration's, which a request has yet to judge as they were written. */
-    KEEP
-  }
-
   /** A column with a foreign key, by quoted names. */
   private record Referrer(String table, String column) {}
 
@@ -64,18 +56,18 @@ record Refills(Connection production, Connection branch, Map<String, String> sch
 
   /**
    * Deletes the branch's own rows that it also shows as production's, since Django expects one of
-   * each.
+   * each. Rows that refer to one are given production's first, unless a constraint forbids that.
    */
-  void removeDoubles(InUse inUse) throws SQLException {
+  void removeDoubles() throws SQLException {
     if (hasTypes()) {
       if (hasPermissions()) {
-        removeDoubles(PERMISSIONS, permissions("p.id, app_label, model, codename"), inUse);
+        removeDoubles(PERMISSIONS, permissions("p.id, app_label, model, codename"));
       }
-      removeDoubles(TYPES, "SELECT id, app_label, model FROM " + name(TYPES), inUse);
+      removeDoubles(TYPES, "SELECT id, app_label, model FROM " + name(TYPES));
     }
   }
 
-  private void removeDoubles(String table, String idsAndNames, InUse inUse) throws SQLException {
+  private void removeDoubles(String table, String idsAndNames) throws SQLException {
     Set<List<String>> recorded = read(production, idsAndNames, 1).keySet();
     Collection<List<String>> seen = read(branch, idsAndNames, 1).values();
     Map<List<String>, String> arrived = new HashMap<>();
@@ -87,24 +79,9 @@ record Refills(Connection production, Connection branch, Map<String, String> sch
       String copy = arrived.get(row.subList(1, row.size()));
       if (copy != null && !recorded.contains(row.subList(0, 1))) {
         referrers = referrers == null ? referrersOf(table) : referrers;
-        if (inUse == InUse.REPLACE) {
-          replace(table, row.getFirst(), copy, referrers);
-        } else if (!isInUse(row.getFirst(), referrers)) {
-          replace(table, row.getFirst(), copy, List.of());
-        }
+        replace(table, row.getFirst(), copy, referrers);
       }
     }
-  }
-
-  private boolean isInUse(String id, List<Referrer> referrers) throws SQLException {
-    for (Referrer each : referrers) {
-      String query =
-          "SELECT 1 FROM %s WHERE %s = %s LIMIT 1".formatted(each.table(), each.column(), id);
-      if (!read(branch, query, 1).isEmpty()) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void replace(String table, String own, String copy, List<Referrer> referrers)

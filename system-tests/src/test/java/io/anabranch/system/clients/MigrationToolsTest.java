@@ -601,34 +601,43 @@ class MigrationToolsTest {
   }
 
   @Test
-  void aStackedBranchRenamesAnotherModelAndShowsEachOnce() throws Exception {
-    String rename = "UPDATE django_content_type SET model = '%s' WHERE django_content_type.id = %d";
-    String ran = "INSERT INTO django_migrations (app, name) VALUES ('shop', '%s')";
-    String models = "SELECT model FROM django_content_type ORDER BY model";
+  void aStackedBranchRenamesAnotherModel() throws Exception {
+    releaseTheLowerOfTwoRenames();
+    release("upper");
+    assertThat(cluster.query(PRODUCTION, "SELECT model FROM django_content_type ORDER BY id"))
+        .containsExactly("bill", "buyer");
+  }
+
+  @Test
+  void butNotOnceProductionHasTakenTheSharedNameBack() throws Exception {
+    releaseTheLowerOfTwoRenames();
+    renameModel(branch("back"), 1, "invoice");
+    release("back");
+    Outcome outcome = cluster.run("merge", "request", "upper");
+    assertThat(outcome.exitCode()).isEqualTo(3);
+    assertThat(outcome.toString()).contains("conflict", "django_content_type");
+  }
+
+  private void releaseTheLowerOfTwoRenames() throws Exception {
     cluster.execute(
         PRODUCTION,
         "SET anabranch.placement = single",
         "CREATE TABLE django_migrations (id serial PRIMARY KEY, app text, name text)",
         "CREATE TABLE django_content_type (id serial PRIMARY KEY, app_label text, model text, UNIQUE (app_label, model))",
         "INSERT INTO django_content_type (app_label, model) VALUES ('shop', 'invoice'), ('shop', 'client')");
-    for (String name : List.of("lower", "upper")) {
-      cluster.execute(
-          branch(name),
-          "SET anabranch.migration = on",
-          rename.formatted("bill", 1),
-          ran.formatted("bills"),
-          "INSERT INTO django_content_type (app_label, model) VALUES ('shop', 'fee')");
-    }
-    cluster.execute(
-        "upper",
-        "SET anabranch.migration = on",
-        rename.formatted("buyer", 2),
-        ran.formatted("buyers"));
+    renameModel(branch("lower"), 1, "bill");
+    renameModel(branch("upper"), 1, "bill");
+    renameModel("upper", 2, "buyer");
     release("lower");
-    cluster.ok("branch", "rebase", "upper");
-    assertThat(cluster.query("upper", models)).containsExactly("bill", "buyer", "fee");
-    release("upper");
-    assertThat(cluster.query(PRODUCTION, models)).containsExactly("bill", "buyer", "fee");
+  }
+
+  private void renameModel(String branch, int id, String name) throws Exception {
+    cluster.execute(
+        branch,
+        "SET anabranch.migration = on",
+        "UPDATE django_content_type SET model = '%s' WHERE django_content_type.id = %d"
+            .formatted(name, id),
+        "INSERT INTO django_migrations (app, name) VALUES ('shop', '%s')".formatted(name));
   }
 
   @Test
