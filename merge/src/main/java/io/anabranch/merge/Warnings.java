@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 
 /** What an approver should know about a change that is otherwise valid. */
 final class Warnings {
+  static final String ADDED_AGAIN = " is dropped and added again";
+
   private Warnings() {}
 
   static List<String> about(SchemaChange change) {
@@ -86,7 +88,7 @@ final class Warnings {
                     .isPresent();
             return Stream.of(
                 name
-                    + (addedAgain ? " is dropped and added again" : " is dropped")
+                    + (addedAgain ? ADDED_AGAIN : " is dropped")
                     + ", and its values are destroyed.");
           }
           boolean kept =

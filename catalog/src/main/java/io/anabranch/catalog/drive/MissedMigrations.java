@@ -13,6 +13,7 @@ import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.schema.Schema;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * The feed lists another branch's migration on an older one, which keeps its schema. A tool skips
@@ -42,11 +43,22 @@ final class MissedMigrations {
     if (!lost.isEmpty()) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "this migration changes %s as production has it, but the branch is from before that; run: anabranch branch rebase %s"
-              .formatted(lost.iterator().next(), branch.name()),
+          "this migration changes %s as production has it, but the branch is from before that; %srun: anabranch branch rebase %s"
+              .formatted(lost.iterator().next(), recordingsFirst(state, branch), branch.name()),
           "The branch may list migrations that production has merged since, and lacks their edits.",
           "Run the migration again after the rebase.");
     }
+  }
+
+  /** A rebase before them brings the edits without the history, so a tool would run them again. */
+  private static String recordingsFirst(CatalogState state, Branch branch) {
+    return SharedMigrations.missedBy(state, branch)
+        .filter(merge -> merge.migrations().recordedAt() == null)
+        .filter(SharedMigrations::listsMigrations)
+        .map(merge ->
+            "first record merge %d (anabranch record-migrations %s, or by hand), and only then "
+                .formatted(merge.id(), merge.branchName()))
+        .collect(Collectors.joining());
   }
 
   private static Set<String> lost(

@@ -45,7 +45,36 @@ public final class SharedMigrations {
     }
     droppedRewrite(state, branch, diff, own)
         .or(() -> cancelledEdit(state, branch, () -> diff, own))
+        .or(() -> ranAgain(state, branch, diff, own))
         .ifPresent(SharedMigrations::refuse);
+  }
+
+  /** A branch from between a merge and its recording has the edits, and not the history. */
+  private static Optional<String> ranAgain(
+      CatalogState state, Branch branch, MergeResult diff, OwnHistory own) {
+    if (!diff.addsAColumnAgain()) {
+      return Optional.empty();
+    }
+    return state.merges().values().stream()
+        .filter(merge -> merge.state() == MergeStatus.State.MERGED)
+        .filter(merge -> isBeforeRecording(branch, merge))
+        .filter(merge -> !Collections.disjoint(own.listed(), historyOf(merge).listed()))
+        .findFirst()
+        .map(merge ->
+            ("branch %s was created before merge %d of branch %s was recorded, and ran its migrations again, so dropping and adding a column could destroy values."
+                    + " Once that merge is recorded, run the migrations on a new branch")
+                .formatted(branch.name(), merge.id(), merge.branchName()));
+  }
+
+  /** Returns whether a branch was created with a merge's edits, before that was recorded. */
+  private static boolean isBeforeRecording(Branch branch, Merge merge) {
+    Instant created = branch.created().time();
+    Instant recorded = merge.migrations().recordedAt();
+    Long onto = merge.migrations().onto();
+    return ended(merge).isBefore(created)
+        && (recorded == null || created.isBefore(recorded))
+        && onto != null
+        && onto < branch.definition().baseVersion();
   }
 
   /** Does so only for edits that cancel out, which leave a branch nothing to merge. */

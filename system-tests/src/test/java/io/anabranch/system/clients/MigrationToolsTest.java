@@ -904,6 +904,34 @@ class MigrationToolsTest {
   }
 
   @Test
+  void aMergeIsRecordedBeforeItsMigrationsCouldRunAgain() throws Exception {
+    cluster.execute(PRODUCTION, "CREATE TABLE invoices (id int PRIMARY KEY, po text)", HISTORY);
+    branch("older");
+    String[] anew = {
+      "ALTER TABLE invoices DROP po", "ALTER TABLE invoices ADD po int", ran("po anew")
+    };
+    cluster.execute(branch("lower"), anew);
+    cluster.execute("lower", "ALTER TABLE invoices ALTER po SET DEFAULT 1");
+    merge("lower");
+    Sql.assertFails(
+        "55000",
+        "record-migrations lower, or by hand), and only then run: anabranch branch rebase older",
+        () ->
+            cluster.execute(
+                "older",
+                "SET anabranch.migration = on",
+                "ALTER TABLE invoices ALTER po DROP DEFAULT"));
+
+    cluster.execute(branch("early"), anew);
+    Outcome outcome = cluster.run("merge", "request", "early");
+    assertThat(outcome.exitCode()).isEqualTo(3);
+    assertThat(outcome.json().toString()).contains("ran its migrations again", "on a new branch");
+
+    cluster.execute(branch("meant"), anew[0], anew[1], ran("po anew once more"));
+    cluster.ok("merge", "request", "meant");
+  }
+
+  @Test
   void anUndoIsNotRecordedWhileItsMigrationMayYetBeMerged() throws Exception {
     cluster.execute(PRODUCTION, INVOICES, HISTORY);
     migrate(branch("lower"), "pending");
