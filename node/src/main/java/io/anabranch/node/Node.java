@@ -30,6 +30,8 @@ import io.anabranch.protocol.control.VersionRequests;
 import io.anabranch.raft.Notary;
 import io.anabranch.raft.RaftGroup;
 import io.anabranch.raft.RaftStatus;
+import io.anabranch.shard.DigestFiles;
+import io.anabranch.shard.HeldReplicas;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -115,7 +117,15 @@ public final class Node implements java.io.Closeable {
             .label()
             .openGate(
                 config.role() != NodeRole.GATEWAY,
-                () -> UpgradeTrial.run(cluster, config, topology, folder, scheduler));
+                () -> {
+                  UpgradeTrial.run(cluster, config, topology, folder, scheduler);
+                  if (Placement.kindOf(config) == NodeKind.BRANCH_SHARD) {
+                    Placement.shardsOn(config, topology)
+                        .forEach(shard ->
+                            DigestFiles.keepEarlier(
+                                folder.resolve(HeldReplicas.folderName(shard))));
+                  }
+                });
     gate.install();
     Loop chores = scheduler.loop("chores");
     parts.register(chores::close);

@@ -60,9 +60,6 @@ final class Replica implements ShardHost, LocalShard {
   static final String RAFT_FOLDER = "raft";
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
-  /** The notes that 0.4.0 keeps under the other name may be of trees that lacked their rows. */
-  private static final String BRANCH_DIGESTS = "branch-digests";
-
   private static final int SHORT_COMMAND_BYTES = 256;
   private static final Duration DISK_WATCH_INTERVAL = Duration.ofMillis(500);
 
@@ -114,9 +111,7 @@ final class Replica implements ShardHost, LocalShard {
                   task.run();
                   return true;
                 }),
-            config
-                .folder()
-                .resolve(config.kind() == NodeKind.BRANCH_SHARD ? BRANCH_DIGESTS : "digests"));
+            DigestFiles.of(config.folder(), config.kind()));
     this.leaderQueries = new LeaderQueries(scheduler);
     this.disks = new DiskWatch(config.membership().voters().size());
     this.folders = folders;
