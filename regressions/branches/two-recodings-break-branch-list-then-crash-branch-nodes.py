@@ -4,7 +4,7 @@ Trigger, with no fault: branch `old` has an own row, so it holds as `needs_rebas
 a CASE of 60 arms. Production recodes that column once more, and later drops the table. Nobody touches `old`.
 Right: the commands answer, and every node stays up. With `control` each CASE has 6 arms.
 
-Status: fixed
+Status: fixed, checked
 """
 
 import time

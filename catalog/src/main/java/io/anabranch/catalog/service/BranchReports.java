@@ -10,6 +10,7 @@ import io.anabranch.api.Messages;
 import io.anabranch.api.Misfits;
 import io.anabranch.api.Problem;
 import io.anabranch.api.Verification;
+import io.anabranch.base.SqlException;
 import io.anabranch.catalog.drive.Forecast;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.Refusals;
@@ -188,10 +189,15 @@ final class BranchReports {
   }
 
   private static String wayToRebase(CatalogState state, Branch branch) {
-    return state.diff(branch).isClean()
-        ? "run: anabranch branch rebase " + branch.name()
-        : "it cannot be rebased while it conflicts with production; see: anabranch diff "
-            + branch.name();
+    try {
+      return state.diff(branch).isClean()
+          ? "run: anabranch branch rebase " + branch.name()
+          : "it cannot be rebased while it conflicts with production; see: anabranch diff "
+              + branch.name();
+    } catch (SqlException e) {
+      // One branch that has no diff must not fail the list of all.
+      return "it cannot be rebased, since " + e.getMessage();
+    }
   }
 
   /** A resume takes a number first, so none came while the shards were asked if none was taken. */
