@@ -5,7 +5,8 @@ the lower's out. Right: the second branch merges too, and the UPDATE has run onc
 
 Status: open, unchecked
 """
-from lib import CONTROL, Cluster, expect, run
+from lib import CONTROL, expect, run
+from stacks import Stack
 
 MIGRATIONS = {
     1: "UPDATE t SET a = a * 100",
@@ -15,32 +16,11 @@ MIGRATIONS = {
 
 
 def main():
-    cluster = Cluster(shards=1, memory="512MB")
-    cluster.sql(
-        "production",
-        "CREATE TABLE schema_migrations (version text PRIMARY KEY)",
-        "CREATE TABLE t (id int PRIMARY KEY, a int)",
-        "INSERT INTO t VALUES (1, 10)",
-    )
-
-    def migrate(branch, *versions):
-        """Runs, on a new branch, those that production does not list."""
-        listed = cluster.sql("production", "SELECT version::int FROM schema_migrations")
-        due = [f"{MIGRATIONS[v]}; INSERT INTO schema_migrations VALUES ('{v}')" for v in versions if (v,) not in listed]
-        cluster.branch(branch, "SET anabranch.migration = on", *due)
-
-    def release(branch):
-        for step in ["merge", "request"], ["merge", "approve"], ["merge", "apply"], ["record-migrations"]:
-            code, answer = cluster.cli(*step, branch)
-            if code == 3:
-                return print("refused:", answer)
-            assert code == 0, answer
-        return True
-
-    migrate("lower", *([1] if CONTROL else [1, 3])), migrate("upper", 1, 2)
-    assert release("lower")
-    expect(release("upper"), True, "whether the second branch merged")
-    expect(cluster.sql("production", "SELECT a, note FROM t"), [(1000, None)], "the row")
+    stack = Stack(MIGRATIONS)
+    stack.migrate("lower", *([1] if CONTROL else [1, 3])), stack.migrate("upper", 1, 2)
+    assert stack.release("lower")
+    expect(stack.release("upper"), True, "whether the second branch merged")
+    expect(stack.cluster.sql("production", "SELECT a, note FROM t"), [(1000, None)], "the row")
 
 
 run(main)

@@ -6,7 +6,8 @@ Right: both stay dropped, or the upper branch is refused. In the control it is c
 
 Status: fixed
 """
-from lib import CONTROL, Cluster, expect, run
+from lib import CONTROL, expect, run
+from stacks import Stack
 
 MIGRATIONS = {
     1: "ALTER TABLE t ADD code int DEFAULT 4; CREATE TABLE n (id int PRIMARY KEY, v int CONSTRAINT positive CHECK (v > 0))",
@@ -16,38 +17,17 @@ MIGRATIONS = {
 
 
 def main():
-    cluster = Cluster(shards=1, memory="512MB")
-    cluster.sql(
-        "production",
-        "CREATE TABLE schema_migrations (version text PRIMARY KEY)",
-        "CREATE TABLE t (id int PRIMARY KEY, a int)",
-        "INSERT INTO t VALUES (1, 10)",
-    )
-
-    def migrate(branch, *versions):
-        """Runs, on a new branch, those that production does not list."""
-        listed = cluster.sql("production", "SELECT version::int FROM schema_migrations")
-        due = [f"{MIGRATIONS[v]}; INSERT INTO schema_migrations VALUES ('{v}')" for v in versions if (v,) not in listed]
-        cluster.branch(branch, "SET anabranch.migration = on", *due)
-
-    def release(branch):
-        for step in ["merge", "request"], ["merge", "approve"], ["merge", "apply"], ["record-migrations"]:
-            code, answer = cluster.cli(*step, branch)
-            if code == 3:
-                return print("refused:", answer)
-            assert code == 0, answer
-        return True
-
-    migrate("lower", 1)
+    stack = Stack(MIGRATIONS)
+    stack.migrate("lower", 1)
     if not CONTROL:
-        migrate("upper", 1, 2)
-    assert release("lower")
+        stack.migrate("upper", 1, 2)
+    assert stack.release("lower")
     if CONTROL:
-        migrate("upper", 1, 2)
-    migrate("hotfix", 3)
-    assert release("hotfix")
-    release("upper")
-    back = cluster.sql(
+        stack.migrate("upper", 1, 2)
+    stack.migrate("hotfix", 3)
+    assert stack.release("hotfix")
+    stack.release("upper")
+    back = stack.cluster.sql(
         "production",
         "SELECT conname::text FROM pg_constraint WHERE conname = 'positive' UNION ALL"
         " SELECT column_name::text FROM information_schema.columns WHERE column_name = 'code' ORDER BY 1",

@@ -6,7 +6,8 @@ Right: production has none of the three, or the upper branch is refused.
 
 Status: fixed
 """
-from lib import CONTROL, Cluster, expect, run
+from lib import CONTROL, expect, run
+from stacks import Stack
 
 MIGRATIONS = {
     1: "CREATE TABLE n (id int PRIMARY KEY, v int CONSTRAINT positive CHECK (v > 0), CONSTRAINT once UNIQUE (id, v)); CREATE INDEX by_a ON t (a)",
@@ -15,36 +16,15 @@ MIGRATIONS = {
 
 
 def main():
-    cluster = Cluster(shards=1, memory="512MB")
-    cluster.sql(
-        "production",
-        "CREATE TABLE schema_migrations (version text PRIMARY KEY)",
-        "CREATE TABLE t (id int PRIMARY KEY, a int)",
-        "INSERT INTO t VALUES (1, 10)",
-    )
-
-    def migrate(branch, *versions):
-        """Runs, on a new branch, those that production does not list."""
-        listed = cluster.sql("production", "SELECT version::int FROM schema_migrations")
-        due = [f"{MIGRATIONS[v]}; INSERT INTO schema_migrations VALUES ('{v}')" for v in versions if (v,) not in listed]
-        cluster.branch(branch, "SET anabranch.migration = on", *due)
-
-    def release(branch):
-        for step in ["merge", "request"], ["merge", "approve"], ["merge", "apply"], ["record-migrations"]:
-            code, answer = cluster.cli(*step, branch)
-            if code == 3:
-                return print("refused:", answer)
-            assert code == 0, answer
-        return True
-
-    migrate("lower", 1)
+    stack = Stack(MIGRATIONS)
+    stack.migrate("lower", 1)
     if not CONTROL:
-        migrate("upper", 1, 2)
-    assert release("lower")
+        stack.migrate("upper", 1, 2)
+    assert stack.release("lower")
     if CONTROL:
-        migrate("upper", 1, 2)
-    if release("upper"):
-        left = cluster.sql(
+        stack.migrate("upper", 1, 2)
+    if stack.release("upper"):
+        left = stack.cluster.sql(
             "production",
             "SELECT conname::text FROM pg_constraint WHERE conname IN ('positive', 'once') UNION ALL"
             " SELECT indexname::text FROM pg_indexes WHERE indexname = 'by_a' ORDER BY 1",
