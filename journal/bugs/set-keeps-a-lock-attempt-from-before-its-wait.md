@@ -9,3 +9,5 @@
 **Fix.** Only subqueries that wait for row locks come early.
 
 **Tests.** `RowLocksTest.aTryAtALockComesAfterTheWaitForItsRow`, and the script.
+
+In one run of the script PostgreSQL itself stored 0, probably because its commit woke the waiter before it had freed the other lock. So the script now expects the values themselves, and in the test another connection frees that lock first.

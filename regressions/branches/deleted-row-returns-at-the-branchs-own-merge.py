@@ -31,7 +31,7 @@ def main():
     )
     cluster.branch("first", KEY.format("large"))
     for name in "first", "b":
-        cluster.must("merge", "request", name)
+        cluster.must("merge", "request", name, "--without-rows")
         cluster.must("merge", "approve", name)
     cluster.must("branch", "wait", "b")
     expect(cluster.sql("b", "SELECT ref FROM t"), [(2,)], "the rows before the merges")
