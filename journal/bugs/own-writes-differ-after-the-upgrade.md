@@ -14,3 +14,5 @@ A branch replica was down while 0.3.0 rebased branches over changes of key. Afte
 **What stays.** The numbering itself was not traced. So a replica that stays down while its peers go from 0.3.0 through 0.4.0 to this release is not compared with those digests. That is by reading.
 
 **Test.** The script of this name, which needs a built 0.3.0. It failed twice without the fix.
+
+**Its price.** By a second reader's account, 0.3.0 could also note digests of trees that lacked a seed's rows. Two such notes make a sound late replica give up its store, as they did under 0.4.0.

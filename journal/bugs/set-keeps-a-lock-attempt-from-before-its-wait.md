@@ -10,4 +10,4 @@
 
 **Tests.** `RowLocksTest.aTryAtALockComesAfterTheWaitForItsRow`, and the script.
 
-In one run of the script PostgreSQL itself stored 0, probably because its commit woke the waiter before it had freed the other lock. So the script now expects the values themselves, and in the test another connection frees that lock first.
+In one run of the script PostgreSQL itself stored 0, probably because its commit woke the waiter before it had freed the other lock. So the script now expects the values themselves. Here a try waits for a decided commit, so the test keeps both locks in one transaction, as a second reader asked.

@@ -23,3 +23,5 @@ While the table exists, that one branch cannot be rebased; the error says to cre
 
 The project's own run of all scripts on f45e0d7d showed the failing list again. A fix of 0.5.0 had made a held branch's report say whether a rebase would conflict, which composes those changes. No release has that.
 The report now gives that error as the branch's reason. The quicker test held only the shards' half, so `./check` now runs the script.
+
+A second reader found the same mistake in two more places. Such a branch with an open request still failed the lists of branches and merges, and any such edited branch failed others' Alembic merges. Both now ask `CatalogState.diffIfAny`. The script has the list of branches; the other two were only read.

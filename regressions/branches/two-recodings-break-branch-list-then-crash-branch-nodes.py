@@ -1,7 +1,8 @@
 """Promise: `branch list` and `branch status` answer for a held branch, and no merge stops the branch cluster.
 
 Trigger, with no fault: branch `old` has an own row, so it holds as `needs_rebase` when production recodes a column with
-a CASE of 60 arms. Production recodes that column once more, and later drops the table. Nobody touches `old`.
+a CASE of 60 arms. Production recodes that column once more, and later drops the table. Nobody touches `old`,
+or `asked`, which is held too and has an open request.
 Right: the commands answer, and every node stays up. With `control` each CASE has 6 arms.
 
 Status: fixed, checked
@@ -16,6 +17,8 @@ def main():
     cluster = Cluster(shards=1, memory="512MB")
     cluster.sql("production", "CREATE TABLE t (id int PRIMARY KEY, code int)", "INSERT INTO t VALUES (1, 1)")
     cluster.branch("old", "INSERT INTO t VALUES (7, 7)")
+    cluster.branch("asked", "CREATE TABLE u (id int PRIMARY KEY)", "INSERT INTO t VALUES (8, 8)")
+    cluster.must("merge", "request", "asked", "--without-rows")
     cluster.branch("work")
     for step in (1, 2):
         arms = " ".join(f"WHEN code = {n} THEN {n + step}" for n in range(6 if CONTROL else 60))

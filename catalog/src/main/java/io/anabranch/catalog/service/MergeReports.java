@@ -175,7 +175,10 @@ final class MergeReports {
       return merge;
     }
     Branch branch = state.branch(merge.branch());
-    MergeResult diff = state.diff(branch);
+    MergeResult diff = state.diffIfAny(branch).orElse(null);
+    if (diff == null) {
+      return merge;
+    }
     if (!diff.isClean()) {
       return merge.with(merge.proposal().showing(MergePlanner.changesOf(diff), diff.warnings()));
     }
@@ -189,7 +192,11 @@ final class MergeReports {
 
   /** Returns whether a merge that has yet to be applied would be refused for a conflict. */
   static boolean conflicts(CatalogState state, Merge merge) {
-    return merge.isUnderReview() && !state.diff(state.branch(merge.branch())).obstacles().isEmpty();
+    return merge.isUnderReview()
+        && state
+            .diffIfAny(state.branch(merge.branch()))
+            .filter(diff -> diff.obstacles().isEmpty())
+            .isEmpty();
   }
 
   /** Reports once the merge has settled, or after a short wait. */

@@ -1,6 +1,7 @@
 package io.anabranch.catalog.state;
 
 import io.anabranch.api.AuditLog;
+import io.anabranch.base.SqlException;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.merge.ThreeWayMerge;
 import io.anabranch.model.change.Reversal;
@@ -210,6 +211,15 @@ public record CatalogState(
         production.since(base),
         branch.definition().edits(),
         Reversal.restoredBy(production.changesSince(base)));
+  }
+
+  /** Returns nothing for a branch whose diff cannot be computed, which must stop no other. */
+  public Optional<MergeResult> diffIfAny(Branch branch) {
+    try {
+      return Optional.of(diff(branch));
+    } catch (SqlException _) {
+      return Optional.empty();
+    }
   }
 
   /** Gives each switch of an older state file to its task, which was the first of its queue. */

@@ -140,8 +140,11 @@ public final class MigrationHistory {
     return state.branches().values().stream()
         .filter(branch -> !branch.definition().editors().isEmpty())
         .filter(branch ->
-            state.diff(branch).changes().stream()
-                .noneMatch(change -> objects.contains(change.object())))
+            state
+                .diffIfAny(branch)
+                .filter(other ->
+                    other.changes().stream().noneMatch(change -> objects.contains(change.object())))
+                .isPresent())
         .map(Branch::id)
         .toList();
   }

@@ -189,12 +189,9 @@ class RowLocksTest {
         "(SELECT id FROM @ WHERE id = a.id - 1 FOR UPDATE SKIP LOCKED)"
       })
   void aTryAtALockComesAfterTheWaitForItsRow(String value) throws Exception {
-    run(prober, "BEGIN", "SELECT pg_advisory_xact_lock(88)", "UPDATE @ SET v = 7 WHERE id = 1");
-    run(first, "BEGIN", "UPDATE @ SET v = 7 WHERE id = 2");
+    run(first, "BEGIN", "SELECT pg_advisory_xact_lock(88)", "UPDATE @ SET v = 7 WHERE id < 3");
     Future<String> writer = start(second, "UPDATE @ a SET v = " + value + " WHERE id = 2");
     assertStillWaits(writer);
-    // One commit would free its locks on two shards in no fixed order.
-    run(prober, "COMMIT");
     run(first, "COMMIT");
 
     assertThat(writer.get(1, MINUTES)).isEqualTo("done");
