@@ -41,7 +41,8 @@ async function act(command) {
   await command().catch((problem) => (commandError = ending.aborted ? null : problem.message));
   acting = false;
   statesAtError = null;
-  await refresh();
+  // After a sign-out, drawing the form again would erase what the next user has typed.
+  if (session.isOpen()) await refresh();
 }
 
 /** An error is about the state of the merge and the lock just after it, and goes when that changes. */
