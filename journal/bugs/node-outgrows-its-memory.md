@@ -13,3 +13,5 @@
 **Test.** The script, which failed before. `./check` runs it.
 
 **Wrong guess.** We suspected Netty's direct buffers, which have no limit of their own. They peaked at 30 to 39 MB. [Long keys](long-keys-outgrow-a-nodes-memory.md) are another cause.
+
+**It is open again.** In the project's own checks of 0db9cb29, one production node peaked at 543 MB, and its peers at 480 and 471. The run before had passed. There was no time to trace it, so the script is unchanged and marked as open.

@@ -3,7 +3,7 @@
 Trigger: on nodes of 512MB, three clients send long lists of values, and then write and read rows of 7 MB.
 Right: no node has ever had more than 512 MB. The control's lists and rows are small.
 
-Status: fixed, checked
+Status: open
 """
 
 import os
