@@ -190,6 +190,7 @@ was then. [The docs](../README.md#documentation) describe it as it is.
 | [midway-check-of-the-promises](midway-check-of-the-promises.md) | The midway check of 0.4.0's promises |
 | [twelve-shards-with-a-brake](twelve-shards-with-a-brake.md) | Twelve shards, with a brake |
 | [full-size-with-workers](full-size-with-workers.md) | Release 0.4.0 on 48 shards: 145 s, the peak carried, and why some writes are still slow. On twelve: 25 branches, and a backup beside faults |
+| [where-the-time-goes-in-0.5.0](where-the-time-goes-in-0.5.0.md) | Release 0.5.0 on 48 shards, measured independently: 202 s where the machines allow 30, and why the peak fails |
 | [cost-of-the-fixes-in-0.5.0](cost-of-the-fixes-in-0.5.0.md) | The fixes of 0.5.0, timed against 0.4.0 |
 | [waits-on-one-machine](waits-on-one-machine.md) | Restarts, failovers and swaps against their promised times |
 | [leads-of-queries](leads-of-queries.md) | What came of the suspicions about queries |
