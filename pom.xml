@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.anabranch</groupId>
   <artifactId>anabranch</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Anabranch</name>
   <description>Branch a live, sharded database, change its schema, and merge it back</description>

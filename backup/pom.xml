@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.anabranch</groupId>
     <artifactId>anabranch</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>anabranch-backup</artifactId>
   <description>A backup's files, the places that hold them, and what keeps them current</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.anabranch</groupId>
     <artifactId>anabranch</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>anabranch-gateway</artifactId>
   <description>The PostgreSQL front end</description>

@@ -115,9 +115,7 @@ public final class ApiService {
     /** Logs the built-in administrator, whose token the operator may have replaced. */
     public void enrolAdmin() {
       term.update(draft -> {
-        if (draft.state().users().isEmpty()) {
-          upgrades.startAtNewest(draft);
-        }
+        upgrades.open(draft);
         if (!admin.equals(draft.state().users().get(admin.name()))) {
           draft.add(new Edit.PutUser(admin));
         }

@@ -73,9 +73,18 @@ final class Upgrades {
     return status();
   }
 
-  /** A new cluster has no earlier release to go back to, and so no node to wait for. */
-  void startAtNewest(Draft draft) {
-    draft.add(new Edit.RaiseVersion(Level.of(Release.VERSIONS.newest())));
+  /**
+   * Logs the version that no node need be waited for. A new cluster has no earlier release to go
+   * back to, and any node that has spoken to this build has bound the oldest version that it knows.
+   */
+  void open(Draft draft) {
+    boolean isNew = draft.state().users().isEmpty();
+    Level logged = draft.state().machines().versions();
+    Level least =
+        logged.max(Level.of(isNew ? Release.VERSIONS.newest() : Release.VERSIONS.oldest()));
+    if (!least.equals(logged)) {
+      draft.add(new Edit.RaiseVersion(least));
+    }
   }
 
   /** Keeps the nodes up to date until the term ends. */

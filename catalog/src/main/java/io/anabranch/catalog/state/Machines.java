@@ -1,6 +1,5 @@
 package io.anabranch.catalog.state;
 
-import io.anabranch.base.version.Release;
 import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.layout.ClusterLayout;
@@ -19,9 +18,8 @@ public record Machines(
     VersionGate.Level versions,
     @Nullable ClusterLayout layout,
     @Nullable Map<NodeId, Duration> loggedSilences) {
-  /** Of a catalog that has logged nothing about them. */
-  static final Machines INITIAL =
-      new Machines(VersionGate.Level.of(Release.VERSIONS.oldest()), null, null);
+  /** Of a catalog that has logged nothing about them. Every release replays its log from this. */
+  static final Machines INITIAL = new Machines(VersionGate.Level.of(5), null, null);
 
   /** Returns how long the leaders have seen each silent shard node stay so. */
   public Map<NodeId, Duration> silences() {
