@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlState;
-import io.anabranch.base.version.Release;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Table;
@@ -56,26 +54,21 @@ class LaterMergesTest {
         .collect(Collectors.joining(" ", "CASE ", " ELSE 0 END"));
   }
 
-  /** The way back from text to a time is one on which a replica of 0.4.0 would halt. */
-  @ParameterizedTest
-  @CsvSource({"5, true", "6, false"})
-  void aBranchThatTheLastReleaseCouldNotFeedIsShedUntilTheUpgradeIsFinished(
-      int version, boolean expected) {
+  @Test
+  void aBranchFromBeforeAMergeOfTimeToTextIsFedWithoutBeingShed() {
     pair.alterProduction("ALTER TABLE t ADD at time");
     DatabaseId older = pair.branch();
     pair.alterProduction("ALTER TABLE t ALTER at TYPE text");
     pair.await(older);
     var shed = new AtomicBoolean();
-    new VersionGate(Release.VERSIONS, VersionGate.Level.of(version), _ -> {}).install();
     Failpoints.listen(point -> shed.compareAndSet(false, point.equals("feed.shedding")));
     try {
       pair.put(PRODUCTION, "1,4,40,p,12:30:00");
       pair.await(older);
-      assertThat(shed.get()).isEqualTo(expected);
+      assertThat(shed.get()).isFalse();
       assertThat(pair.rows(older)).hasSize(4);
     } finally {
       Failpoints.listen(null);
-      VersionGate.unsaved(Release.VERSIONS).install();
     }
   }
 

@@ -86,14 +86,4 @@ final class StoredBranchesTest {
       VersionGate.unsaved(Release.VERSIONS).install();
     }
   }
-
-  @Test
-  void aShardThatMayGoBackToTheLastReleaseStoresThatToo() {
-    DatabaseId branch = pair.branch();
-    pair.ddl(branch, "ALTER TABLE t ADD cents int");
-    pair.put(branch, "1,100");
-
-    pair.until(() ->
-        pair.ask(new Summarize(branch, Set.of())).writes().getFirst().filled().contains("cents"));
-  }
 }

@@ -1,6 +1,5 @@
 package io.anabranch.merge;
 
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
@@ -81,17 +80,15 @@ final class ColumnMerge {
     }
     var merged =
         new Column(
-            id,
-            Clash.pick("name", base.name(), ours.name(), theirs.name()),
-            converted.type(),
-            Clash.pick("nullability", base.notNull(), ours.notNull(), theirs.notNull()),
-            defaultValue(base, converted),
-            generated ? converted.generated() : null,
-            identity(base),
-            pick("domain", base, Column::domain));
-    if (VersionGate.allows(6)) {
-      merged = merged.withScale(ours.scale());
-    }
+                id,
+                Clash.pick("name", base.name(), ours.name(), theirs.name()),
+                converted.type(),
+                Clash.pick("nullability", base.notNull(), ours.notNull(), theirs.notNull()),
+                defaultValue(base, converted),
+                generated ? converted.generated() : null,
+                identity(base),
+                pick("domain", base, Column::domain))
+            .withScale(ours.scale());
     if (merged.identity() != null
         && merged.identity().kind() != Column.Identity.Kind.SERIAL
         && (merged.defaultValue() != null || !merged.notNull() || !merged.type().isInteger())) {

@@ -2,7 +2,6 @@ package io.anabranch.merge;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.schema.Column;
@@ -42,7 +41,7 @@ final class CounterScript {
     this.script = script;
     this.altered =
         change.tables().stream()
-            .filter(table -> table instanceof TableChange.Altered && VersionGate.allows(6))
+            .filter(TableChange.Altered.class::isInstance)
             .map(TableChange.Altered.class::cast)
             .toList();
     this.staying = new HashSet<>(Sets.intersection(oldNames.keySet(), newNames.keySet()));

@@ -1,7 +1,6 @@
 package io.anabranch.merge;
 
 import com.google.common.collect.Streams;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Definition;
@@ -56,9 +55,7 @@ final class NameClashes {
                 .filter(named ->
                     merged.findType(named.name()).isPresent()
                         || merged.find(Domain.class, named.name()).isPresent()));
-    if (VersionGate.allows(6)) {
-      findAmongCounters(merged);
-    }
+    findAmongCounters(merged);
     for (Table table : merged.tables()) {
       findIn(table, "column ", NameClashes::columns);
       findIn(

@@ -55,8 +55,6 @@ final class LayoutExchange {
 
   private static final int ROUNDS_BETWEEN_CHECKS = 10;
 
-  private static final int FIRST_WITH_VERSIONS = 6;
-
   private final ClusterConfig cluster;
   private final LayoutFile file;
   private final TcpTransport transport;
@@ -96,7 +94,7 @@ final class LayoutExchange {
     return new Later(
         layout.epoch() > request.after() ? layout.withReplacements(transport::addressOf) : null,
         own.forgotten(),
-        VersionGate.allows(FIRST_WITH_VERSIONS) ? gate.level() : null);
+        gate.level());
   }
 
   /**

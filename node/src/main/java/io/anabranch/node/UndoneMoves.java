@@ -1,7 +1,6 @@
 package io.anabranch.node;
 
 import io.anabranch.base.Futures;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Topology;
@@ -25,7 +24,6 @@ import java.util.stream.IntStream;
  * @param saved the layout that this node's folder had when it started
  */
 record UndoneMoves(NodeRuntime node, ClusterLayout saved, Service service) {
-  private static final int FIRST_WITH_OFFERS = 6;
   private static final Duration INTERVAL = Duration.ofSeconds(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -72,7 +70,7 @@ record UndoneMoves(NodeRuntime node, ClusterLayout saved, Service service) {
             node.scheduler()
                 .offload(() ->
                     IntStream.range(0, saved.shardCount())
-                        .filter(shard -> VersionGate.allows(FIRST_WITH_OFFERS) && isLeftOver(shard))
+                        .filter(this::isLeftOver)
                         .boxed()
                         .toList()))
         .thenCompose(shards ->

@@ -3,8 +3,6 @@ package io.anabranch.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.anabranch.base.SystemScheduler;
-import io.anabranch.base.version.Release;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
 import io.anabranch.net.Peer;
@@ -19,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** A shard node starts with a cluster file that has a node which its layout lacks. */
@@ -29,11 +26,6 @@ class UnknownPeersTest {
 
   private final AtomicInteger questions = new AtomicInteger();
   private final KnownLayout known = new KnownLayout(heldBy(SELF), _ -> {});
-
-  @AfterEach
-  void closeGate() {
-    VersionGate.unsaved(Release.VERSIONS).install();
-  }
 
   @Test
   void itWaitsForTheCatalogsVerdictOnOneThatHoldsAReplica() {
@@ -51,8 +43,6 @@ class UnknownPeersTest {
   void aDrainedNodeIsRetiredAndNotAskedUntilItIsAddedAgain() {
     ClusterLayout first = known.get();
     List<Machine> draining = List.of(SELF, OTHER.drained());
-    assertThat(first.next(draining, first.shards()).retirements()).isNull();
-    new VersionGate(Release.VERSIONS, VersionGate.Level.of(6), _ -> {}).install();
     known.offer(first.next(draining, first.shards()));
 
     start(heldBy(OTHER));

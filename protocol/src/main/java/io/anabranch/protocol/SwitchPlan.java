@@ -1,6 +1,5 @@
 package io.anabranch.protocol;
 
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.change.RowMapping;
 import io.anabranch.model.change.SchemaChange;
@@ -153,7 +152,7 @@ public record SwitchPlan(
       @Nullable Boolean strict) {
     /** For the catalog, which plans each switch once for all replicas. */
     public Anchor(long productionVersion, SchemaChange edits) {
-      this(productionVersion, edits, true, VersionGate.allows(6) ? true : null);
+      this(productionVersion, edits, true, true);
     }
 
     public Anchor(long productionVersion, SchemaChange edits, @Nullable Boolean shortcuts) {

@@ -1,7 +1,6 @@
 package io.anabranch.raft;
 
 import io.anabranch.base.Futures;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.Topology;
 import io.anabranch.raft.RaftMessage.HoldToken;
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * they answer, and otherwise with one peer. For the strand.
  */
 final class Departure {
-  private static final int FIRST_WITH_NOTARIES = 6;
   private static final Duration NOTARY_PATIENCE = Duration.ofSeconds(1);
   private static final Duration PEER_PATIENCE = Ticks.LENGTH.multipliedBy(Ticks.ALIVE);
 
@@ -42,7 +40,7 @@ final class Departure {
   /** Completes within a few ticks, or a second more if a notary is silent. */
   CompletableFuture<Void> from(NodeId closestPeer) {
     List<NodeId> notaries = replica.config.notaries().get();
-    if (notaries.isEmpty() || !VersionGate.allows(FIRST_WITH_NOTARIES)) {
+    if (notaries.isEmpty()) {
       leaveWith(closestPeer);
       return over;
     }

@@ -4,7 +4,6 @@ import com.google.common.collect.Maps;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Scheduler;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.Done;
 import io.anabranch.net.Mark;
 import io.anabranch.net.NodeId;
@@ -119,7 +118,7 @@ public final class HeldReplicas implements AutoCloseable {
         disk.freeBytes().getAsLong(),
         Map.copyOf(Maps.transformValues(servers, ShardServer::diskBytes)),
         Duration.ofNanos(Math.max(0, scheduler.nanos() - startedNanos)),
-        VersionGate.allows(6) ? Runtime.getRuntime().maxMemory() : null);
+        Runtime.getRuntime().maxMemory());
   }
 
   private Done follow() {

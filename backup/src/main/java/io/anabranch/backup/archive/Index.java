@@ -16,11 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record Index(
     Duration age, List<LogEnd> saved, List<Point> points, @Nullable Integer version) {
-  private static final int FIRST_WITH_VERSION = 6;
 
   /** Makes one with the version that this cluster writes. */
   public Index(Duration age, List<LogEnd> saved, List<Point> points) {
-    this(age, saved, points, VersionGate.allows(FIRST_WITH_VERSION) ? VersionGate.used() : null);
+    this(age, saved, points, VersionGate.used());
   }
 
   /**

@@ -9,7 +9,6 @@ import io.anabranch.backup.archive.LogEnd;
 import io.anabranch.backup.archive.LogFile;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.CallException;
 import io.anabranch.protocol.Moment;
 import io.anabranch.protocol.MomentMaker;
@@ -37,8 +36,6 @@ final class Run {
 
   /** Starting a base again on another replica may cost hours. */
   private static final int BASE_TRIES = 10;
-
-  private static final int FIRST_WITH_STRAYS = 6;
 
   /** A generation, which serves the moments from a stamp on. */
   private record Fresh(Generation generation, long fromStamp) {}
@@ -148,10 +145,7 @@ final class Run {
     }
     if (!later.isEmpty()
         && logSenders.carryOut(
-                shard,
-                new BackupRequests.SendLog(
-                    backup, id, after, later, VersionGate.allows(FIRST_WITH_STRAYS) ? stray : null),
-                this::isWanted)
+                shard, new BackupRequests.SendLog(backup, id, after, later, stray), this::isWanted)
             instanceof BackupRequests.Gap(String reason)) {
       return Optional.of("shard " + shard + " " + reason);
     }

@@ -4,7 +4,6 @@ import io.anabranch.backup.BackupRequests;
 import io.anabranch.base.Folders;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.support.Handlers;
 import io.anabranch.branching.support.Waiters;
 import io.anabranch.net.CallException;
@@ -91,7 +90,7 @@ public final class BackupServer implements AutoCloseable {
   }
 
   private CompletableFuture<BackupRequests.Report> rebuild(BackupRequests.Rebuild order) {
-    if (restoresPastMarkers() ? hasHadTables.getAsBoolean() : position.getAsLong() > 0) {
+    if (hasHadTables.getAsBoolean()) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "shard " + host.shard() + " is not empty");
     }
@@ -103,11 +102,6 @@ public final class BackupServer implements AutoCloseable {
     }
     latestRestore = order.restoreId();
     return rebuilds.ask(order);
-  }
-
-  /** Returns whether a shard that has logged something, but has had no table, takes a restore. */
-  public static boolean restoresPastMarkers() {
-    return VersionGate.allows(6);
   }
 
   private CompletableFuture<Void> reach(long least) {

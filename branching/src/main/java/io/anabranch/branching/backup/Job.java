@@ -6,7 +6,6 @@ import io.anabranch.backup.BackupRequests.Report;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.support.Waiters;
 import io.anabranch.net.CallException;
 import io.anabranch.shard.role.ShardHost;
@@ -29,7 +28,6 @@ final class Job<Q extends Order> {
   private static final Duration REPORT_AFTER = Duration.ofSeconds(1);
   private static final Duration LONGEST_UNASKED = Duration.ofMinutes(1);
   private static final Duration LONGEST_STEP = Duration.ofSeconds(15);
-  private static final int FIRST_WITH_STALLS = 6;
 
   /** Carries an order out. It calls {@code heed} often, which throws once nobody waits for it. */
   interface Work<Q> {
@@ -78,10 +76,9 @@ final class Job<Q extends Order> {
 
   private Report reportOf(Started asked) {
     if (!asked.report().isCompletedExceptionally()) {
-      boolean stalled = VersionGate.allows(FIRST_WITH_STALLS) && isStalled();
       return asked
           .report()
-          .getNow(stalled ? new BackupRequests.Stalled() : new BackupRequests.Working());
+          .getNow(isStalled() ? new BackupRequests.Stalled() : new BackupRequests.Working());
     }
     if (asked.equals(started)) {
       started = null;

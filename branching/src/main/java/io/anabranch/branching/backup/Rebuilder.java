@@ -10,7 +10,6 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Loop;
 import io.anabranch.base.Wire;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.log.LogEvent;
 import io.anabranch.branching.placement.Tables;
 import io.anabranch.branching.support.Checkpoints;
@@ -71,9 +70,7 @@ record Rebuilder(ShardHost host, Path folder) implements Job.Work<BackupRequests
       }
       replaying = millis() - opened;
       tables = replay.export(result);
-      rebuilt =
-          new BackupRequests.Rebuilt(
-              tables.schema(), replay.entries(), VersionGate.allows(6) ? replay.keyMarks() : null);
+      rebuilt = new BackupRequests.Rebuilt(tables.schema(), replay.entries(), replay.keyMarks());
     }
     heed.run();
     host.scheduler().await(CompletableFuture.runAsync(store::discardStaged, host.loop()));

@@ -2,18 +2,14 @@ package io.anabranch.branching.feed;
 
 import com.google.common.collect.Multimaps;
 import io.anabranch.base.LargeWork;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.branch.Overdraft;
 import io.anabranch.branching.mirror.MirrorCommand;
 import io.anabranch.branching.mirror.MirrorState;
 import io.anabranch.branching.placement.Placement;
-import io.anabranch.model.expr.Exprs;
-import io.anabranch.model.expr.Volatility;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.store.TreeCost;
-import io.anabranch.store.TreeDef;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -127,10 +123,6 @@ final class FeedCosts {
   /** Gives nothing for trees that cannot be computed, as when a pattern recurses too deeply. */
   private static Optional<TreeCost> costOf(
       AddedTrees.Group group, List<RowChange> rows, long limit) {
-    // A replica of 0.4.0 would halt on the logged change.
-    if (!VersionGate.allows(6) && group.trees().values().stream().anyMatch(FeedCosts::isUnpinned)) {
-      return Optional.empty();
-    }
     try {
       var cost = new TreeCost(group.root(), group.layout(), group.trees(), limit);
       var _ =
@@ -141,12 +133,6 @@ final class FeedCosts {
       LOG.debug("The trees over {} cannot be computed: {}", group.root(), e.toString());
       return Optional.empty();
     }
-  }
-
-  private static boolean isUnpinned(TreeDef.Derived tree) {
-    return tree instanceof TreeDef.Rows
-        && tree.expressions().stream()
-            .anyMatch(value -> Exprs.volatility(value) != Volatility.IMMUTABLE);
   }
 
   private static long mirrorCost(Placement table, List<RowChange> rows) {

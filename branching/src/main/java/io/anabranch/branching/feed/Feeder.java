@@ -4,7 +4,6 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogEntry;
 import io.anabranch.branching.log.LogRun;
@@ -294,8 +293,7 @@ public final class Feeder {
         bytes,
         checkpoint.holder(),
         checkpoint.tail().position());
-    writer.log(
-        new MirrorCommand.BeginSeed(checkpoint, missed, VersionGate.allows(6) ? true : null));
+    writer.log(new MirrorCommand.BeginSeed(checkpoint, missed, true));
     Failpoints.reach("seed.begun");
     offTheLog = false;
     meeting = null;

@@ -144,7 +144,7 @@ public final class MirrorData {
   /**
    * Counts this store's mirror as lost if it still lacks tables, since they will not come.
    *
-   * @param keepsOthers whether those that have arrived go on answering, which needs version 6
+   * @param keepsOthers whether those that have arrived go on answering; 0.4.0 logged seeds without
    */
   public void giveUpAbsentTables(Batch batch, boolean keepsOthers) {
     Set<TreeId> absent = store.absentTrees();

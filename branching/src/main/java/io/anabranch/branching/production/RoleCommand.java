@@ -1,7 +1,6 @@
 package io.anabranch.branching.production;
 
 import io.anabranch.backup.BackupRequests;
-import io.anabranch.branching.backup.BackupServer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +16,6 @@ record RoleCommand(
     MomentServer.@Nullable Note note,
     @Nullable Boolean pastMarkers) {
   static RoleCommand taking(BackupRequests.TakeTables restored) {
-    return new RoleCommand(0, restored, null, BackupServer.restoresPastMarkers() ? true : null);
+    return new RoleCommand(0, restored, null, true);
   }
 }

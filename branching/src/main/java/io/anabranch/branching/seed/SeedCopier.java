@@ -3,7 +3,6 @@ package io.anabranch.branching.seed;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.MigrationTables;
 import io.anabranch.base.budget.Priority;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.branch.Branch;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.log.LogEntry;
@@ -185,7 +184,7 @@ public final class SeedCopier implements AutoCloseable {
     }
     if (copy != null && store.equals(copy.store) && copy.step() instanceof SeedSources.GoWithout) {
       Batch batch = store.batch();
-      data.get().giveUpAbsentTables(batch, VersionGate.allows(6));
+      data.get().giveUpAbsentTables(batch, true);
       batch.commit(store.appliedIndex());
     }
     if (data.get().lost().mirror()) {

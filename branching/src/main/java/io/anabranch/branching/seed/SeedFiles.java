@@ -6,7 +6,6 @@ import io.anabranch.base.Folders;
 import io.anabranch.base.Wire;
 import io.anabranch.base.WireException;
 import io.anabranch.base.budget.Priority;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.support.CheckpointTrash;
 import io.anabranch.branching.support.Leases;
@@ -79,7 +78,7 @@ public final class SeedFiles implements AutoCloseable {
     try {
       if (later == null) {
         Files.deleteIfExists(loanFile(seed));
-      } else if (VersionGate.allows(6)) {
+      } else {
         Folders.create(laterPieces(seed));
         DurableFiles.write(
             loanFile(seed), Wire.encode(FeedRequests.Checkpoint.class, later).array());

@@ -11,7 +11,6 @@ import io.anabranch.backup.drive.Replicas;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.state.BackupState;
 import io.anabranch.catalog.state.BackupState.Stage;
@@ -43,7 +42,6 @@ public final class BackupDuty {
   private static final Duration REPORT_AFTER = Duration.ofSeconds(1);
 
   private static final Duration BETWEEN_PLACE_CHECKS = Duration.ofSeconds(5);
-  private static final int FIRST_WITH_LOGGED_DAMAGE = 6;
 
   private record Driven(BackupState.Backup backup, Archiver archiver, CopyGuard guard) {}
 
@@ -126,7 +124,7 @@ public final class BackupDuty {
   }
 
   /** Returns the places that a backup which is started now must note. */
-  public @Nullable Map<NodeId, String> places() {
+  public Map<NodeId, String> places() {
     return CopyGuard.askPlaces(leader);
   }
 
@@ -257,8 +255,7 @@ public final class BackupDuty {
     String damage = problems.isEmpty() ? null : problems.getFirst();
     term.update(draft -> {
       BackupState.Backup backup = draft.state().backups().backup();
-      if (VersionGate.allows(FIRST_WITH_LOGGED_DAMAGE)
-          && backup != null
+      if (backup != null
           && backup.number() == read.number()
           && !Objects.equals(backup.damage(), damage)) {
         draft.add(new Edit.PutBackups(draft.state().backups().with(backup.withDamage(damage))));

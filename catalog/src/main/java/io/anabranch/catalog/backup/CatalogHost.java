@@ -131,8 +131,7 @@ final class CatalogHost implements BackupHost {
               snapshot.ages(),
               snapshot.loss(),
               snapshot.schemaHeapBytes());
-      last =
-          new Encoded(snapshot, Wire.encode(SavedRecords.class, records.settled().inUsedVersion()));
+      last = new Encoded(snapshot, Wire.encode(SavedRecords.class, records.settled()));
     }
     return last.bytes();
   }

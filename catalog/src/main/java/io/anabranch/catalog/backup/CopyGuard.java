@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  * production's first shard run. A cluster with none of them in its place is a copy.
  */
 final class CopyGuard {
-  private static final int FIRST_WITH_PLACES = 6;
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private record Refusal(Map<NodeId, String> noted, String message) {}
@@ -41,10 +40,6 @@ final class CopyGuard {
   /** Returns whether this cluster may write the running backup. If so, it notes the places. */
   boolean admits() {
     Map<NodeId, String> present = askPlaces(leader);
-    if (present == null) {
-      admitted = true;
-      return true;
-    }
     leader
         .term()
         .update(draft ->
@@ -78,14 +73,7 @@ final class CopyGuard {
     }
   }
 
-  /**
-   * Returns null if the cluster's version has no places. The log says which that is, since a node
-   * that began with an empty disk may lead before its own gate has been raised.
-   */
-  static @Nullable Map<NodeId, String> askPlaces(Leader leader) {
-    if (leader.term().state().machines().versions().used() < FIRST_WITH_PLACES) {
-      return null;
-    }
+  static Map<NodeId, String> askPlaces(Leader leader) {
     Transport transport = leader.production().router().transport();
     return ImmutableMap.copyOf(
         leader

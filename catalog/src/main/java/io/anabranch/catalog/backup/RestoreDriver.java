@@ -295,7 +295,7 @@ public final class RestoreDriver {
   private void take(Draft draft, Schema schema, SavedRecords records) {
     List<AuditLog.Entry> own = List.copyOf(draft.state().audit().values());
     draft.nextNumber();
-    draft.add(new Edit.TakeRecords(Hidden.strip(schema), records.inUsedVersion()));
+    draft.add(new Edit.TakeRecords(Hidden.strip(schema), records));
     // This also gives the users a new version, so that the shards take them.
     draft.add(new Edit.PutUser(admin));
     long sequence = records.audit().isEmpty() ? 0 : records.audit().lastEntry().getKey();

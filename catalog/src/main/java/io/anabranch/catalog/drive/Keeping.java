@@ -1,7 +1,6 @@
 package io.anabranch.catalog.drive;
 
 import io.anabranch.base.SqlException;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.Draft;
@@ -70,9 +69,7 @@ final class Keeping {
   }
 
   private static List<Reference> marked(CatalogState state, SchemaChange change) {
-    return VersionGate.allows(6)
-        ? ChildMarks.neededBy(change, state.production().current())
-        : List.of();
+    return ChildMarks.neededBy(change, state.production().current());
   }
 
   static SwitchPlan revertible(CatalogState state, KeptMerge kept) {
@@ -117,9 +114,7 @@ final class Keeping {
     overlapping(draft.state(), stored)
         .forEach(window -> draft.put(window.without(tablesOf(stored))));
     SchemaChange visible = StoredChanges.visible(stored);
-    if (VersionGate.allows(6)) {
-      endedBy(draft.state(), visible).toList().forEach(window -> draft.put(window.undermined()));
-    }
+    endedBy(draft.state(), visible).toList().forEach(window -> draft.put(window.undermined()));
     StrayedKeys.note(draft, visible);
     draft.changeProduction(visible);
   }

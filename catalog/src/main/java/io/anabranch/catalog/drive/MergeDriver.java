@@ -2,7 +2,6 @@ package io.anabranch.catalog.drive;
 
 import io.anabranch.api.MergeStatus.State;
 import io.anabranch.api.Problem;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.CatalogTerm;
@@ -276,10 +275,7 @@ final class MergeDriver implements SwitchDriver.Owner {
     Branch branch = draft.state().branch(merge.branch());
     long version = draft.state().production().current().version();
     Merge merged = merge.merged(report, draft.now());
-    draft.put(
-        VersionGate.allows(6)
-            ? merged.with(merge.migrations().withOutcome(onto, branch.definition().takenBack()))
-            : merged);
+    draft.put(merged.with(merge.migrations().withOutcome(onto, branch.definition().takenBack())));
     draft.audit(
         task.user(), "merge.merged", branch.name(), "production's schema is at version " + version);
     draft.end(task.done());

@@ -4,7 +4,6 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
 import io.anabranch.base.SqlState;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.Bystander;
 import io.anabranch.catalog.state.CatalogState;
@@ -304,7 +303,7 @@ final class SchemaDriver implements SwitchDriver.Owner {
 
   /** The statements may add up to no change, so this does not wait for a swap. */
   private void remember(Set<ColumnId> onceChecked) {
-    if (!onceChecked.isEmpty() && VersionGate.allows(6)) {
+    if (!onceChecked.isEmpty()) {
       term.update(draft -> {
         Branch branch = draft.state().branch(database);
         if (!branch.definition().columnsOnceChecked().equals(onceChecked)) {

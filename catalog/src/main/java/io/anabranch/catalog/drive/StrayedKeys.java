@@ -1,6 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.state.Draft;
 import io.anabranch.catalog.state.RevertWindow;
 import io.anabranch.model.change.Meanings;
@@ -23,9 +22,6 @@ final class StrayedKeys {
 
   /** Notes, in each open window, what a change that is swapping does to its revert. */
   static void note(Draft draft, SchemaChange change) {
-    if (!VersionGate.allows(6)) {
-      return;
-    }
     for (RevertWindow window : List.copyOf(draft.state().windows().values())) {
       if (window.isOpen()) {
         List<Long> keys =

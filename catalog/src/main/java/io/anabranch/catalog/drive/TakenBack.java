@@ -2,7 +2,6 @@ package io.anabranch.catalog.drive;
 
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.state.Branch;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.merge.Effects;
@@ -41,7 +40,7 @@ final class TakenBack {
   /** Returns a branch's note once it has these edits. It matters only beside a tool's history. */
   static @Nullable Set<String> after(CatalogState state, Branch branch, SchemaChange edits) {
     Branch.Definition old = branch.definition();
-    if (!VersionGate.allows(6) || old.edits().isEmpty()) {
+    if (old.edits().isEmpty()) {
       return old.takenBack();
     }
     Schema base = state.production().at(old.baseVersion());

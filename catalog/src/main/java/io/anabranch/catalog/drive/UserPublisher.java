@@ -2,7 +2,6 @@ package io.anabranch.catalog.drive;
 
 import io.anabranch.api.Role;
 import io.anabranch.base.Wire;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.catalog.state.User;
 import io.anabranch.protocol.ShardRequests;
@@ -21,7 +20,6 @@ public final class UserPublisher {
   private static final Duration CHECK = Duration.ofSeconds(1);
 
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
-  private static final int FIRST_WITH_GUARDED_POSTS = 6;
 
   private final Leader leader;
   private final Shards shards;
@@ -87,8 +85,9 @@ public final class UserPublisher {
 
   /** Returns whether every shard answered within a second. */
   public boolean publish(CatalogState state) {
-    boolean guarded = keepsOtherHistories() && VersionGate.allows(FIRST_WITH_GUARDED_POSTS);
-    var post = new ShardRequests.PostNotice(notice(state), guarded ? state.histories() : null);
+    var post =
+        new ShardRequests.PostNotice(
+            notice(state), keepsOtherHistories() ? state.histories() : null);
     return shards.askWhoever(post, PATIENCE).size() == shards.count();
   }
 

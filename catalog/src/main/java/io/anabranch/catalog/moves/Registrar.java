@@ -1,7 +1,6 @@
 package io.anabranch.catalog.moves;
 
 import io.anabranch.base.Scheduler;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.Transport;
 import io.anabranch.net.layout.ClusterLayout;
 import io.anabranch.net.layout.Machine;
@@ -20,7 +19,6 @@ public record Registrar(
     Scheduler scheduler,
     BooleanSupplier productionHasAnswered) {
   private static final Duration INTERVAL = Duration.ofMillis(200);
-  private static final int FIRST_WITH_FOUNDING = 6;
 
   /** Waits a moment, and takes one look. */
   public void look() {
@@ -37,9 +35,7 @@ public record Registrar(
     if (!machines.equals(layout.machines())) {
       return Optional.of(layout.next(machines, layout.shards()));
     }
-    return layout.founded() == null
-            && VersionGate.allows(FIRST_WITH_FOUNDING)
-            && productionHasAnswered.getAsBoolean()
+    return layout.founded() == null && productionHasAnswered.getAsBoolean()
         ? Optional.of(layout.nextAsFounded())
         : Optional.empty();
   }

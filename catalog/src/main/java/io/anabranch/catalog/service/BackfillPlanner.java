@@ -7,7 +7,6 @@ import io.anabranch.api.ApiException;
 import io.anabranch.api.BackfillPlan;
 import io.anabranch.api.Problem;
 import io.anabranch.base.SqlException;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.state.CatalogState;
 import io.anabranch.model.row.Sharding;
@@ -33,7 +32,6 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The catalog's part of {@code backfill}, which does the rest as an SQL client. */
 final class BackfillPlanner {
@@ -207,8 +205,8 @@ final class BackfillPlanner {
     return parts;
   }
 
-  private static BackfillPlan.@Nullable Watch watch(Table table, int shard) {
-    return VersionGate.allows(6) ? new BackfillPlan.Watch(table.id().value(), shard) : null;
+  private static BackfillPlan.Watch watch(Table table, int shard) {
+    return new BackfillPlan.Watch(table.id().value(), shard);
   }
 
   private int slotOn(int shard) {

@@ -11,7 +11,6 @@ import io.anabranch.backup.archive.BackupId;
 import io.anabranch.backup.store.Location;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.backup.BackupDuty;
 import io.anabranch.catalog.backup.RestoreDriver;
 import io.anabranch.catalog.drive.Leader;
@@ -194,7 +193,7 @@ record BackupCommands(Leader leader, BackupDuty duty, RestoreDriver restores) {
                   location,
                   wanted,
                   new Restore.Choosing(),
-                  VersionGate.allows(6) ? caller.user() : null);
+                  caller.user());
           draft.add(new Edit.PutBackups(draft.state().backups().with(restore)));
           audit(draft, caller, "restore.start", location + (wanted == null ? "" : " at " + wanted));
           return restore.id();

@@ -6,7 +6,6 @@ import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Role;
 import io.anabranch.api.Waiver;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.drive.Approvals;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.MergePlanner;
@@ -174,8 +173,7 @@ final class MergeCommands {
                           branch.definition().revision(),
                           Merge.Proposal.NONE,
                           new Merge.Signatures(
-                              new Act(caller.name(), draft.now()),
-                              VersionGate.allows(6) ? branch.created().user() : null),
+                              new Act(caller.name(), draft.now()), branch.created().user()),
                           Merge.Standing.REQUESTED,
                           null,
                           null,
@@ -184,10 +182,7 @@ final class MergeCommands {
               merge.state() == State.REQUESTED
                   && open.filter(old -> Approvals.revision(old) != Approvals.revision(merge))
                       .isPresent();
-          draft.put(
-              revised && VersionGate.allows(6)
-                  ? merge.revised(new Act(caller.name(), draft.now()))
-                  : merge);
+          draft.put(revised ? merge.revised(new Act(caller.name(), draft.now())) : merge);
           if (open.filter(
                   old -> old.state() == merge.state() && describe(old).equals(describe(merge)))
               .isEmpty()) {

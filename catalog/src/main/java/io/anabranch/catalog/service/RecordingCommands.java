@@ -6,7 +6,6 @@ import io.anabranch.api.Messages;
 import io.anabranch.api.Problem.Kind;
 import io.anabranch.api.Recordings;
 import io.anabranch.api.Role;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.catalog.drive.Leader;
 import io.anabranch.catalog.drive.RankDriver;
 import io.anabranch.catalog.drive.SharedMigrations;
@@ -116,9 +115,6 @@ final class RecordingCommands {
   }
 
   private static void begin(Draft draft, Merge merge, List<Recordings.Mark> marks) {
-    if (!VersionGate.allows(6)) {
-      throw Guards.refused("a recording cannot be announced yet; run: anabranch upgrade finish");
-    }
     List<Recordings.Mark> kept = Recordings.Done.of(merge.id(), marks, true).marks();
     draft.put(merge.with(merge.migrations().withBegun(marks.isEmpty() ? null : kept)));
   }

@@ -8,7 +8,6 @@ import io.anabranch.api.Recordings;
 import io.anabranch.api.Recordings.Mark;
 import io.anabranch.base.MigrationTables;
 import io.anabranch.base.SqlException;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.merge.MergeResult;
 import io.anabranch.merge.ThreeWayMerge;
 import io.anabranch.model.change.SchemaChange;
@@ -46,9 +45,6 @@ public final class MigrationHistory {
    * review names.
    */
   public static Summarize summarize(CatalogState state, Branch branch, Review review) {
-    if (!VersionGate.allows(6)) {
-      return new Summarize(branch.id());
-    }
     Set<String> tables = new TreeSet<>(review.historyTables());
     state.schema(branch.id()).tables().stream()
         .filter(table -> TablePurpose.of(table) == TablePurpose.HISTORY)
@@ -89,7 +85,7 @@ public final class MigrationHistory {
         Sets.union(rolledBackSince(state, branch), builtOn(own, histories)),
         left,
         unordered,
-        VersionGate.allows(6),
+        true,
         ownKeys);
   }
 

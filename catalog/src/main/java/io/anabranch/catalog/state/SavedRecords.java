@@ -2,7 +2,6 @@ package io.anabranch.catalog.state;
 
 import com.google.common.collect.Maps;
 import io.anabranch.api.AuditLog;
-import io.anabranch.base.version.VersionGate;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +19,6 @@ public record SavedRecords(
     ProductionHistory.@Nullable Ages ages,
     CatalogState.@Nullable Loss loss,
     @Nullable Long schemaHeapBytes) {
-  /** Leaves out what a cluster cannot hold before its upgrade is finished. */
-  public SavedRecords inUsedVersion() {
-    return VersionGate.allows(6)
-        ? this
-        : new SavedRecords(users, merges, windows, audit, null, null, null);
-  }
-
   /** Leaves out the merges that have not ended. */
   public SavedRecords settled() {
     return new SavedRecords(

@@ -1,7 +1,6 @@
 package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.SqlException;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.gateway.introspect.Oids;
 import io.anabranch.gateway.session.Session;
 import io.anabranch.model.schema.Domain;
@@ -29,13 +28,7 @@ final class DeclaredTypes {
           .or(() -> definedIn(session.work().visibleSchema(), oid))
           .orElse(null);
     }
-    return predefined(oid);
-  }
-
-  /** A parameter may go to a shard, and one of an earlier version knows no type for letters. */
-  static Type predefined(int oid) {
     return Type.ofOid(oid)
-        .filter(type -> !type.scalar().equals(Type.LETTER) || VersionGate.allows(6))
         .orElseThrow(() -> SqlException.unsupported("a parameter of the type with OID " + oid));
   }
 

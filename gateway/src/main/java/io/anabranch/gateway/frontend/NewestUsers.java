@@ -5,7 +5,6 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Wire;
 import io.anabranch.base.WireException;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.protocol.control.SqlUsers;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,7 +54,7 @@ final class NewestUsers {
   /** Returns those of the shards' users who may get in. */
   synchronized SqlUsers admit(SqlUsers posted) {
     Seen seen = newest;
-    if (posted.version() > seen.version() || !VersionGate.allows(6)) {
+    if (posted.version() > seen.version()) {
       newest = Seen.of(posted);
     } else if (posted.version() < seen.version()) {
       return new SqlUsers(
@@ -78,7 +77,7 @@ final class NewestUsers {
 
   private void settleNow(long posted, LongSupplier ofCatalog) {
     Seen seen = newest;
-    if (posted < seen.version() && VersionGate.allows(6) && ofCatalog.getAsLong() <= posted) {
+    if (posted < seen.version() && ofCatalog.getAsLong() <= posted) {
       forget(seen);
     }
     save(newest);
@@ -91,7 +90,7 @@ final class NewestUsers {
   }
 
   private void save(Seen seen) {
-    if (file != null && !seen.equals(saved) && VersionGate.allows(6)) {
+    if (file != null && !seen.equals(saved)) {
       try {
         DurableFiles.write(file, Wire.encode(Seen.class, seen).array());
         saved = seen;

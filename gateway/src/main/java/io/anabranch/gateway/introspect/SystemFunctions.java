@@ -9,7 +9,6 @@ import static io.anabranch.model.type.Type.TEXT;
 import com.google.common.math.DoubleMath;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
@@ -133,11 +132,6 @@ public final class SystemFunctions {
         3,
         call -> {
           var table = new TableId(call.number(0));
-          if (!VersionGate.allows(6)) {
-            throw new SqlException(
-                SqlState.CANNOT_CONNECT_NOW,
-                "keys are watched only after: anabranch upgrade finish");
-          }
           if (!call.session().databaseId().equals(DatabaseId.PRODUCTION)
               || call.session().schema().findTable(table).isEmpty()) {
             throw new SqlException(

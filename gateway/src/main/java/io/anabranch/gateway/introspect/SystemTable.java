@@ -2,7 +2,6 @@ package io.anabranch.gateway.introspect;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.type.ArrayValue;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.bind.ResultColumn;
@@ -46,16 +45,8 @@ public final class SystemTable<T> implements SearchableRelation {
     return new SystemTable<>(_ -> List.of());
   }
 
-  /** A value may go to a shard, and one of an earlier version knows no type for letters. */
   public List<ResultColumn> columns() {
-    return VersionGate.allows(6)
-        ? columns
-        : columns.stream()
-            .map(column ->
-                column.type().equals(Type.LETTER)
-                    ? new ResultColumn(column.name(), Type.TEXT)
-                    : column)
-            .toList();
+    return columns;
   }
 
   SystemTable<T> column(String name, Type type, Function<T, @Nullable Object> value) {

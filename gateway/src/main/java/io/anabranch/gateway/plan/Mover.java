@@ -1,7 +1,6 @@
 package io.anabranch.gateway.plan;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.RowBatch;
 import io.anabranch.gateway.exec.ShardStep;
@@ -12,12 +11,8 @@ import io.anabranch.query.run.Execution;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Inserts the rows that an update took off their shard by changing their shard key.
- *
- * @param asNew the step for a cluster that does not use version 6 yet
- */
-record Mover(RowBatch.Target target, ShardStep asMoved, ShardStep asNew) {
+/** Inserts the rows that an update took off their shard by changing their shard key. */
+record Mover(RowBatch.Target target, ShardStep insert) {
   /** Returns null if the assignments cannot move a row. */
   static @Nullable Mover of(Schema schema, Table table, List<Operation.Assignment> assignments) {
     boolean generatedKey = table.column(table.shardKey()).generated() != null;
@@ -27,15 +22,13 @@ record Mover(RowBatch.Target target, ShardStep asMoved, ShardStep asNew) {
     }
     return new Mover(
         new RowBatch.Target(table),
-        ShardStep.of(schema, table, _ -> Operation.Insert.ofMoved(table.id())),
-        ShardStep.of(schema, table, _ -> new Operation.Insert(table.id(), null, List.of())));
+        ShardStep.of(schema, table, _ -> Operation.Insert.ofMoved(table.id())));
   }
 
   void move(Execution execution, List<Bytes> rows) {
     if (!rows.isEmpty()) {
       RowBatch batch = new RowBatch(target, Exchange.of(execution).shardCount());
       rows.forEach(batch::addMoved);
-      ShardStep insert = VersionGate.allows(6) ? asMoved : asNew;
       insert.run(execution, batch.route(insert.arguments(execution))).close();
     }
   }

@@ -2,7 +2,6 @@ package io.anabranch.gateway.plan;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.gateway.exec.Access;
 import io.anabranch.gateway.exec.Defaults;
 import io.anabranch.gateway.exec.Exchange;
@@ -142,7 +141,7 @@ final class WritePlanner {
     for (RelationName name : tables) {
       var delete = new Write.Delete(new Query.FromTable(name, name.name()), null, null, List.of());
       var names = new Names(planning.binding());
-      if (planning.findNewTable(name).isPresent() || !VersionGate.allows(6)) {
+      if (planning.findNewTable(name).isPresent()) {
         deletes.add(Planner.write(planning, delete, names));
       } else {
         TableId table = planning.table(name).id();

@@ -4,7 +4,6 @@ import com.google.common.cache.CacheBuilder;
 import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.schema.Sequence;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.client.ClusterClient;
@@ -121,7 +120,7 @@ public final class Counters {
       long position,
       boolean afterValue,
       Cancellation cancellation) {
-    Counter early = VersionGate.allows(6) ? counter.anyEarly() : null;
+    Counter early = counter.anyEarly();
     boolean noted = false;
     if (early != null) {
       long value = position >= 0 ? counter.origin() : counter.valueAt(position);
@@ -141,7 +140,7 @@ public final class Counters {
     long floor =
         database.equals(DatabaseId.PRODUCTION) ? Math.min(0, counter.floor()) : counter.floor();
     skipTo(database, counter, position, afterValue, floor);
-    if (position <= floor || !VersionGate.allows(6)) {
+    if (position <= floor) {
       return false;
     }
     cluster.database(database).lease(counter.id() + NOTE_OF_SETVAL, counter.countPast(position), 0);

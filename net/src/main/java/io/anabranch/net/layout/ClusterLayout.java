@@ -1,7 +1,6 @@
 package io.anabranch.net.layout;
 
 import io.anabranch.base.EncodedOnce;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.Membership;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -38,7 +37,6 @@ public record ClusterLayout(
     List<NodeId> catalog,
     @Nullable Boolean founded,
     @Nullable Map<NodeId, Integer> retirements) {
-  private static final int FIRST_WITH_RETIREMENTS = 6;
 
   public static ClusterLayout founding(Topology topology, List<Machine> machines) {
     return new ClusterLayout(
@@ -107,9 +105,7 @@ public record ClusterLayout(
   public ClusterLayout retiring(Map<NodeId, Integer> generations, Set<NodeId> members) {
     var all = new TreeMap<NodeId, Integer>(Comparator.comparing(NodeId::name));
     all.putAll(retired());
-    if (VersionGate.allows(FIRST_WITH_RETIREMENTS)) {
-      generations.forEach((id, generation) -> all.merge(id, generation, Math::max));
-    }
+    generations.forEach((id, generation) -> all.merge(id, generation, Math::max));
     all.keySet().removeAll(members);
     machines.forEach(machine -> all.remove(machine.id()));
     return new ClusterLayout(

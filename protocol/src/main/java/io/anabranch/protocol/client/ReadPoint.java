@@ -6,7 +6,6 @@ import static java.util.concurrent.Future.State.SUCCESS;
 import com.google.common.collect.Maps;
 import io.anabranch.base.AbsentTable;
 import io.anabranch.base.SqlException;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.protocol.sql.Arguments;
@@ -87,7 +86,7 @@ public final class ReadPoint implements AutoCloseable {
       IntFunction<ReadStamp> request) {
     var point = new ReadPoint(session, possible);
     ClusterClient cluster = session.cluster();
-    if (possible.size() > 1 && VersionGate.allows(6)) {
+    if (possible.size() > 1) {
       possible.forEach(shard -> point.logIndexes.put(shard, cluster.logIndex(shard)));
     }
     for (int shard : point.shards) {

@@ -2,7 +2,6 @@ package io.anabranch.protocol.client;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Schema;
@@ -94,9 +93,7 @@ public final class ShardSession {
   /** Returns how swaps converted times to or from instants, or nothing if that is not known. */
   public List<Expr> timeConversions(long fromVersion, long toVersion) {
     var request = new ReadTimeConversions(database.id(), fromVersion, toVersion);
-    return VersionGate.allows(6)
-        ? cluster.askAny(request, cancellation::await).values()
-        : List.of();
+    return cluster.askAny(request, cancellation::await).values();
   }
 
   /** Returns, by shard, production's newest position or a branch's P. */

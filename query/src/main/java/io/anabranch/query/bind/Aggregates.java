@@ -245,9 +245,6 @@ record Aggregates(Names names, Binder binder) {
             SqlState.INVALID_COLUMN_REFERENCE,
             "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
       }
-      if (call.distinct() && !call.arguments().contains(key.value())) {
-        names.binding().noteNewerForm();
-      }
       if (position < 0
           || position >= arguments.size()
           || !arguments.get(position).type().equals(bound.type())) {

@@ -48,7 +48,6 @@ public final class Binding {
   private boolean readsCatalogs;
   private boolean namesEnums;
   private boolean locks;
-  private boolean hasNewerForm;
 
   /**
    * Begins a statement. A null parameter type is to be inferred.
@@ -129,15 +128,6 @@ public final class Binding {
 
   void noteCatalog() {
     readsCatalogs = true;
-  }
-
-  /** Notes a form that builds of version 5 cannot bind. */
-  void noteNewerForm() {
-    hasNewerForm |= depthOfViews == 0;
-  }
-
-  boolean hasNewerForm() {
-    return hasNewerForm;
   }
 
   void noteLocks() {

@@ -114,9 +114,6 @@ final class Grouping implements Scope {
     Expr.Parameter key = keys.get(expr);
     if (key == null && !(expr instanceof Expr.Parameter) && !keys.isEmpty()) {
       key = keysHoweverCast.get(implicit(expr));
-      if (key != null) {
-        names.binding().noteNewerForm();
-      }
     }
     if (key != null) {
       return key;

@@ -26,9 +26,6 @@ record TermSpelling(ViewText out, Schema schema, QuerySpelling queries, Names na
   }
 
   void write(Term term) {
-    if (ViewVersions.isNewerForm(term)) {
-      ViewVersions.requireAllowed();
-    }
     switch (term) {
       case Term.Null _ -> out.add("NULL");
       case Term.Truth truth -> out.add(String.valueOf(truth.value()));

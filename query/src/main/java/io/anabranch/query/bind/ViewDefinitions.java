@@ -36,9 +36,6 @@ public final class ViewDefinitions {
           ? SqlException.unsupported("a view that reads two columns of one name from a subquery")
           : e;
     }
-    if (again.hasNewerForm()) {
-      ViewVersions.requireAllowed();
-    }
     return new ViewBinder.Bound(
         names,
         again.bound().types(),
@@ -46,8 +43,7 @@ public final class ViewDefinitions {
         again.keys());
   }
 
-  private record Spelled(
-      BoundQuery bound, ViewText text, List<View.Key> keys, boolean hasNewerForm) {}
+  private record Spelled(BoundQuery bound, ViewText text, List<View.Key> keys) {}
 
   private static Spelled spell(Query query, Schema schema) {
     Binding binding = SchemaOnly.binding(schema, 0);
@@ -59,7 +55,6 @@ public final class ViewDefinitions {
         text,
         binding.groupedByKey().stream()
             .map(table -> new View.Key(table, schema.table(table).primaryKey().columns()))
-            .toList(),
-        binding.hasNewerForm());
+            .toList());
   }
 }

@@ -4,7 +4,6 @@ import io.anabranch.base.Failpoints;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.protocol.ShardRequests.Position;
 import io.anabranch.protocol.sql.CommitRequests.Commit;
 import io.anabranch.protocol.sql.CommitRequests.Conclude;
@@ -54,7 +53,7 @@ public final class Participation {
     }
     ShardTransaction transaction = transactions.enter(request.step());
     // No other shard has voted, so its checks can be a step, whose waits need no bound.
-    if (request.others().isEmpty() && !transaction.duties().isEmpty() && VersionGate.allows(6)) {
+    if (request.others().isEmpty() && !transaction.duties().isEmpty()) {
       throw StatementRequests.keysUnchecked();
     }
     if (request.turn() == Turn.TOGETHER_UNLESS_HOT && committer.releaseEarly(transaction)) {

@@ -1,7 +1,6 @@
 package io.anabranch.shard.exec;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.expr.SlowValues;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.model.row.RowView;
@@ -261,9 +260,7 @@ public final class Reads {
   /** A follower applies one row at a time, so it could not keep up with several such threads. */
   private void share(SlowValues.Known value) {
     LocalShard shard = term.shard();
-    if (VersionGate.allows(6)) {
-      var message = new PeerRequests.SlowValue(value);
-      shard.peers().forEach(peer -> shard.transport().send(peer, shard.shard(), message));
-    }
+    var message = new PeerRequests.SlowValue(value);
+    shard.peers().forEach(peer -> shard.transport().send(peer, shard.shard(), message));
   }
 }

@@ -2,7 +2,6 @@ package io.anabranch.shard.leader;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeId;
 import io.anabranch.net.NodeKind;
@@ -149,8 +148,7 @@ final class Counters {
   }
 
   private CompletableFuture<?> whenReady() {
-    // A gateway of an earlier version would not ask again.
-    if (ready.isDone() || !VersionGate.allows(6)) {
+    if (ready.isDone()) {
       return ready;
     }
     return CompletableFuture.anyOf(ready, term.after(WAIT_FOR_COPIES))

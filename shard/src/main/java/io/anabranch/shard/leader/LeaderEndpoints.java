@@ -5,7 +5,6 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.CallException;
 import io.anabranch.net.Done;
 import io.anabranch.net.NodeKind;
@@ -333,7 +332,7 @@ public final class LeaderEndpoints {
         role.branchNames(),
         lastSwaps,
         term.agreement().refusals(),
-        VersionGate.allows(6) ? role.unlockedBranches() : null);
+        role.unlockedBranches());
   }
 
   private CompletableFuture<SwitchRequests.Sizes> measure(

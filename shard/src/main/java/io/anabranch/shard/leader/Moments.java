@@ -1,6 +1,5 @@
 package io.anabranch.shard.leader;
 
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.Done;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.MomentRequests;
@@ -14,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** A production leader's answers to {@link MomentRequests}. */
 record Moments(ShardTerm term, Counters counters) {
-  private static final int FIRST_WITH_CLOCKS = 6;
 
   CompletableFuture<MomentRequests.Looked> look() {
     // A shard that was put back from an older copy may lack its half of a commit.
@@ -29,9 +27,7 @@ record Moments(ShardTerm term, Counters counters) {
                     .anyMatch(record -> record.vote() == null && !record.awaitsSwap()),
                 term.shard().role().position(DatabaseId.PRODUCTION),
                 term.shard().role().logChecksum(),
-                VersionGate.allows(FIRST_WITH_CLOCKS)
-                    ? term.shard().role().logMillis(term.shard().scheduler().epochMillis())
-                    : null));
+                term.shard().role().logMillis(term.shard().scheduler().epochMillis())));
   }
 
   CompletableFuture<Done> close(MomentRequests.Close request) {

@@ -2,7 +2,6 @@ package io.anabranch.shard.switching;
 
 import io.anabranch.base.Failpoints;
 import io.anabranch.base.Loop;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.row.RowChange;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.Misfit;
@@ -342,7 +341,7 @@ final class Attempt {
                 number,
                 gates.longestBlockMicros(key()),
                 term.epochMillis(),
-                VersionGate.allows(6) ? true : null))
+                true))
         .thenRun(() -> {
           if (term.shard().role().database(database) != null
               && term.state().switchesOf(database).history().switchId() == switchId) {

@@ -1,7 +1,6 @@
 package io.anabranch.shard.switching;
 
 import io.anabranch.base.Failpoints;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.net.NodeId;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.state.ShardCommand;
@@ -99,9 +98,9 @@ public final class DigestComparison {
     at(shard, index, leading.get().isPresent() ? FOR_FOLLOWERS : Duration.ZERO)
         .thenAccept(agreement -> {
           Failpoints.reach("switch.compared");
-          if (agreement == Agreement.AGREED && VersionGate.allows(6)) {
+          if (agreement == Agreement.AGREED) {
             leading.get().ifPresent(term -> log(term, index));
-          } else if (agreement != Agreement.AGREED && retries > 0) {
+          } else if (retries > 0) {
             shard.loop().schedule(RETRY, () -> afterUse(shard, index, leading, retries - 1));
           }
         });

@@ -1,7 +1,6 @@
 package io.anabranch.shard.switching;
 
 import io.anabranch.base.Bytes;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.change.SchemaChange;
 import io.anabranch.model.change.TableChange;
 import io.anabranch.model.row.RowChange;
@@ -27,7 +26,7 @@ final class FirstRows {
     var taken = new HashSet<UniqueValue>();
     for (TableChange created : change.tables()) {
       if (created instanceof TableChange.Created(Table table) && rows.containsKey(table.id())) {
-        var rules = new TableRules(VersionGate.allows(6) ? withValidChecks(table) : table);
+        var rules = new TableRules(withValidChecks(table));
         for (Bytes given : rows.get(table.id())) {
           Bytes row = rules.complete(given);
           Bytes key = rules.key(row);

@@ -5,8 +5,6 @@ import io.anabranch.api.Endpoint;
 import io.anabranch.api.MergeStatus;
 import io.anabranch.api.Messages;
 import io.anabranch.base.Folders;
-import io.anabranch.base.version.Release;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.branching.log.FeedRequests;
 import io.anabranch.branching.production.LogRetention;
 import io.anabranch.gateway.frontend.SqlConnection;
@@ -371,10 +369,7 @@ class ArrivingTablesSimulationTest {
     }
   }
 
-  /**
-   * Before an upgrade is finished, all tables are given up together. In odd seeds the next copy
-   * comes too late.
-   */
+  /** A copy is given up while statements wait. In odd seeds the next copy comes too late. */
   private static final class CopyGivenUp implements Consumer<World> {
     private static final List<Function<SqlConnection, Object>> WAITERS =
         List.of(
@@ -388,8 +383,6 @@ class ArrivingTablesSimulationTest {
 
     @Override
     public void accept(World world) {
-      // The fork runs this scenario alone.
-      VersionGate.unsaved(Release.VERSIONS).install();
       Set<String> held = new HashSet<>(Set.of("seed.part-begun"));
       List<Long> givenUpAt = new ArrayList<>();
       boolean inTime = world.seed() % 2 == 0;

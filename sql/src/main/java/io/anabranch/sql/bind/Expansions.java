@@ -26,7 +26,7 @@ public final class Expansions {
   }
 
   /** Returns the fields that {@link #rowComparison} mentions more than once. */
-  public static List<Term> repeatedFields(Term.Operator operator) {
+  static List<Term> repeatedFields(Term.Operator operator) {
     return operator.symbol().equals("=") || operator.symbol().equals("<>")
         ? List.of()
         : operator.operands().stream()
@@ -105,7 +105,7 @@ public final class Expansions {
   }
 
   /** Returns whether ANY or ALL is written out as several comparisons. */
-  public static boolean repeatsValue(Term.Quantified test) {
+  static boolean repeatsValue(Term.Quantified test) {
     return (isRow(test.value()) || !isMembership(test))
         && isWrittenOut(test.array())
         && elements(test.array()).size() > 1;

@@ -2,7 +2,6 @@ package io.anabranch.sql.edit;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.change.Conversions;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
@@ -145,7 +144,6 @@ final class ColumnEdits {
     return schema
         .inProduction(table)
         .flatMap(live -> live.findColumn(column.id()))
-        .filter(_ -> VersionGate.allows(6))
         .map(live -> column.withScale(live.scale()))
         .orElse(column);
   }

@@ -1,7 +1,5 @@
 package io.anabranch.sql.edit;
 
-import io.anabranch.base.SqlException;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.sql.syntax.RelationName;
@@ -19,7 +17,7 @@ record CounterNames(SchemaDraft schema) {
   /** Stores the names of some columns' sequences, before the columns or their table are renamed. */
   void keep(TableDraft table, List<Column> columns) {
     List<Column> counted = columns.stream().filter(column -> column.identity() != null).toList();
-    if (!counted.isEmpty() && VersionGate.allows(6)) {
+    if (!counted.isEmpty()) {
       Map<ColumnId, String> names = schema.sequenceNames();
       counted.forEach(column -> store(table, column, names.get(column.id())));
     }
@@ -33,10 +31,6 @@ record CounterNames(SchemaDraft schema) {
   }
 
   void rename(Column column, RelationName name) {
-    if (!VersionGate.allows(6)) {
-      throw SqlException.unsupported(
-          "renaming the sequence of a serial or identity column before upgrade finish");
-    }
     new SequenceEdits(schema).claim(name, false);
     TableDraft table =
         schema.tables().stream()

@@ -6,7 +6,6 @@ import io.anabranch.base.Caching;
 import io.anabranch.base.DurableFiles;
 import io.anabranch.base.Folders;
 import io.anabranch.base.Wire;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.store.StoreException;
 import io.anabranch.store.rocks.Failures;
@@ -76,10 +75,8 @@ record BuildFolder(Path folder, Caching caching, long markBytes, ToLongFunction<
   <T> T record(String task, Class<T> type, T result) {
     byte[] record = Wire.encode(type, result).array();
     Failures.run(() -> {
-      if (VersionGate.allows(6)) {
-        // It needs no sync, since its loss costs only a second reading.
-        Files.write(file(task + CHECKSUM), checksum(record));
-      }
+      // It needs no sync, since its loss costs only a second reading.
+      Files.write(file(task + CHECKSUM), checksum(record));
       DurableFiles.write(file(task + RECORD), record);
     });
     return result;

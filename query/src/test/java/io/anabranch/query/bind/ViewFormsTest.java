@@ -1,25 +1,16 @@
 package io.anabranch.query.bind;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.anabranch.base.version.Release;
-import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.expr.Environment;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.sql.parse.Parser;
 import io.anabranch.sql.syntax.Query;
 import java.util.List;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ViewVersionsTest {
-  @AfterEach
-  void closeTheGate() {
-    VersionGate.unsaved(Release.VERSIONS).install();
-  }
-
+class ViewFormsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -28,23 +19,13 @@ class ViewVersionsTest {
         "SELECT (random(), 1) IN ((1, 2), (3, 4)) AS v",
         "SELECT random() < ALL (ARRAY[1, 2]) AS v",
         "SELECT lower(x) AS v FROM (SELECT 'a'::varchar(9) AS x) s GROUP BY lower(x::text)",
-        "SELECT array_agg(DISTINCT x ORDER BY x::int) AS v FROM generate_series(1, 2) x"
-      })
-  void aViewThatTheEarlierReleaseRefusesWaitsForTheUpgrade(String sql) {
-    assertThatThrownBy(() -> columns(sql)).hasMessageContaining("0.4.0 could not read");
-    new VersionGate(Release.VERSIONS, VersionGate.Level.of(6), _ -> {}).install();
-    assertThat(columns(sql)).containsExactly("v");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
+        "SELECT array_agg(DISTINCT x ORDER BY x::int) AS v FROM generate_series(1, 2) x",
         "SELECT CASE 1 WHEN 1 THEN random() END AS v",
         "SELECT (1, random()) < (1, 2) AS v",
         "SELECT (SELECT random()) < ALL (ARRAY[1, 2]) AS v",
         "SELECT array_agg(DISTINCT x ORDER BY s.x) AS v FROM generate_series(1, 2) s (x)"
       })
-  void anyOtherDoesNot(String sql) {
+  void aViewMayRepeatAValue(String sql) {
     assertThat(columns(sql)).containsExactly("v");
   }
 
