@@ -8,12 +8,10 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
-import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
@@ -90,9 +88,9 @@ final class Connections {
     channel.writeAndFlush(Frame.PING);
   }
 
-  static boolean isLoopback(Channel channel) {
-    return Stream.of(channel.localAddress(), channel.remoteAddress())
-        .allMatch(address ->
-            address instanceof InetSocketAddress inet && inet.getAddress().isLoopbackAddress());
+  /** Returns whether the listener's caller holds the other end of this very socket. */
+  static boolean isDirect(Channel channel) {
+    return new DirectSocket(channel.remoteAddress(), channel.localAddress())
+        .isNamedIn(channel.pipeline().get(SslHandler.class).engine().getSession());
   }
 }

@@ -10,6 +10,7 @@ import io.anabranch.net.Peer;
 import io.anabranch.net.Services;
 import io.anabranch.net.tls.Credentials;
 import io.anabranch.net.tls.Identity;
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -80,9 +81,12 @@ record Endpoint(
             gate.spoken()));
   }
 
-  SSLEngine clientEngine() {
+  SSLEngine clientEngine(Channel channel) {
     SSLEngine engine = credentials.tls().createSSLEngine();
     engine.setUseClientMode(true);
+    engine.setSSLParameters(
+        new DirectSocket(channel.localAddress(), channel.remoteAddress())
+            .nameIn(engine.getSSLParameters()));
     return engine;
   }
 

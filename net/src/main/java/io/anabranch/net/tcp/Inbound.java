@@ -145,7 +145,7 @@ final class Inbound extends FrameHandler {
   }
 
   private void welcome(Channel channel, Identity identity, Lane lane) {
-    boolean encrypt = endpoint.encryptLoopback() || !Connections.isLoopback(channel);
+    boolean encrypt = endpoint.encryptLoopback() || !Connections.isDirect(channel);
     channel
         .writeAndFlush(
             Frame.of(

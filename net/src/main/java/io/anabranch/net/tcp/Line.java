@@ -87,6 +87,9 @@ public final class Line implements AutoCloseable {
                 .getSocketFactory()
                 .createSocket(socket, dial.address().host(), dial.address().port(), false);
     tls.setEnabledProtocols(new String[] {Connections.PROTOCOL});
+    tls.setSSLParameters(
+        new DirectSocket(socket.getLocalSocketAddress(), socket.getRemoteSocketAddress())
+            .nameIn(tls.getSSLParameters()));
     tls.startHandshake();
     Identity found = Identity.of((X509Certificate) tls.getSession().getPeerCertificates()[0]);
     if (!found.peer().id().equals(dial.to()) || found.generation() < dial.address().generation()) {

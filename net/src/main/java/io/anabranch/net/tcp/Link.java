@@ -198,7 +198,7 @@ final class Link {
               public void channelActive(ChannelHandlerContext context) {
                 Connections.open(
                     context.channel(),
-                    endpoint.clientEngine(),
+                    endpoint.clientEngine(context.channel()),
                     endpoint.slowWork(),
                     new Outbound());
                 context.pipeline().remove(this);

@@ -131,6 +131,21 @@ class TcpTransportTest {
   }
 
   @Test
+  void aForwarderOnLoopbackReadsNothing() throws IOException {
+    echoServer();
+    try (Wiretap forwarder = tapServer()) {
+      var client = client();
+      for (Lane lane : Lane.values()) {
+        Bytes row = Bytes.utf8("a row of production");
+        assertThat(scheduler.await(client.call(SERVER, 0, new Echo(lane, row), PATIENCE)))
+            .isEqualTo(row);
+      }
+      assertThat(forwarder.connections).hasPositiveValue();
+      assertThat(forwarder.overheard("a row of production")).isFalse();
+    }
+  }
+
+  @Test
   void messagesKeepTheirOrder() throws IOException {
     var heard = new java.util.concurrent.ConcurrentLinkedQueue<Integer>();
     echoServer().receive(0, Count.class, NodeKind.ANY, (_, count) -> heard.add(count.number()));

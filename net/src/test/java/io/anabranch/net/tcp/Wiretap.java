@@ -1,9 +1,11 @@
 package io.anabranch.net.tcp;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -11,6 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Wiretap implements AutoCloseable {
   final AtomicLong bytes = new AtomicLong();
   final AtomicInteger connections = new AtomicInteger();
+  private final ByteArrayOutputStream heard = new ByteArrayOutputStream();
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private volatile boolean cut;
   private volatile int forgotten;
@@ -21,6 +24,10 @@ final class Wiretap implements AutoCloseable {
 
   int port() {
     return listener.getLocalPort();
+  }
+
+  boolean overheard(String text) {
+    return heard.toString(StandardCharsets.ISO_8859_1).contains(text);
   }
 
   /** Loses everything from now on, and closes nothing. */
@@ -58,6 +65,7 @@ final class Wiretap implements AutoCloseable {
         to) {
       for (int read; (read = from.getInputStream().read(buffer)) > 0 && number > forgotten; ) {
         bytes.addAndGet(read);
+        heard.write(buffer, 0, read);
         if (!cut) {
           to.getOutputStream().write(buffer, 0, read);
         }
