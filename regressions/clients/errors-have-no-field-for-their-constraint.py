@@ -1,8 +1,8 @@
-"""An error names its constraint and table only in its message. PostgreSQL also has a field for each.
+"""An error named its constraint and table only in its message. PostgreSQL also has a field for each.
 
 The control asks for the SQLSTATE.
 
-Status: open, unchecked
+Status: fixed
 """
 import psycopg2
 from lib import CONTROL, Cluster, Postgres, expect, rows, run

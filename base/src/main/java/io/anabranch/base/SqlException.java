@@ -8,6 +8,7 @@ public final class SqlException extends RuntimeException {
   private final SqlState state;
   private final @Nullable String detail;
   private final @Nullable String hint;
+  private final transient @Nullable SqlSubject subject;
 
   public SqlException(SqlState state, String message) {
     this(state, message, null, null);
@@ -15,10 +16,20 @@ public final class SqlException extends RuntimeException {
 
   public SqlException(
       SqlState state, String message, @Nullable String detail, @Nullable String hint) {
+    this(state, message, detail, hint, null);
+  }
+
+  public SqlException(
+      SqlState state,
+      String message,
+      @Nullable String detail,
+      @Nullable String hint,
+      @Nullable SqlSubject subject) {
     super(message, null, false, false);
     this.state = state;
     this.detail = detail;
     this.hint = hint;
+    this.subject = subject;
   }
 
   /** Returns the error for a construct outside the supported subset. */
@@ -41,5 +52,9 @@ public final class SqlException extends RuntimeException {
 
   public @Nullable String hint() {
     return hint;
+  }
+
+  public @Nullable SqlSubject subject() {
+    return subject;
   }
 }

@@ -4,6 +4,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.SqlSubject;
 import io.anabranch.base.Wire;
 import io.anabranch.base.WireTag;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,12 @@ public record Reply(boolean failed, Bytes body, @Nullable Mark mark) {
   private sealed interface Failure {}
 
   @WireTag(0xfa8402)
-  private record Sql(SqlState state, String message, @Nullable String detail, @Nullable String hint)
+  private record Sql(
+      SqlState state,
+      String message,
+      @Nullable String detail,
+      @Nullable String hint,
+      @Nullable SqlSubject subject)
       implements Failure {}
 
   @WireTag(0x949197)
@@ -47,7 +53,13 @@ public record Reply(boolean failed, Bytes body, @Nullable Mark mark) {
   public static Reply of(Throwable thrown) {
     Failure failure =
         switch (Futures.cause(thrown)) {
-          case SqlException e -> new Sql(e.state(), e.getMessage(), e.detail(), e.hint());
+          case SqlException e ->
+              new Sql(
+                  e.state(),
+                  e.getMessage(),
+                  e.detail(),
+                  e.hint(),
+                  SqlSubject.ifAllowed(e.subject()));
           // That the handler's own call did nothing says nothing about what the handler did.
           case CallException e when e.endedCall() -> new OutcomeUnknown(e.getMessage());
           case CallException.NotDelivered e -> new NotDelivered(e.getMessage());
@@ -69,7 +81,7 @@ public record Reply(boolean failed, Bytes body, @Nullable Mark mark) {
 
   RuntimeException failure() {
     return switch (Wire.decode(Failure.class, body)) {
-      case Sql e -> new SqlException(e.state, e.message, e.detail, e.hint);
+      case Sql e -> new SqlException(e.state, e.message, e.detail, e.hint, e.subject);
       case NotDelivered e -> new CallException.NotDelivered(e.reason);
       case OutcomeUnknown e -> new CallException.OutcomeUnknown(e.reason);
       case NotLeader e -> new CallException.NotLeader(e.hint);

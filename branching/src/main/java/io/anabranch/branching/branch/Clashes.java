@@ -12,6 +12,7 @@ import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.Violation;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
@@ -136,7 +137,7 @@ final class Clashes {
                   base.sourceKeys(held.key(), trees).getFirst(),
                   held.key(),
                   SqlState.UNIQUE_VIOLATION,
-                  TableMisfits.duplicate(table.primaryKey().name())
+                  Violation.duplicateOf(table.primaryKey().name())
                       + " with a row inserted on the branch",
                   null));
         }
@@ -171,7 +172,7 @@ final class Clashes {
                         base.sourceKeys(key, trees).getFirst(),
                         key,
                         SqlState.UNIQUE_VIOLATION,
-                        TableMisfits.duplicate(index.name()) + " with a row written on the branch",
+                        Violation.duplicateOf(index.name()) + " with a row written on the branch",
                         index));
               }
             });

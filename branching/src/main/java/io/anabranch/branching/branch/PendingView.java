@@ -2,7 +2,6 @@ package io.anabranch.branching.branch;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlState;
-import io.anabranch.branching.placement.Placer;
 import io.anabranch.branching.read.PlacedReader;
 import io.anabranch.branching.read.TableMisfits;
 import io.anabranch.branching.read.Trees;
@@ -16,6 +15,7 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.schema.Violation;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.StoreReader;
@@ -177,11 +177,11 @@ final class PendingView {
     return Stream.concat(
             after.columns().stream()
                 .filter(column -> before.findColumn(column.id()).filter(Column::notNull).isEmpty())
-                .map(column -> Placer.reasonOf(after, column)),
+                .map(column -> Violation.byOldRow(after, column).message()),
             after.validChecks().stream()
                 .filter(
                     check -> before.validChecks().stream().noneMatch(old -> old.id() == check.id()))
-                .map(check -> Placer.reasonOf(after, check)))
+                .map(check -> Violation.byOldRow(after, check).message()))
         .anyMatch(misfit.reason()::equals);
   }
 
@@ -242,7 +242,7 @@ final class PendingView {
                     table.name(),
                     Misfit.keyOf(table, rows.key()),
                     SqlState.UNIQUE_VIOLATION,
-                    TableMisfits.duplicate(broken.get())))) {
+                    Violation.duplicateOf(broken.get())))) {
           return;
         }
       }

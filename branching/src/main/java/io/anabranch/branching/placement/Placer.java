@@ -16,6 +16,7 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.Violation;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import java.util.ArrayList;
@@ -161,7 +162,7 @@ public final class Placer {
             new Placement.Guard(
                 derive.apply(new TreeDef.Rule(rows, null, overRows.apply(condition))),
                 SqlState.NOT_NULL_VIOLATION,
-                reasonOf(target, column)));
+                Violation.byOldRow(target, column).message()));
       }
     }
     for (Check check : checks) {
@@ -172,21 +173,9 @@ public final class Placer {
             new Placement.Guard(
                 derive.apply(new TreeDef.Rule(rows, null, overRows.apply(check.condition()))),
                 SqlState.CHECK_VIOLATION,
-                reasonOf(target, check)));
+                Violation.byOldRow(target, check).message()));
       }
     }
     return guards;
-  }
-
-  /** Returns what the guard of a NOT NULL says of a row that breaks it. */
-  public static String reasonOf(Table table, Column column) {
-    return "column \"%s\" of relation \"%s\" contains null values"
-        .formatted(column.name(), table.name());
-  }
-
-  /** Returns what the guard of a check says of a row that breaks it. */
-  public static String reasonOf(Table table, Check check) {
-    return "check constraint \"%s\" of relation \"%s\" is violated by some row"
-        .formatted(check.name(), table.name());
   }
 }

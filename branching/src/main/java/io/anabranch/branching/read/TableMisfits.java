@@ -7,6 +7,7 @@ import io.anabranch.branching.placement.Placement;
 import io.anabranch.model.change.Reversal;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.Violation;
 import io.anabranch.model.type.Texts;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.store.TreeId;
@@ -122,7 +123,7 @@ public record TableMisfits(
                 null,
                 misfit.state(),
                 misfit.state() == SqlState.UNIQUE_VIOLATION
-                    ? duplicate(table.primaryKey().name())
+                    ? Violation.duplicateOf(table.primaryKey().name())
                     : misfit.message(),
                 null));
     for (Placement.Guard guard : placement.guards()) {
@@ -142,13 +143,9 @@ public record TableMisfits(
           placement.index(index.id()),
           misfit ->
               misfit.state() == SqlState.UNIQUE_VIOLATION
-                  ? shown(misfit, misfit.state(), duplicate(index.name()), index)
+                  ? shown(misfit, misfit.state(), Violation.duplicateOf(index.name()), index)
                   : shown(misfit, misfit.state(), misfit.message(), null));
     }
-  }
-
-  public static String duplicate(String constraint) {
-    return "duplicate key value violates unique constraint \"%s\"".formatted(constraint);
   }
 
   public Misfit describe(Found found) {

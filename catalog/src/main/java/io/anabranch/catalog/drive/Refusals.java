@@ -9,6 +9,9 @@ import io.anabranch.catalog.state.Failure;
 import io.anabranch.catalog.state.Merge;
 import io.anabranch.catalog.state.MisfitViews;
 import io.anabranch.merge.MergeResult;
+import io.anabranch.model.change.SchemaChange;
+import io.anabranch.model.schema.Schema;
+import io.anabranch.model.schema.Violation;
 import io.anabranch.protocol.Misfit;
 import java.util.List;
 
@@ -38,7 +41,8 @@ public final class Refusals {
   }
 
   /** Fails as PostgreSQL would on the first row that does not fit. */
-  static Failure rowsDoNotFit(String branch, SwitchDriver.Built built) {
+  static Failure rowsDoNotFit(
+      String branch, Schema schema, SchemaChange change, SwitchDriver.Built built) {
     List<Failure.ShardMisfit> named = name(built);
     Misfit first = named.getFirst().misfit();
     if (first.equals(Misfit.ofHiddenRows(first.table()))) {
@@ -59,7 +63,13 @@ public final class Refusals {
         "Row %s of table \"%s\" does not fit; %s in all."
             .formatted(MisfitViews.text(first.key()), first.table(), rows(built.misfitCount()));
     return new Failure(
-        Problem.Kind.REFUSED, first.state(), first.reason(), detail, null, List.of(), named);
+            Problem.Kind.REFUSED, first.state(), first.reason(), detail, null, List.of(), named)
+        .about(
+            change
+                .applyTo(schema)
+                .findTable(first.table())
+                .flatMap(table -> Violation.subjectOf(schema, table, first.state(), first.reason()))
+                .orElse(null));
   }
 
   private static String shellWord(String text) {

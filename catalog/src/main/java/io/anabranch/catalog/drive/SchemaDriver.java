@@ -448,7 +448,11 @@ final class SchemaDriver implements SwitchDriver.Owner {
           database.equals(DatabaseId.PRODUCTION)
                   && !(task.command() instanceof Task.RunDdl ddl && ddl.loads())
               ? Refusals.notEmpty(firstMisfit(built).table())
-              : Refusals.rowsDoNotFit(task.databaseName(), built);
+              : Refusals.rowsDoNotFit(
+                  task.databaseName(),
+                  term.state().schema(database),
+                  term.state().switchOf(task).plan().change(),
+                  built);
       if (mayBeOvertaken(failure)) {
         awaitOpenAttempt(DatabaseId.PRODUCTION);
       }

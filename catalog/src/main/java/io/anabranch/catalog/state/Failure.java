@@ -6,6 +6,7 @@ import io.anabranch.api.Problem;
 import io.anabranch.api.Waiver;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.SqlSubject;
 import io.anabranch.protocol.Misfit;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +25,8 @@ public record Failure(
     @Nullable String hint,
     List<Diff.Conflict> conflicts,
     List<ShardMisfit> misfits,
-    @Nullable List<Waiver> waivers) {
+    @Nullable List<Waiver> waivers,
+    @Nullable SqlSubject subject) {
   public static final Failure CANCELLED =
       new Failure(
           Problem.Kind.FAILED, SqlState.QUERY_CANCELED, "canceling statement due to user request");
@@ -54,7 +56,7 @@ public record Failure(
       @Nullable String hint,
       List<Diff.Conflict> conflicts,
       List<ShardMisfit> misfits) {
-    this(kind, state, message, detail, hint, conflicts, misfits, null);
+    this(kind, state, message, detail, hint, conflicts, misfits, null, null);
   }
 
   public Failure(Problem.Kind kind, SqlState state, String message) {
@@ -75,26 +77,41 @@ public record Failure(
         null,
         List.of(),
         List.of(),
-        List.copyOf(waivers));
+        List.copyOf(waivers),
+        null);
   }
 
   public static Failure of(SqlException error) {
     return new Failure(
-        Problem.Kind.FAILED,
-        error.state(),
-        error.getMessage(),
-        error.detail(),
-        error.hint(),
-        List.of(),
-        List.of());
+            Problem.Kind.FAILED,
+            error.state(),
+            error.getMessage(),
+            error.detail(),
+            error.hint(),
+            List.of(),
+            List.of())
+        .about(error.subject());
+  }
+
+  public Failure about(@Nullable SqlSubject named) {
+    return new Failure(
+        kind,
+        state,
+        message,
+        detail,
+        hint,
+        conflicts,
+        misfits,
+        waivers,
+        SqlSubject.ifAllowed(named));
   }
 
   public Failure as(Problem.Kind other) {
-    return new Failure(other, state, message, detail, hint, conflicts, misfits, waivers);
+    return new Failure(other, state, message, detail, hint, conflicts, misfits, waivers, subject);
   }
 
   public SqlException toSqlException() {
-    return new SqlException(state, message, detail, hint);
+    return new SqlException(state, message, detail, hint, subject);
   }
 
   /** Returns this failure with the values of rows in its list of misfits alone, and in no text. */
@@ -111,7 +128,8 @@ public record Failure(
         hint,
         conflicts,
         misfits,
-        waivers);
+        waivers,
+        subject);
   }
 
   public Problem toProblem() {

@@ -109,7 +109,9 @@ final class LineReader extends RecordReader {
     return shape
         .hint(error, failedLine)
         .or(() -> blank)
-        .map(hint -> new SqlException(error.state(), error.getMessage(), error.detail(), hint))
+        .map(hint ->
+            new SqlException(
+                error.state(), error.getMessage(), error.detail(), hint, error.subject()))
         .orElse(error);
   }
 

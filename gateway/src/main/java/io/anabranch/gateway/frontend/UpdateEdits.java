@@ -1,9 +1,7 @@
 package io.anabranch.gateway.frontend;
 
 import io.anabranch.base.MigrationTables;
-import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
-import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Outcome;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.ModelRenames;
@@ -51,9 +49,7 @@ final class UpdateEdits {
     ModelRenames.clashOf(edit, session.schema())
         .filter(clash -> matches(table, clash.condition(), session, plans, alone) > 0)
         .ifPresent(clash -> {
-          throw new SqlException(
-              SqlState.UNIQUE_VIOLATION,
-              "duplicate key value violates unique constraint \"" + clash.key() + "\"");
+          throw clash.violation().error(null);
         });
     session.work().addDdl(new Parsed(edit, text, 0, parsed.tokens()), alone);
     session.isolation().statementStarts(alone);

@@ -2,7 +2,6 @@ package io.anabranch.gateway.plan;
 
 import com.google.common.collect.Lists;
 import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Defaults;
 import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.Outcome;
@@ -13,6 +12,7 @@ import io.anabranch.model.schema.Check;
 import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.Violation;
 import io.anabranch.query.bind.Listing;
 import io.anabranch.query.bind.Names;
 import io.anabranch.query.bind.Outputs;
@@ -193,7 +193,7 @@ final class NewTablePlanner {
     execution.load(registers, whole);
     violations.forEach((check, violation) -> {
       if (violation.holds(execution)) {
-        throw new SqlException(SqlState.CHECK_VIOLATION, check.violation(table.name()));
+        throw Violation.byNewRow(table, check).error(null);
       }
     });
     return whole;

@@ -7,6 +7,7 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.Violation;
 import io.anabranch.sql.print.SqlPrinter;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.RelationName;
@@ -56,8 +57,8 @@ public final class ModelRenames {
     return Map.of(MODEL, new Term.Form(Term.Form.Kind.CASE, List.copyOf(cases)));
   }
 
-  /** A unique key, and the condition for the rows that a rename would clash with on it. */
-  public record Clash(String key, String condition) {}
+  /** The error of a unique key, and the condition for the rows that a rename would clash with. */
+  public record Clash(Violation violation, String condition) {}
 
   /**
    * Returns what to look for before a statement, if it is a rename in a table with Django's key.
@@ -71,7 +72,7 @@ public final class ModelRenames {
                 .flatMap(ModelRenames::keyOfNames)
                 .map(key ->
                     new Clash(
-                        key.name(),
+                        Violation.duplicate(table.orElseThrow(), key.name()),
                         "model = %s AND id <> %s AND app_label = (SELECT app_label FROM %s WHERE id = %2$s)"
                             .formatted(
                                 SqlPrinter.literal(rename.model().value()),

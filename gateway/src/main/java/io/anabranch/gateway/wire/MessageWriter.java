@@ -2,6 +2,7 @@ package io.anabranch.gateway.wire;
 
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlNotice;
+import io.anabranch.base.SqlSubject;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -133,6 +134,14 @@ public final class MessageWriter {
     field('D', report.detail());
     field('H', report.hint());
     field('W', context);
+    SqlSubject subject = report.subject();
+    if (subject != null) {
+      field('s', subject.schema());
+      field('t', subject.table());
+      field('c', subject.column());
+      field('d', subject.dataType());
+      field('n', subject.constraint());
+    }
     field('R', OutdatedStatement.routineOf(report));
     int8(0).end();
   }

@@ -3,6 +3,7 @@ package io.anabranch.protocol.sql;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
+import io.anabranch.base.SqlSubject;
 import io.anabranch.base.WireTag;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.net.NodeId;
@@ -48,18 +49,29 @@ public sealed interface Reply {
    */
   @WireTag(0xa1410f)
   record Failed(
-      SqlState state, String message, @Nullable String detail, @Nullable String hint, int row)
+      SqlState state,
+      String message,
+      @Nullable String detail,
+      @Nullable String hint,
+      int row,
+      @Nullable SqlSubject subject)
       implements Reply {
     public static Failed of(SqlException error) {
       return of(error, -1);
     }
 
     public static Failed of(SqlException error, int row) {
-      return new Failed(error.state(), error.getMessage(), error.detail(), error.hint(), row);
+      return new Failed(
+          error.state(),
+          error.getMessage(),
+          error.detail(),
+          error.hint(),
+          row,
+          SqlSubject.ifAllowed(error.subject()));
     }
 
     public SqlException error() {
-      return new SqlException(state, message, detail, hint);
+      return new SqlException(state, message, detail, hint, subject);
     }
   }
 

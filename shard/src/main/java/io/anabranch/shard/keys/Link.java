@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.row.EntryEncoder;
 import io.anabranch.model.row.KeyCodec;
@@ -20,6 +19,7 @@ import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
+import io.anabranch.model.schema.Violation;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Texts;
 import io.anabranch.model.type.Type;
@@ -189,13 +189,8 @@ public final class Link {
   /** Names an orphan, given its primary key. */
   public Misfit misfit(Bytes row) {
     Table child = reference.child();
-    return new Misfit(
-        child.name(), Misfit.keyOf(child, row), SqlState.FOREIGN_KEY_VIOLATION, brokenByChild());
-  }
-
-  private String brokenByChild() {
-    return "insert or update on table \"%s\" violates foreign key constraint \"%s\""
-        .formatted(reference.child().name(), key().name());
+    Violation broken = Violation.byChild(child, key());
+    return new Misfit(child.name(), Misfit.keyOf(child, row), broken.state(), broken.message());
   }
 
   public ChildPath path() {
@@ -233,25 +228,20 @@ public final class Link {
   }
 
   public SqlException noParent(Bytes value) {
-    return new SqlException(
-        SqlState.FOREIGN_KEY_VIOLATION,
-        brokenByChild(),
-        codec.hasNull(value.array(), 0)
-            ? "MATCH FULL does not allow mixing of null and nonnull key values."
-            : "%s is not present in table \"%s\"."
-                .formatted(describe(reference.childColumns(), value), reference.parent().name()),
-        null);
+    return Violation.byChild(reference.child(), key())
+        .error(
+            codec.hasNull(value.array(), 0)
+                ? "MATCH FULL does not allow mixing of null and nonnull key values."
+                : "%s is not present in table \"%s\"."
+                    .formatted(
+                        describe(reference.childColumns(), value), reference.parent().name()));
   }
 
   public SqlException stillReferenced(Bytes value) {
-    String child = reference.child().name();
-    return new SqlException(
-        SqlState.FOREIGN_KEY_VIOLATION,
-        "update or delete on table \"%s\" violates foreign key constraint \"%s\" on table \"%s\""
-            .formatted(reference.parent().name(), key().name(), child),
-        "%s is still referenced from table \"%s\"."
-            .formatted(describe(reference.parentColumns(), value), child),
-        null);
+    return Violation.byParent(reference)
+        .error(
+            "%s is still referenced from table \"%s\"."
+                .formatted(describe(reference.parentColumns(), value), reference.child().name()));
   }
 
   private String describe(List<Column> columns, Bytes value) {

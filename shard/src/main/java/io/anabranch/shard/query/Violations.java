@@ -2,7 +2,6 @@ package io.anabranch.shard.query;
 
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
-import io.anabranch.base.SqlState;
 import io.anabranch.model.expr.Evaluator;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.schema.Check;
@@ -12,6 +11,7 @@ import io.anabranch.model.schema.Hidden;
 import io.anabranch.model.schema.Index;
 import io.anabranch.model.schema.IndexId;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.Violation;
 import io.anabranch.model.type.TextFormat;
 import io.anabranch.model.type.Type;
 import java.time.ZoneOffset;
@@ -48,28 +48,17 @@ public final class Violations {
             .map(part -> text(part.type(), Evaluator.ofIndex(part, rules.layout()).evaluate(row)))
             .collect(Collectors.joining(", "));
     String name = primary ? table.primaryKey().name() : rules.index(index).name();
-    return new SqlException(
-        SqlState.UNIQUE_VIOLATION,
-        "duplicate key value violates unique constraint \"" + name + "\"",
-        "Key (" + names + ")=(" + values + ") already exists.",
-        null);
+    return Violation.duplicate(table, name)
+        .error("Key (" + names + ")=(" + values + ") already exists.");
   }
 
   static SqlException notNull(TableRules rules, Column column, Bytes row) {
-    return new SqlException(
-        SqlState.NOT_NULL_VIOLATION,
-        "null value in column \"%s\" of relation \"%s\" violates not-null constraint"
-            .formatted(column.name(), rules.table().name()),
-        failingRow(rules, row),
-        null);
+    return Violation.byNewRow(rules.table(), column).error(failingRow(rules, row));
   }
 
   static SqlException check(TableRules rules, Check check, Bytes row) {
-    return new SqlException(
-        SqlState.CHECK_VIOLATION,
-        check.violation(rules.table().name()),
-        check.isOfTable() ? failingRow(rules, row) : null,
-        null);
+    return Violation.byNewRow(rules.table(), check)
+        .error(check.isOfTable() ? failingRow(rules, row) : null);
   }
 
   private static String failingRow(TableRules rules, Bytes row) {

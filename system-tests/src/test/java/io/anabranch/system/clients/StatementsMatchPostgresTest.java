@@ -6,6 +6,8 @@ import io.anabranch.testkit.Postgres;
 import io.anabranch.testkit.cluster.TestCluster;
 import java.math.BigDecimal;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -20,12 +22,15 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGStatement;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /** Runs the same statements on a sharded cluster and on PostgreSQL, and wants the same answers. */
 class StatementsMatchPostgresTest {
@@ -55,6 +60,49 @@ class StatementsMatchPostgresTest {
             transcript(production, script)
                 .replaceAll("Tablespace: \"(sharded by \\w+|single shard)\"\n", ""))
         .isEqualTo(transcript(URI.create(postgres.url()), script));
+  }
+
+  /** Frameworks read these fields to tell which of a form's inputs was wrong. */
+  @Test
+  void errorsNameTheSameObjects() throws Exception {
+    try (Connection ours = connectToNewBranch("violations");
+        Connection theirs = connectToNewDatabase("violations")) {
+      var softly = new SoftAssertions();
+      for (String sql : Files.readAllLines(Path.of("src/test/resources/clients/violations.sql"))) {
+        softly.assertThat(fieldsOfError(ours, sql)).as(sql).isEqualTo(fieldsOfError(theirs, sql));
+      }
+      softly.assertAll();
+    }
+  }
+
+  private static List<String> fieldsOfError(Connection connection, String statements)
+      throws SQLException {
+    try {
+      Sql.execute(connection, statements.split("; ", -1));
+      return List.of();
+    } catch (PSQLException e) {
+      Sql.execute(connection, "ROLLBACK");
+      ServerErrorMessage error = e.getServerErrorMessage();
+      return Arrays.asList(
+          error.getSQLState(),
+          error.getSchema(),
+          error.getTable(),
+          error.getColumn(),
+          error.getDatatype(),
+          error.getConstraint());
+    }
+  }
+
+  private static Connection connectToNewBranch(String name) throws SQLException {
+    cluster.ok("branch", "create", name);
+    return cluster.connect(name);
+  }
+
+  private static Connection connectToNewDatabase(String name) throws SQLException {
+    try (Connection first = postgres.connect()) {
+      Sql.execute(first, "CREATE DATABASE " + name);
+    }
+    return TestCluster.connect(URI.create(postgres.url()).resolve(name));
   }
 
   /** Each of these once gave another answer than PostgreSQL's. */

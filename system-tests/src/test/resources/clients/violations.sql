@@ -1,0 +1,36 @@
+CREATE SCHEMA named
+CREATE DOMAIN amount AS int NOT NULL DEFAULT 1 CONSTRAINT above_zero CHECK (VALUE > 0)
+CREATE TABLE named.owner (id int PRIMARY KEY, "a ""b" text NOT NULL DEFAULT '', n int CHECK (n > 0), m amount, o int, UNIQUE (id, n))
+CREATE TABLE owned (id int PRIMARY KEY REFERENCES named.owner DEFERRABLE, n int)
+CREATE TABLE loose (id int, n int, o int, PRIMARY KEY (id, n))
+INSERT INTO named.owner (id, n) VALUES (1, 1), (2, 2), (3, 3), (4, 4)
+INSERT INTO owned VALUES (1)
+INSERT INTO loose VALUES (9, 1), (9, 2)
+INSERT INTO named.owner VALUES (1)
+INSERT INTO named.owner VALUES (5), (6), (7), (2)
+INSERT INTO named.owner VALUES (NULL)
+INSERT INTO named.owner VALUES (5, NULL)
+INSERT INTO named.owner VALUES (1) ON CONFLICT (id) DO UPDATE SET n = 0
+INSERT INTO named.owner SELECT n FROM loose
+UPDATE named.owner SET n = 0
+UPDATE named.owner SET id = 3 WHERE id = 2
+UPDATE named.owner SET n = -l.n FROM loose l
+UPDATE named.owner SET m = 0 WHERE id = 1
+UPDATE named.owner SET m = NULL WHERE id = 1
+INSERT INTO owned VALUES (5)
+DELETE FROM named.owner
+BEGIN; SET CONSTRAINTS ALL DEFERRED; INSERT INTO owned VALUES (5); COMMIT
+BEGIN; SET CONSTRAINTS ALL DEFERRED; INSERT INTO owned VALUES (2), (3), (4), (5); COMMIT
+BEGIN; CREATE TABLE fresh (id int PRIMARY KEY); INSERT INTO fresh VALUES (1), (1); COMMIT
+BEGIN; CREATE TABLE fresh (id int PRIMARY KEY, n int NOT NULL); INSERT INTO fresh VALUES (1); COMMIT
+BEGIN; CREATE TABLE fresh (id int PRIMARY KEY REFERENCES named.owner); INSERT INTO fresh VALUES (1); COMMIT
+BEGIN; CREATE TABLE fresh (id int PRIMARY KEY); ALTER TABLE fresh ADD CHECK (id > 1) NOT VALID; INSERT INTO fresh VALUES (1); COMMIT
+ALTER TABLE named.owner ALTER o SET NOT NULL
+ALTER TABLE named.owner ADD p int NOT NULL
+ALTER TABLE named.owner ADD CONSTRAINT large CHECK (n > 9)
+ALTER TABLE loose ADD FOREIGN KEY (id) REFERENCES named.owner
+ALTER TABLE loose DROP CONSTRAINT loose_pkey, ADD PRIMARY KEY (id, n, o)
+ALTER TABLE loose ADD UNIQUE (id)
+ALTER TABLE loose DROP CONSTRAINT loose_pkey, ADD PRIMARY KEY (id)
+ALTER DOMAIN amount ADD CHECK (VALUE > 1)
+SELECT 1 / 0
