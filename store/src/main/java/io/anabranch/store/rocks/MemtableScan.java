@@ -7,7 +7,8 @@ import org.rocksdb.RocksDB;
 
 /**
  * A scan of the entries that are not flushed yet. RocksDB does not show which keys they delete, but
- * it counts those that it steps over.
+ * it counts those that it steps over. Right rows rest on that count being exact, so {@code
+ * MemtableScanTest} must pass with every release of RocksDB that is taken.
  */
 public final class MemtableScan implements Scan {
   private final Space space;

@@ -73,9 +73,11 @@ public final class Tuning implements AutoCloseable {
     return option("bottommost_file_compaction_delay", Long.toString(TimeUnit.DAYS.toSeconds(3650)));
   }
 
-  /** Returns the defaults, but for an option that has no setter in Java. */
+  /** Returns what all families share, with one more option that has no setter in Java. */
   private static ColumnFamilyOptions option(String name, String value) {
     var properties = new Properties();
+    // A MemtableScan sees no files, so a range of the deletions that it passed would cover rows.
+    properties.setProperty("min_tombstones_for_range_conversion", "0");
     properties.setProperty(name, value);
     return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties));
   }
