@@ -16,8 +16,8 @@ Each shard tells its log's time when a moment is begun, and the moment keeps how
 
 Two simpler ways were passed over. The shard's lead at the time of the command misses a clock that has been set right, or a change of leader. Refusing every time between two moments with a write between them would refuse a whole idle night after one write in a failover.
 A clock that is wrong only inside the outage, and for less than the outage still has to run, is seen by no moment.
-A second reading found no safe rule for that. The log's time never runs back, so such a write looks like one that really came late in the outage, and only refusing both would catch it. Nothing was built.
+A second reading found no safe rule for that. The log's time never runs back, so such a write looks like one that really came late in the outage, and only refusing both would catch it. Nothing was built then. [A later fix](clock-ahead-within-an-outage-hides-writes.md) does refuse both, and took this one out.
 
 ## Tests
 
-`LapsesTest.aSteadyLeadIsTakenOffIfEitherMomentSawIt`, and `regressions/backups/steadily-fast-clock-hides-writes-from-the-past.py`, which failed before and passes with three replicas
+`LapsesTest`, and `regressions/backups/steadily-fast-clock-hides-writes-from-the-past.py`, which failed before and passes with three replicas

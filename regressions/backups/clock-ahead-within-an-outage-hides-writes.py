@@ -3,7 +3,7 @@
 The clock is 20 s ahead for the outage's first write. A time at which writes had gone on for over 10 s without
 a moment must be refused. The control leaves the clock alone. Needs gcc.
 
-Status: open, unchecked
+Status: fixed
 """
 import datetime
 import time

@@ -1,6 +1,5 @@
 package io.anabranch.protocol;
 
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param positions for each shard, a position after which its log has no such entry
  * @param checksums of each log through that position, which a shard that is put back gives again
  * @param counters by id, a number above all that each counter had given out
- * @param millisAhead by shard, how far the times of its log ran ahead of that clock; null if none
- *     is known to have
+ * @param millisAhead unused. Moments that 0.5.0 kept may have it.
  */
 public record Moment(
     long stamp,
@@ -37,9 +35,5 @@ public record Moment(
   public Moment withoutCounters() {
     return new Moment(
         stamp, time, schemaVersion, starts, positions, checksums, Map.of(), millisAhead);
-  }
-
-  public Duration leadOf(int shard) {
-    return Duration.ofMillis(millisAhead == null ? 0 : millisAhead.get(shard));
   }
 }

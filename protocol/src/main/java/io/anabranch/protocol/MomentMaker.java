@@ -10,11 +10,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fixes {@linkplain Moment moments}. A swap has no stamp that its shards share, so a moment that
@@ -103,20 +101,11 @@ public final class MomentMaker {
                 shards.stream().map(Sealed::position).toList(),
                 shards.stream().map(Sealed::checksum).toList(),
                 shards.get(ShardRequests.Lease.SHARD).counters(),
-                millisAhead(closed)));
+                null));
       }
       unsealed.removeFirst();
     }
     return moments;
-  }
-
-  private static @Nullable List<Long> millisAhead(Closed closed) {
-    long own = closed.time().toEpochMilli();
-    List<Long> leads =
-        closed.looked().stream()
-            .map(shard -> Math.max(0, Objects.requireNonNullElse(shard.logMillis(), own) - own))
-            .toList();
-    return leads.stream().anyMatch(lead -> lead > 0) ? leads : null;
   }
 
   private <R> List<R> askAll(Request<R> request) {

@@ -24,7 +24,7 @@ public final class MomentRequests {
    * @param stamp no change in its log has a higher one
    * @param amidSwap whether it has swapped, and not yet logged the rows that commit with the swap
    * @param checksum of its log, which ends at the position
-   * @param logMillis the time that its log would give an entry now, or null before version 6
+   * @param logMillis unused. Shards of 0.5.0 send it.
    */
   public record Looked(
       long stamp,

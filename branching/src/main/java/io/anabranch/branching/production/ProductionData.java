@@ -287,7 +287,7 @@ final class ProductionData {
     }
   }
 
-  long timeOf(long epochMillis) {
+  private long timeOf(long epochMillis) {
     return Math.max(epochMillis, tail.epochMillis());
   }
 

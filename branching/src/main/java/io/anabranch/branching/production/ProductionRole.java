@@ -119,11 +119,6 @@ public final class ProductionRole implements ShardRole {
   }
 
   @Override
-  public long logMillis(long epochMillis) {
-    return data().timeOf(epochMillis);
-  }
-
-  @Override
   public CompletableFuture<Boolean> logPasses(long position, long checksum) {
     return moments.passes(position, checksum);
   }

@@ -13,16 +13,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fixes a moment in each second in which production is written, and has production keep it, so that
- * a branch can be taken back there.
+ * a branch can be taken back there. While nothing is written it keeps the last one again every few
+ * seconds, which tells an idle spell from one that nobody watched.
  */
 public final class MomentDuty {
   private static final Duration PERIOD = Duration.ofSeconds(1);
-  private static final Duration LONG_IDLE = Duration.ofSeconds(5);
+  private static final Duration WHILE_IDLE = Duration.ofSeconds(5);
 
   private final Leader leader;
   private final MomentMaker maker;
   private @Nullable Moment kept;
-  private Instant idleUntil = Instant.EPOCH;
+  private long keptAtNanos;
 
   public MomentDuty(Leader leader) {
     this.leader = leader;
@@ -45,15 +46,13 @@ public final class MomentDuty {
     }
   }
 
-  /** The end of an idle spell is kept too, which tells it from an outage by this clock alone. */
   private void look() {
     Instant now = Instant.ofEpochMilli(leader.scheduler().epochMillis());
     if (kept == null) {
       maker.begin();
-    } else if (!maker.beginIfChanged(kept)) {
-      idleUntil = now;
-    } else if (idleUntil.isAfter(kept.time().plus(LONG_IDLE))) {
-      keep(kept.at(idleUntil));
+    } else if (!maker.beginIfChanged(kept)
+        && leader.scheduler().nanos() - keptAtNanos >= WHILE_IDLE.toNanos()) {
+      keep(kept.at(now));
     }
   }
 
@@ -62,6 +61,6 @@ public final class MomentDuty {
         .production()
         .ask(MomentRequests.Keep.SHARD, new MomentRequests.Keep(moment.withoutCounters()));
     kept = moment;
-    idleUntil = moment.time();
+    keptAtNanos = leader.scheduler().nanos();
   }
 }

@@ -1,6 +1,5 @@
 package io.anabranch.catalog.drive;
 
-import com.google.common.collect.Comparators;
 import io.anabranch.protocol.Moment;
 import io.anabranch.protocol.MomentRequests;
 import java.time.Duration;
@@ -10,9 +9,9 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * Judges whether a moment stands for a later time. The catalog's own moments say so if it saw
- * production stay idle. Otherwise only the shards' clocks tell when the next write came, less what
- * they were ahead by at the moments before and after it.
+ * Judges whether a moment stands for a later time. It does for a few seconds, and beyond that only
+ * if the logs' positions show that nothing was written until the next moment. When a write between
+ * two moments came, only a shard's clock could say.
  *
  * @param kept gives the last moment at or before a time, or the oldest that matters
  */
@@ -22,25 +21,9 @@ record Lapses(Function<Instant, Moment> kept, Instant now) {
 
   /** Takes, by shard, what each log has after the moment. */
   boolean missesWrites(Moment moment, List<MomentRequests.Traced> logs, Instant time) {
-    Instant lately = time.minus(LONGEST_MISSED);
-    if (!moment.time().isBefore(lately) || logs.stream().allMatch(log -> log.next() == null)) {
-      return false;
-    }
-    Optional<Moment> next = firstAfter(time);
-    // A write that claims to be later than a moment which holds it was stamped by a fast clock.
-    Instant latest = next.map(Moment::time).orElse(now).plus(LONGEST_MISSED);
-    for (int shard = 0; shard < logs.size(); shard++) {
-      Instant written = logs.get(shard).next();
-      boolean idle =
-          next.isPresent() && next.get().positions().get(shard).equals(moment.starts().get(shard));
-      Duration lead = Comparators.max(moment.leadOf(shard), next.orElse(moment).leadOf(shard));
-      if (written != null
-          && !idle
-          && (written.minus(lead).isBefore(lately) || written.isAfter(latest))) {
-        return true;
-      }
-    }
-    return false;
+    return moment.time().isBefore(time.minus(LONGEST_MISSED))
+        && logs.stream().anyMatch(log -> log.next() != null)
+        && firstAfter(time).filter(next -> next.positions().equals(moment.starts())).isEmpty();
   }
 
   private Optional<Moment> firstAfter(Instant time) {

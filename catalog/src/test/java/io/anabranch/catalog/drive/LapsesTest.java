@@ -21,7 +21,18 @@ class LapsesTest {
     assertThat(misses(5, moment(60, 9))).isTrue();
     assertThat(misses(HOUR_AHEAD, moment(60, 9))).isTrue();
     assertThat(misses(HOUR_AHEAD)).isTrue();
-    assertThat(misses(55, moment(60, 9))).isFalse();
+  }
+
+  /** It looks the same as an early write by a clock that was ahead only then. */
+  @Test
+  void aWriteThatClaimsToBeLateInAnOutageIsNotBelieved() {
+    assertThat(misses(55, moment(60, 9))).isTrue();
+    assertThat(misses(55)).isTrue();
+  }
+
+  @Test
+  void aMomentStandsForTheFewSecondsOfAFailover() {
+    assertThat(misses(moment(42, 1), 43, moment(51, 9))).isFalse();
   }
 
   @Test
@@ -32,11 +43,11 @@ class LapsesTest {
   }
 
   @Test
-  void aSteadyLeadIsTakenOffIfEitherMomentSawIt() {
+  void aLeadThatAnEarlierReleaseNotedExcusesNothing() {
     assertThat(misses(FIRST, 5 + 40, moment(60, 9, 40))).isTrue();
     assertThat(misses(moment(0, 1, 40), 5 + 40, moment(60, 9))).isTrue();
     assertThat(misses(moment(0, 1, 40), 5 + 40)).isTrue();
-    assertThat(misses(moment(0, 1, 8), 45 + 8, moment(60, 9, 8))).isFalse();
+    assertThat(misses(moment(0, 1, 8), 45 + 8, moment(60, 9, 8))).isTrue();
   }
 
   private static boolean misses(long writtenAt, Moment... later) {

@@ -27,7 +27,7 @@ record Moments(ShardTerm term, Counters counters) {
                     .anyMatch(record -> record.vote() == null && !record.awaitsSwap()),
                 term.shard().role().position(DatabaseId.PRODUCTION),
                 term.shard().role().logChecksum(),
-                term.shard().role().logMillis(term.shard().scheduler().epochMillis())));
+                null));
   }
 
   CompletableFuture<Done> close(MomentRequests.Close request) {

@@ -60,11 +60,6 @@ public interface ShardRole extends AutoCloseable {
     throw new UnsupportedOperationException("this shard keeps no change log");
   }
 
-  /** Returns the time that the change log gives an entry which is proposed at this one. */
-  default long logMillis(long epochMillis) {
-    return epochMillis;
-  }
-
   /** Says whether the change log has this checksum at a position, as far as it is still kept. */
   default CompletableFuture<Boolean> logPasses(long position, long checksum) {
     throw new UnsupportedOperationException("this shard keeps no change log");
