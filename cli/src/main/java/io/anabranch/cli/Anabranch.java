@@ -20,6 +20,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
@@ -97,7 +98,12 @@ final class Anabranch implements CommandContext {
   @Option(names = "--version", versionHelp = true, order = 96, description = "Show the version.")
   boolean version;
 
+  private final Map<String, String> variables;
   private @Nullable ClusterConfig config;
+
+  Anabranch(Map<String, String> variables) {
+    this.variables = variables;
+  }
 
   @Override
   public boolean json() {
@@ -248,7 +254,7 @@ final class Anabranch implements CommandContext {
     return url;
   }
 
-  private static Optional<String> environment(String name) {
-    return Optional.ofNullable(System.getenv(name)).filter(value -> !value.isBlank());
+  private Optional<String> environment(String name) {
+    return Optional.ofNullable(variables.get(name)).filter(value -> !value.isBlank());
   }
 }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -75,8 +76,14 @@ public final class Main {
   }
 
   static int run(String... arguments) {
+    return run(System.getenv(), arguments);
+  }
+
+  /** Runs a command that finds its cluster and token by these variables. Returns the exit code. */
+  public static int run(Map<String, String> environment, String... arguments) {
     if (arguments.length > 0 && arguments[0].equals("help")) {
       return run(
+          environment,
           Stream.concat(Stream.of(arguments).skip(1), Stream.of("--help")).toArray(String[]::new));
     }
     boolean json = List.of(arguments).contains("--json");
@@ -88,15 +95,19 @@ public final class Main {
                   .formatted(System.getProperty("native.encoding"))),
           json);
     }
-    return commandLine(arguments)
+    return commandLine(environment, arguments)
         .setParameterExceptionHandler((mistake, _) -> reportUsage(mistake, json))
         .setExecutionExceptionHandler((failure, _, _) -> report(problemOf(failure), json))
         .execute(arguments);
   }
 
-  /** Reading every command's annotations would take longer than most commands do. */
   static CommandLine commandLine(String... arguments) {
-    var line = new CommandLine(new Anabranch());
+    return commandLine(System.getenv(), arguments);
+  }
+
+  /** Reading every command's annotations would take longer than most commands do. */
+  private static CommandLine commandLine(Map<String, String> environment, String... arguments) {
+    var line = new CommandLine(new Anabranch(environment));
     List<String> words = words(arguments);
     String name = words.isEmpty() ? "" : words.getFirst();
     String action = words.size() < 2 ? "" : words.get(1);

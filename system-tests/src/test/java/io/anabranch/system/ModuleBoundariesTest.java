@@ -41,7 +41,7 @@ class ModuleBoundariesTest {
               "node", "base model sql net protocol raft store shard branching gateway api catalog"),
           Map.entry("bench", "base model api"),
           Map.entry("cli", "base net api node bench"),
-          Map.entry("testkit", "base api bench"));
+          Map.entry("testkit", "base api bench cli"));
 
   private static String[] packages(Stream<String> modules) {
     return modules.map(module -> "io.anabranch." + module + "..").toArray(String[]::new);

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Runs the real command line as a process of its own, from the classes of the running test. */
 public final class CommandLine {
-  private static final Duration PATIENCE = Duration.ofMinutes(6);
+  static final Duration PATIENCE = Duration.ofMinutes(6);
 
   private CommandLine() {}
 

@@ -33,8 +33,8 @@ import java.util.stream.Stream;
 
 /**
  * A cluster of real processes, driven as a user would drive it: by the command line and by SQL.
- * Closing it kills the nodes, deletes their data, and keeps their logs under {@code
- * target/cluster-logs}. A test class shares one in a static field marked {@code @AutoClose}.
+ * Closing it kills the nodes, deletes their data, and keeps their logs. A test class shares one in
+ * a static field marked {@code @AutoClose}.
  */
 public final class TestCluster implements AutoCloseable {
   public static final String PRODUCTION = "production";
@@ -124,10 +124,12 @@ public final class TestCluster implements AutoCloseable {
     return Map.copyOf(variables);
   }
 
-  /** Runs a command with {@code --json}. */
+  /** Runs a command with {@code --json}. {@link CommandLine} runs one as a process of its own. */
   public Outcome run(String... arguments) {
-    return CommandLine.run(
-        environment(), Stream.concat(Stream.of(arguments), Stream.of("--json")).toList());
+    List<String> words = Stream.concat(Stream.of(arguments), Stream.of("--json")).toList();
+    return InProcessCommands.canRun(words)
+        ? InProcessCommands.run(environment(), words)
+        : CommandLine.run(environment(), words);
   }
 
   /** Runs a command that must succeed, and returns its answer. */
@@ -281,7 +283,9 @@ public final class TestCluster implements AutoCloseable {
   }
 
   private Path keptLogs() {
-    return Path.of("target", "cluster-logs").resolve(folder.getFileName()).toAbsolutePath();
+    return Path.of(System.getProperty("anabranch.logs", "target/cluster-logs"))
+        .resolve(folder.getFileName())
+        .toAbsolutePath();
   }
 
   private void kill(Predicate<ProcessHandle> chosen) {
