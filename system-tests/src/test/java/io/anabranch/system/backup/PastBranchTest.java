@@ -214,6 +214,18 @@ class PastBranchTest {
         });
   }
 
+  /** Otherwise one write during a failover would make all of the spell before it doubtful. */
+  @Test
+  void aQuietSpellHasMomentsOfItsOwn() throws SQLException {
+    Instant began = mark();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofSeconds(1))
+        .until(() -> Instant.now().isAfter(began.plusSeconds(20)));
+    Instant wanted = began.plusSeconds(19);
+    assertThat(createAt(wanted)).isAfter(wanted.minusSeconds(10));
+  }
+
   private static void migrate(String... statements) throws SQLException {
     CLUSTER.ok("branch", "create", "migration");
     CLUSTER.execute("migration", statements);
