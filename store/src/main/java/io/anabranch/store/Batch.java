@@ -64,6 +64,12 @@ public interface Batch extends RootWriter {
    */
   void vouchEmpty(TreeId tree);
 
+  /**
+   * Withholds the vouching for translated rows that this batch's reshape defines anew: some may
+   * differ from what the new definition gives. Each write to them then costs a read.
+   */
+  void doubt(TreeId tree);
+
   /** Makes the batch visible. It is durable once {@link Store#durableIndex} reaches the index. */
   void commit(long appliedIndex);
 }

@@ -834,9 +834,13 @@ class StoreTest {
     TreeDef inverse = Tables.rows(SHADOW, null, Tables.A, Tables.B, Tables.C, Tables.D);
     replica.apply(
         Set.of(SHADOW, INDEX),
-        batch ->
-            batch.reshape(
-                new Forest(Map.of(SHADOW, Tables.ROOT, ROOT, inverse, INDEX, byText), Map.of())));
+        batch -> {
+          batch.reshape(
+              new Forest(Map.of(SHADOW, Tables.ROOT, ROOT, inverse, INDEX, byText), Map.of()));
+          batch.doubt(ROOT);
+        });
+    replica.truncate();
+    replica.crash();
     Bytes row = Tables.row(0, 0, 99L, null);
     Bytes key = Tables.CODEC.key(row);
     rows.put(key, row);

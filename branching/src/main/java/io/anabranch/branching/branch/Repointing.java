@@ -79,6 +79,9 @@ final class Repointing {
       return Optional.empty();
     }
     context.draft().define(placement.rows(), new TreeDef.Rows(newRoot, null, rows.get()));
+    if (swap.isUndoneByGuessing(change)) {
+      context.batch().doubt(placement.rows());
+    }
     return Optional.of(
         new BaseTable(change.after(), newRoot, mapping.get(), table.projection(), placement));
   }

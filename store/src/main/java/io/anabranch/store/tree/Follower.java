@@ -43,12 +43,12 @@ interface Follower {
       TreeDef.Derived definition,
       Layout source,
       Spaces spaces,
-      boolean redefined,
+      boolean doubted,
       Follower children) {
     return switch (definition) {
       case TreeDef.Rows rows when spaces.form() == Spaces.Form.REKEYED_ROWS ->
           new RekeyedRowsFollower(rows, spaces, children);
-      case TreeDef.Rows rows -> new RowsFollower(rows, spaces, redefined, children);
+      case TreeDef.Rows rows -> new RowsFollower(rows, spaces, doubted, children);
       case TreeDef.Entries entries -> new IndexFollower(entries, source, spaces);
       case TreeDef.Rule rule -> {
         RuleTest test = new RuleTest(rule, source);

@@ -51,7 +51,7 @@ final class Followers {
                 (TreeDef.Derived) child.definition(),
                 layout,
                 child.spaces(),
-                child.redefined(),
+                child.doubted(),
                 of(id)));
       } else if (build != null && build.loaded() && builds.add(build.id())) {
         followers.add(unlessPending(build));

@@ -396,6 +396,7 @@ public final class Ledger {
   public final class Step implements Batch {
 
     private final List<TreeId> empty = new ArrayList<>();
+    private final List<TreeId> doubted = new ArrayList<>();
     private ChangeLog log = header.log();
     private @Nullable Supplier<ShapeEditor> edit;
 
@@ -516,6 +517,11 @@ public final class Ledger {
       empty.add(tree);
     }
 
+    @Override
+    public void doubt(TreeId tree) {
+      doubted.add(tree);
+    }
+
     private Build commit(Build changed) {
       edit(editor -> editor.update(changed));
       commit();
@@ -536,6 +542,7 @@ public final class Ledger {
         return;
       }
       ShapeEditor editor = edit.get();
+      doubted.forEach(editor::doubt);
       ShapeDraft draft = editor.finish(heldBack);
       Shape next = draft.finish();
       draft.write(writer.writes()).forEach(space -> writer.setTally(space, Tally.ZERO));

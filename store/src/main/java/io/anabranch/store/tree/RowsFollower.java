@@ -11,30 +11,36 @@ final class RowsFollower implements Follower {
   private final Translator translator;
   private final Foresight.Subject subject;
   private final Spaces spaces;
-  private final boolean redefined;
+  private final boolean doubted;
   private final Follower children;
   private final Buffer row = new Buffer();
 
-  RowsFollower(TreeDef.Rows definition, Spaces spaces, boolean redefined, Follower children) {
+  RowsFollower(TreeDef.Rows definition, Spaces spaces, boolean doubted, Follower children) {
     translator = new Translator(definition.mapping());
     subject = new Foresight.Subject(definition, definition.mapping().from());
     this.spaces = spaces;
-    this.redefined = redefined;
+    this.doubted = doubted;
     this.children = children;
   }
 
   @Override
   public void follow(Writer writer, Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
-    // Translating again is cheaper than reading, but an earlier definition may have given another
-    // row.
-    Attempt<Bytes> earlier = attempt(key, redefined ? null : before);
-    // A row that is past a limit may have been stored by a release that had no such limit.
-    Bytes present =
-        redefined || earlier.isPastALimit() ? writer.row(spaces, key) : earlier.result();
+    Bytes misfit = writer.isEmpty(spaces.misfits()) ? null : writer.get(spaces.misfits(), key);
+    Bytes present = before == null || misfit != null ? null : present(writer, key, before);
 
     Attempt<Bytes> next = attempt(key, after);
-    writer.replace(spaces.misfits(), key, next.misfit());
+    writer.change(spaces.misfits(), key, misfit, next.misfit());
     writer.changeRow(spaces, key, present, next.result(), children);
+  }
+
+  /**
+   * Returns the row that is stored for one of the source. Translating again is cheaper than reading.
+   * But a limit counts from the source's row, and differs by release, so a row that was stored under
+   * an earlier definition can be past one now.
+   */
+  private @Nullable Bytes present(Writer writer, Bytes key, Bytes source) {
+    Bytes translated = doubted ? null : attempt(key, source).result();
+    return translated != null ? translated : writer.row(spaces, key);
   }
 
   private Attempt<Bytes> attempt(Bytes key, @Nullable Bytes source) {

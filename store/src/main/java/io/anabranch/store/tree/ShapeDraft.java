@@ -144,7 +144,7 @@ final class ShapeDraft {
   void arrive(TreeId id, Space whole, UnaryOperator<Frozen> refreeze) {
     Tree tree = Objects.requireNonNull(trees.get(id));
     Spaces spaces = Objects.requireNonNull(tree.spaces()).arrivedIn(whole);
-    putTree(id, new Tree(tree.definition(), spaces, tree.redefined()));
+    putTree(id, new Tree(tree.definition(), spaces, tree.doubted()));
     freezes.forEach((at, freeze) -> {
       Map<TreeId, Freeze.Held> held = new HashMap<>(freeze.trees());
       if (held.computeIfPresent(id, (_, old) -> old.withEntries(refreeze.apply(old.entries())))

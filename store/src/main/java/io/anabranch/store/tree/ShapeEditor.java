@@ -171,7 +171,7 @@ final class ShapeEditor {
     if (staged != null) {
       adopted.add(id);
       return new Tree(
-          definition, definition instanceof TreeDef.Root ? asRoot(staged) : staged, true);
+          definition, definition instanceof TreeDef.Root ? asRoot(staged) : staged, false);
     }
     return new Tree(
         definition,
@@ -187,10 +187,11 @@ final class ShapeEditor {
         && present.definition() instanceof TreeDef.Root old
         && definition instanceof TreeDef.Rows rows
         && rows.mapping().to().fields().size() < old.layout().fields().size()) {
-      return new Tree(rows, spaces.under(old.layout(), rows.mapping().to(), Map.of()), true);
+      return new Tree(rows, spaces.under(old.layout(), rows.mapping().to(), Map.of()), false);
     }
     if (!(definition instanceof TreeDef.Root root)) {
-      return new Tree(definition, spaces, spaces != null);
+      return new Tree(
+ definition, spaces, present.doubted() && present.definition() instanceof TreeDef.Rows);
     }
     if (spaces == null) {
       throw new IllegalStateException(id + " cannot become a root before it is complete");
@@ -201,7 +202,14 @@ final class ShapeEditor {
             ? spaces.under(
                 old.layout(), root.layout(), Objects.requireNonNullElse(root.added(), Map.of()))
             : asRoot(spaces),
-        true);
+        false);
+  }
+
+  void doubt(TreeId id) {
+    Tree tree = draft.trees().get(id);
+    if (tree != null && tree.spaces() != null) {
+      draft.putTree(id, new Tree(tree.definition(), tree.spaces(), true));
+    }
   }
 
   private Spaces asRoot(Spaces spaces) {
@@ -224,7 +232,7 @@ final class ShapeEditor {
     Tree tree = tree(move.tree());
     Spaces spaces =
         old.complete(move.tree()).map(space -> space.equals(move.from()) ? move.to() : space);
-    draft.putTree(move.tree(), new Tree(tree.definition(), spaces, tree.redefined()));
+    draft.putTree(move.tree(), new Tree(tree.definition(), spaces, tree.doubted()));
     draft.setMoves(draft.moves().minus(move.from()));
   }
 
@@ -251,7 +259,7 @@ final class ShapeEditor {
   void purged(TreeId id, @Nullable Bytes to) {
     Tree tree = tree(id);
     Spaces spaces = old.complete(id).purgedTo(to);
-    draft.putTree(id, new Tree(tree.definition(), spaces, tree.redefined()));
+    draft.putTree(id, new Tree(tree.definition(), spaces, tree.doubted()));
   }
 
   /**

@@ -23,7 +23,7 @@ final class ShrinkingFollower implements Follower {
   private final TreeDef.Derived definition;
   private final Layout source;
   private final Spaces spaces;
-  private final boolean redefined;
+  private final boolean doubted;
   private final Follower children;
 
   /** How large a row the compiled follower is weighed for. */
@@ -35,13 +35,13 @@ final class ShrinkingFollower implements Follower {
       TreeDef.Derived definition,
       Layout source,
       Spaces spaces,
-      boolean redefined,
+      boolean doubted,
       Follower children) {
     this.compiled = compiled;
     this.definition = definition;
     this.source = source;
     this.spaces = spaces;
-    this.redefined = redefined;
+    this.doubted = doubted;
     this.children = children;
   }
 
@@ -49,7 +49,7 @@ final class ShrinkingFollower implements Follower {
   public void follow(Writer writer, Bytes key, @Nullable Bytes before, @Nullable Bytes after) {
     Follower kept = compiled.get(this);
     Follower follower =
-        kept != null ? kept : Follower.compile(definition, source, spaces, redefined, children);
+        kept != null ? kept : Follower.compile(definition, source, spaces, doubted, children);
     long start = writer.handledBytes();
     follower.follow(writer, key, before, after);
     long bytes = Writer.length(before) + Writer.length(after) + writer.handledBytes() - start;

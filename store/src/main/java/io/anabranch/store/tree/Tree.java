@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
  * A tree of the forest, as this replica has it.
  *
  * @param spaces null until the tree is complete
- * @param redefined whether it holds entries made under an earlier definition
+ * @param doubted whether it may hold rows other than those that its definition gives, so that a
+ *     write must read the row that it replaces
  */
-public record Tree(TreeDef definition, @Nullable Spaces spaces, boolean redefined) {
+public record Tree(TreeDef definition, @Nullable Spaces spaces, boolean doubted) {
   /** Returns the layout of its rows, or null if it holds none. */
   @Nullable Layout layout() {
     return switch (definition) {
