@@ -38,6 +38,9 @@ export class Problem extends Error {
   }
 }
 
+/** A command that an outage left without an answer. */
+export class Unanswered extends Error {}
+
 /** Keeps the digits of a bigint key that a JavaScript number would round. */
 function exactIntegers(_, value, { source } = {}) {
   return Number.isInteger(value) && !Number.isSafeInteger(value) ? source : value;
@@ -61,8 +64,8 @@ async function call(method, path, body, headers) {
 }
 
 /** A command outlives a lost answer, so silence is never reported as its failure. */
-async function persistently(send) {
-  const deadline = performance.now() + PATIENCE_MS;
+async function persistently(patience, send) {
+  const deadline = performance.now() + patience;
   const ending = session.ending();
   for (let attempt = 1; ; attempt++) {
     ending.throwIfAborted();
@@ -71,7 +74,7 @@ async function persistently(send) {
     } catch (problem) {
       if (!["unreachable", "unavailable"].includes(problem.kind)) throw problem;
       if (performance.now() > deadline) {
-        throw new Error(`${problem.message}\nThe command may still take effect.`);
+        throw new Unanswered(`${problem.message}\nThe command may still take effect.`);
       }
       await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
     }
@@ -80,18 +83,21 @@ async function persistently(send) {
 
 export const get = (...path) => call("GET", path);
 
+/** Asks until the catalog answers, or the user signs out. */
+export const patiently = (...path) => persistently(Infinity, () => get(...path));
+
 /** The key makes all copies of a command one, including those that the browser sends by itself. */
 export function post(path, body) {
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  return persistently((attempt) =>
+  return persistently(PATIENCE_MS, (attempt) =>
     call("POST", path, body, { "Idempotency-Key": key, "Idempotency-Attempt": attempt }),
   );
 }
 
-/** Waits for an operation to end, and throws its problem if it has one. */
+/** Waits for an operation to end, through any outage, and throws its problem if it has one. */
 export async function follow(id) {
   for (;;) {
-    const operation = await persistently(() => get("operations", id));
+    const operation = await patiently("operations", id);
     if (operation.problem) throw new Problem(operation.problem);
     if (operation.finished) return;
   }

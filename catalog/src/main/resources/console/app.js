@@ -1,18 +1,19 @@
 // Signs in, picks the page from the address, and keeps it fresh.
 
-import { get, session } from "./api.js";
+import { Unanswered, get, session } from "./api.js";
+import { branchesPage } from "./branches.js";
 import { failedClosings } from "./closings.js";
 import { h, render } from "./dom.js";
 import { sampleLatency } from "./latency.js";
-import { backupPage, nodesInTrouble, sessionsPage } from "./operations.js";
-import { auditPage, branchPage, branchesPage, clusterPage, mergesPage } from "./pages.js";
+import { allNodesUp, backupPage, nodesInTrouble, sessionsPage } from "./operations.js";
+import { auditPage, branchPage, clusterPage, mergesPage } from "./pages.js";
 import { card, code, note, quiet } from "./widgets.js";
 
 const REFRESH_MS = 1000;
 const SECTIONS = {
   branches: {
     title: "Branches",
-    page: (context, name) => (name ? branchPage(context, name) : branchesPage()),
+    page: (context, name) => (name ? branchPage(context, name) : branchesPage(context)),
   },
   merges: { title: "Merges", page: mergesPage },
   cluster: { title: "Cluster", page: clusterPage },
@@ -38,7 +39,7 @@ async function act(command) {
   document.querySelectorAll("#page button").forEach((button) => (button.disabled = true));
   const ending = session.ending();
   commandError = null;
-  await command().catch((problem) => (commandError = ending.aborted ? null : problem.message));
+  await command().catch((problem) => (commandError = ending.aborted ? null : problem));
   acting = false;
   statesAtError = null;
   // After a sign-out, drawing the form again would erase what the next user has typed.
@@ -53,12 +54,21 @@ function forgetOutdatedError() {
   if (statesAtError !== states.join()) commandError = null;
 }
 
+/** An outage that is over is no longer an error, but the command's outcome is still unknown. */
+function commandNote(problem) {
+  if (commandError instanceof Unanswered && !problem && allNodesUp()) {
+    return note("warn", "The last command got no answer during an outage. The page shows whether it took effect.");
+  }
+  return commandError && note("bad", commandError.message);
+}
+
 /** A question left open would be answered on another page, or by another user. */
 function closeQuestions() {
   document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
 }
 
-function signOut() {
+function signOut(reason = null) {
+  commandError = reason;
   closeQuestions();
   session.close();
   user = null;
@@ -93,7 +103,7 @@ function showSignIn() {
   show("nav", []);
   show("health", []);
   show("account", []);
-  show("alert", commandError && note("bad", commandError));
+  show("alert", commandError && note("bad", commandError.message));
   document
     .getElementById("page")
     .replaceChildren(h("div", { class: "sign-in" }, card("Sign in", hint, form)));
@@ -110,7 +120,7 @@ function showFrame(current) {
   );
   show("account", [
     h("span", { class: "quiet" }, user?.name),
-    h("button", { onclick: signOut }, "Sign out"),
+    h("button", { onclick: () => signOut() }, "Sign out"),
   ]);
 }
 
@@ -122,7 +132,7 @@ async function load(section, name) {
     if (section === "cluster") identified.catch(() => {});
     else await identified;
     sampleLatency().catch(() => {});
-    const context = { me: user?.name, may, act, busy: () => acting };
+    const context = { me: user?.name, may, act, refresh, busy: () => acting };
     return { content: await SECTIONS[section].page(context, name) };
   } catch (problem) {
     return { problem };
@@ -142,17 +152,15 @@ async function refresh() {
   const section = Object.hasOwn(SECTIONS, requested) ? requested : "branches";
   const { content, problem } = await load(section, name);
   if (thisRefresh !== latestRefresh) return;
-  if (problem?.kind === "unauthenticated") {
-    commandError = "That token is not valid.";
-    return signOut();
-  }
+  if (problem?.kind === "unauthenticated") return signOut(new Error("That token is not valid."));
   showFrame(section);
   show("health", section !== "cluster" && nodesInTrouble());
   const replaced = !problem || ["not_found", "forbidden"].includes(problem.kind);
   if (replaced) show("page", content);
   forgetOutdatedError();
-  const errors = [commandError, problem?.message, !replaced && "What is shown below is out of date."];
-  show("alert", [errors.map((text) => text && note("bad", text)), failedClosings()]);
+  const outdated = !replaced && document.getElementById("page").hasChildNodes();
+  const errors = [problem?.message, outdated && "What is shown below is out of date."];
+  show("alert", [commandNote(problem), errors.map((text) => text && note("bad", text)), failedClosings()]);
   // What is left standing is from before the problem, and must not pass for the present.
   document.getElementById("page").classList.toggle("stale", Boolean(problem));
   timer = setTimeout(refresh, REFRESH_MS);

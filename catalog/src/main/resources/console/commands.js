@@ -69,10 +69,11 @@ async function requestMerge(name) {
 }
 
 /** Asks how to revert. */
-async function revertMerge(name, merge) {
+async function revertMerge(name, merge, mayWrite) {
   const fills = h("textarea", { name: "fill", rows: 2, placeholder: "column = expression" });
   const discard = h("input", { type: "checkbox", name: "discard" });
   [fills.value, discard.checked] = entered().get(merge.id) ?? ["", false];
+  fills.disabled = discard.disabled = !mayWrite;
   const agreed = await confirmed(
     h("p", {}, `Revert the merge of ${name}? Production gets its old schema back, and keeps the writes made since.`),
     h("h3", {}, "This is undone"),
@@ -80,6 +81,7 @@ async function revertMerge(name, merge) {
     merge.migration_tables.map((table) =>
       note("warn", `Once recorded, its migrations stay listed as run in production's ${table}. Delete them there.`),
     ),
+    !mayWrite && note("warn", "These two write production, so they need the role application. If the revert needs them, ask an administrator."),
     h("label", {}, "Values for dropped columns in rows inserted since, and for rewritten values that have no way back, one column a line", fills),
     h("label", {}, discard, " Discard what was written to added columns and tables"),
   );
@@ -107,11 +109,11 @@ export function command(label, run, kind, busy) {
 }
 
 /** The buttons of a merge that can still be reverted. In a list, they give its number. */
-export function revertOrFinish(name, merge, { act, busy }, suffix = "") {
+export function revertOrFinish(name, merge, { act, busy, may }, suffix = "") {
   if (merge.closing) return null;
   return (
     merge.revertible_until && [
-      command(`Revert${suffix}`, () => act(() => revertMerge(name, merge)), undefined, busy),
+      command(`Revert${suffix}`, () => act(() => revertMerge(name, merge, may("application"))), undefined, busy),
       command(`Finish${suffix}`, () => act(() => finishMerge(name, merge)), undefined, busy),
     ]
   );

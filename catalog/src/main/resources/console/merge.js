@@ -4,12 +4,12 @@ import { commands, hasEnded } from "./commands.js";
 import { h } from "./dom.js";
 import { latencyPanel } from "./latency.js";
 import {
-  badge,
   bytes,
   closingNote,
   count,
   counted,
   figures,
+  mergeBadges,
   millis,
   misfitTable,
   note,
@@ -53,14 +53,16 @@ function outlook({ slowest_shard: slowest, seconds_left: seconds }) {
   return note("busy", `Shard ${slowest.shard} is the slowest, at ${done}%. It waits for ${slowest.waits_for}.${left}`);
 }
 
-function obstacles({ state, problem, misfits, misfit_rows: rows }) {
+function obstacles(merge) {
+  const { state, problem, misfits, misfit_rows: rows } = merge;
   if (!problem) {
-    return rows > 0 && [note("warn", `${rowCount(rows)} of production would block it.`), misfits.length > 0 && misfitTable(misfits, rows)];
+    return !hasEnded(merge) && rows > 0 && [note("warn", `${rowCount(rows)} of production would block it.`), misfits.length > 0 && misfitTable(misfits, rows)];
   }
   if (state === "blocked" && problem.misfits.length > 0 && rows === 0) {
     return note("good", "The rows that blocked it have been fixed. It can be applied again.");
   }
-  return [note("bad", problem.message), problem.misfits.length > 0 && misfitTable(problem.misfits, rows)];
+  const message = problem.message.replace(/then run: anabranch merge apply .*/, "then apply it again.");
+  return [note("bad", message), problem.misfits.length > 0 && misfitTable(problem.misfits, rows)];
 }
 
 export function mergeCard(name, merge, diff, context) {
@@ -70,7 +72,7 @@ export function mergeCard(name, merge, diff, context) {
     "div",
     { class: "row" },
     h("h2", {}, "Merge"),
-    merge && badge(conflicts ? "conflicts" : merge.closing?.reverts ? "reverting" : merge.state),
+    merge && mergeBadges(merge, conflicts),
     actions,
   );
   const body = merge

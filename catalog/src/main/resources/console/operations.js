@@ -30,6 +30,8 @@ const status = inBackground(HEALTH_GAP_MS, "status");
 const moveList = inBackground(0, "config", "moves");
 const upgradeStatus = inBackground(HEALTH_GAP_MS, "upgrade");
 
+export const allNodesUp = () => status()?.nodes.every((node) => node.up) ?? false;
+
 export function nodesInTrouble() {
   const nodes = status()?.nodes.filter((node) => node.problem) ?? [];
   const lines = nodes.slice(0, NAMED_NODES).map((node) => `${node.id}: ${node.problem}`);
@@ -95,7 +97,7 @@ export async function sessionsPage({ act, busy }) {
     ["Database", (session) => session.database],
     ["State", (session) => session.state],
     ["Since", (session) => time(session.transaction_start)],
-    ["Query", (session) => code(session.query)],
+    ["Query", (session) => code(session.query), "sql"],
     ["", (session) => h("div", { class: "row" }, session.state === "active" && stop(session, false), stop(session, true))],
   ];
   return card(

@@ -17,6 +17,7 @@ import {
   counted,
   cutShort,
   figures,
+  mergeBadges,
   millis,
   misfitTable,
   note,
@@ -28,25 +29,7 @@ import {
 
 const AUDIT_ROWS = 500;
 const FEED_PATIENCE_MS = 2500;
-const known = (format, value) => (typeof value === "number" ? format(value) : "unknown");
-const lock = (branch) => branch.locked && badge("locked");
 const worstLag = (status) => millis(Math.max(...status.shards.map((shard) => shard.lag_ms)));
-
-export async function branchesPage() {
-  const { branches } = await get("branches");
-  const columns = [
-    ["Branch", (branch) => branchLink(branch.name)],
-    ["State", (branch) => [badge(branch.state), lock(branch), branch.problem && quiet(branch.problem)]],
-    ["Merge", (branch) => branch.merge && badge(branch.merge_conflicts ? "conflicts" : branch.merge)],
-    ["Owner", (branch) => branch.owner],
-    ["Created", (branch) => time(branch.created_at)],
-    ["Expires", (branch) => time(branch.expires_at)],
-    ["Lag", (branch) => known(millis, branch.lag_ms), "number"],
-    ["Misfits", (branch) => known(count, branch.misfit_rows), "number"],
-  ];
-  const empty = quiet(["There are none yet. Make one with ", code("anabranch branch create NAME")]);
-  return card("Branches", branches.length > 0 ? table(columns, branches) : empty);
-}
 
 function feedCard(status) {
   if (!status) return card("Feed", note("bad", "The branch cluster does not answer."));
@@ -68,7 +51,8 @@ function feedCard(status) {
   const copy = status.copy && quiet(`Still being copied from production: ${status.copy.tables.join(", ")}.`);
   const rebased = status.rebased && quiet(`Rebased when production rewrote ${status.rebased.tables.join(", ")}.`);
   const reset = status.own_rows > 0 && quiet(["Discard own rows with ", code(`anabranch branch reset ${status.name} [--table TABLE]`)]);
-  return card("Feed", problem, copy, rebased, figures(totals), scrolling(table(columns, status.shards)), reset);
+  const building = status.building && note("busy", "It is building a table or an index. Queries that need it may wait.");
+  return card("Feed", problem, building, copy, rebased, figures(totals), scrolling(table(columns, status.shards)), reset);
 }
 
 async function readFeed(name) {
@@ -102,7 +86,8 @@ export async function branchPage(context, name) {
   const { status, misfits } = feed ?? {};
   const about = status && [
     badge(status.state),
-    status.locked && h("span", { id: "lock" }, lock(status)),
+    status.building && badge("building"),
+    status.locked && h("span", { id: "lock" }, badge("locked")),
     status.at && h("span", { class: "quiet" }, `production as of ${status.at}`),
     h("span", { class: "quiet" }, `owned by ${status.owner}`),
   ];
@@ -131,8 +116,8 @@ export async function mergesPage(context) {
   const merges = withoutRetries((await get("merges")).merges);
   const columns = [
     ["Branch", (merge) => branchLink(merge.branch)],
-    ["State", (merge) => [badge(merge.conflicts ? "conflicts" : merge.closing?.reverts ? "reverting" : merge.state), closingNote(merge)]],
-    ["Changes", changes],
+    ["State", (merge) => [mergeBadges(merge, merge.conflicts), closingNote(merge)]],
+    ["Changes", changes, "sql"],
     ["Requested by", (merge) => merge.requested_by],
     ["Approved by", (merge) => merge.approved_by],
     ["Applied by", (merge) => merge.applied_by],
@@ -185,7 +170,7 @@ export async function auditPage() {
     ["User", (entry) => entry.user],
     ["Action", (entry) => entry.action],
     ["Subject", (entry) => entry.subject],
-    ["Detail", (entry) => code(entry.detail)],
+    ["Detail", (entry) => code(entry.detail), "sql"],
   ];
   return card("Audit log", table(columns, entries.slice(0, AUDIT_ROWS)), cutShort(AUDIT_ROWS, entries.length));
 }

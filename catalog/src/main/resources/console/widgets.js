@@ -5,13 +5,19 @@ import { h } from "./dom.js";
 const TONES = {
   good: ["live", "merged", "approved", "up", "running"],
   busy: ["seeding", "queued", "building", "verifying", "swapping", "ready", "reverting"],
-  warn: ["paused", "needs_rebase", "requested"],
+  warn: ["paused", "needs_rebase", "requested", "edited"],
   bad: ["blocked", "conflicts", "refused", "down", "failing", "cut_short"],
 };
 
 export function badge(state) {
   const tone = Object.keys(TONES).find((name) => TONES[name].includes(state)) ?? "";
   return h("span", { class: `badge ${tone}` }, state.replace("_", " "));
+}
+
+/** A merge that can no longer be reverted must not look like one that can. */
+export function mergeBadges(merge, conflicts) {
+  const finished = merge.state === "merged" && !merge.revertible_until && !merge.closing;
+  return [badge(conflicts ? "conflicts" : merge.closing?.reverts ? "reverting" : merge.state), finished && badge("finished")];
 }
 
 /** Says what a revert or a finish that is under way does, or waits for. */
@@ -70,8 +76,13 @@ export function branchLink(name) {
 export const count = (value) => value.toLocaleString("en-US");
 export const rowCount = (rows) => (rows === 1 ? "1 row" : `${count(rows)} rows`);
 export const time = (iso) => (iso ? new Date(iso).toLocaleString() : "");
-export const millis = (ms) =>
-  ms >= 1000 ? `${count(Math.round(ms / 100) / 10)} s` : `${+ms.toFixed(1)} ms`;
+
+export function millis(ms) {
+  const [seconds, minutes] = [Math.round(ms / 1000), Math.round(ms / 60_000)];
+  if (seconds >= 3600) return `${count(Math.floor(minutes / 60))} h ${minutes % 60} min`;
+  if (seconds >= 60) return `${Math.floor(seconds / 60)} min ${seconds % 60} s`;
+  return ms >= 1000 ? `${Math.round(ms / 100) / 10} s` : `${+ms.toFixed(1)} ms`;
+}
 
 export function bytes(size) {
   const units = ["B", "kB", "MB", "GB", "TB"];

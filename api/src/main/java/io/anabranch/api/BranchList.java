@@ -11,6 +11,8 @@ public record BranchList(List<Entry> branches) {
    *
    * @param problem why it is not being fed, or why that is not known
    * @param mergeConflicts whether its merge is open, and now conflicts with production
+   * @param building whether a shard is building a table or an index for it
+   * @param edited whether it has edits of its own
    */
   public record Entry(
       String name,
@@ -23,5 +25,7 @@ public record BranchList(List<Entry> branches) {
       @Nullable Long misfitRows,
       @Nullable String problem,
       boolean mergeConflicts,
-      boolean locked) {}
+      boolean locked,
+      boolean building,
+      boolean edited) {}
 }

@@ -89,6 +89,19 @@ public final class SwitchRequests {
       return new Progress(phase, 0, 0, 0, Misfit.Listing.NONE, 0, 0, failure, null);
     }
 
+    public Progress withRowsAtLeast(long rows) {
+      return new Progress(
+          phase,
+          Math.max(rowsCopied, rows),
+          Math.max(rowsTotal, rows),
+          bytesCopied,
+          misfits,
+          swapPosition,
+          longestBlockMicros,
+          failure,
+          awaited);
+    }
+
     public Progress with(Misfit.Listing found) {
       return new Progress(
           phase,

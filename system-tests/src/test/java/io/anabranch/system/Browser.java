@@ -15,8 +15,10 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
+import org.openqa.selenium.Rectangle;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -93,6 +95,18 @@ final class Browser implements AutoCloseable {
 
   void reload() {
     driver.navigate().refresh();
+  }
+
+  void resize(int width) {
+    driver.manage().window().setSize(new Dimension(width, 900));
+  }
+
+  Rectangle place(String selector) {
+    return driver.findElement(By.cssSelector(selector)).getRect();
+  }
+
+  long width() {
+    return (Long) driver.executeScript("return document.documentElement.clientWidth");
   }
 
   String text(String selector) {

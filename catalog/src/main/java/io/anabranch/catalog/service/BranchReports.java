@@ -104,7 +104,13 @@ final class BranchReports {
             : null,
         outage != null ? outage : problem(state, branch, fed, shards, marks),
         latest.filter(merge -> MergeReports.conflicts(state, merge)).isPresent(),
-        branch.isLocked());
+        branch.isLocked(),
+        isBuilding(reports),
+        !branch.definition().edits().isEmpty());
+  }
+
+  private static boolean isBuilding(List<BranchReport> reports) {
+    return reports.stream().anyMatch(report -> report.building().underWay());
   }
 
   /** Returns why a shard does not answer, if one of its replicas knows. */
@@ -230,7 +236,7 @@ final class BranchReports {
     return new BranchStatus(
         name,
         fed,
-        reportsOn(branch, reports).stream().anyMatch(report -> report.building().underWay()),
+        isBuilding(reportsOn(branch, reports)),
         shards.stream().mapToLong(BranchStatus.Shard::misfitRows).sum(),
         misfits.stream().anyMatch(MisfitCount::trails),
         shards.stream().mapToLong(BranchStatus.Shard::ownRows).sum(),

@@ -267,7 +267,9 @@ final class MergeReports {
     return new MergeStatus(
         merge.state() == State.BUILDING && live.verifying() ? State.VERIFYING : merge.state(),
         report.rowsCopied(),
-        report.shards().isEmpty() ? merge.proposal().estimate().rows() : report.rowsTotal(),
+        report.rowsTotal() == 0 && report.attempts() == 0
+            ? merge.proposal().estimate().rows()
+            : report.rowsTotal(),
         report.attempts(),
         report.longestBlockMicros() / 1000.0,
         shards,

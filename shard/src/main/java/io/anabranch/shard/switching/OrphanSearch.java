@@ -5,6 +5,7 @@ import io.anabranch.base.Bytes;
 import io.anabranch.base.Futures;
 import io.anabranch.base.budget.Priority;
 import io.anabranch.model.row.RowChange;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.Misfit;
 import io.anabranch.protocol.SwitchRequests;
 import io.anabranch.shard.keys.Link;
@@ -23,8 +24,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +55,7 @@ final class OrphanSearch {
   private final Set<Suspect> orphans = new LinkedHashSet<>();
   private final CompletableFuture<Void> scanned = new CompletableFuture<>();
   private CompletableFuture<?> lastRound = CompletableFuture.completedFuture(null);
+  private final Map<TableId, Long> rowsOfChildren = new HashMap<>();
   private long unlisted;
   private boolean spoiled;
 
@@ -72,6 +76,11 @@ final class OrphanSearch {
   /** Completes once it has read all, or has given up. */
   CompletableFuture<Void> scanned() {
     return scanned;
+  }
+
+  /** Returns the rows of the tables that it has read to their end. */
+  long rowsRead() {
+    return rowsOfChildren.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Returns whether what it knows still holds. If not, it does no more, and another must start. */
@@ -194,6 +203,7 @@ final class OrphanSearch {
                         .spendTime(Priority.AWAITED, term.nanos() - start)));
           } else {
             scans.remove();
+            rowsOfChildren.put(scan.link().child(), scan.rowsRead());
             scanAfter(CompletableFuture.completedFuture(null));
           }
         });

@@ -56,6 +56,11 @@ final class OrphanSearches {
     }
   }
 
+  long rowsRead(SwitchKey key) {
+    OrphanSearch search = searches.get(key);
+    return search == null ? 0 : search.rowsRead();
+  }
+
   /** Returns whether a search has come to nothing since the last call. */
   boolean takeSetback(SwitchKey key) {
     dropSpoiled();

@@ -219,7 +219,7 @@ public final class Switches {
     return gates
         .start(id, record, request.attempt())
         .arm(
-            readiness.progress(key, Phase.READY, null, 0).rowsTotal(),
+            scanned(key, readiness.progress(key, Phase.READY, null, 0)).rowsTotal(),
             () -> searches.forAttempt(key))
         .whenComplete((_, _) -> {
           arming.remove(id);
@@ -453,11 +453,17 @@ public final class Switches {
             : null;
     Progress built = readiness.progress(key, phase, obstacle, block);
     if (phase != Phase.READY) {
-      return CompletableFuture.completedFuture(built);
+      return CompletableFuture.completedFuture(scanned(key, built));
     }
     return searches
         .report(key)
-        .thenApply(found -> found.map(built::with).orElseGet(() -> searching(key, built)));
+        .thenApply(
+            found -> found.map(scanned(key, built)::with).orElseGet(() -> searching(key, built)));
+  }
+
+  /** A new foreign key may build nothing, and still reads its table. */
+  private Progress scanned(SwitchKey key, Progress built) {
+    return built.withRowsAtLeast(gates.orphans().rowsRead(key));
   }
 
   private Progress searching(SwitchKey key, Progress built) {

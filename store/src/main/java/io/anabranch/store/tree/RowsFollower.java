@@ -34,9 +34,9 @@ final class RowsFollower implements Follower {
   }
 
   /**
-   * Returns the row that is stored for one of the source. Translating again is cheaper than reading.
-   * But a limit counts from the source's row, and differs by release, so a row that was stored under
-   * an earlier definition can be past one now.
+   * Returns the row that is stored for one of the source. Translating again is cheaper than
+   * reading. But a limit counts from the source's row, and differs by release, so a row that was
+   * stored under an earlier definition can be past one now.
    */
   private @Nullable Bytes present(Writer writer, Bytes key, Bytes source) {
     Bytes translated = doubted ? null : attempt(key, source).result();

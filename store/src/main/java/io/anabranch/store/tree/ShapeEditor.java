@@ -191,7 +191,7 @@ final class ShapeEditor {
     }
     if (!(definition instanceof TreeDef.Root root)) {
       return new Tree(
- definition, spaces, present.doubted() && present.definition() instanceof TreeDef.Rows);
+          definition, spaces, present.doubted() && present.definition() instanceof TreeDef.Rows);
     }
     if (spaces == null) {
       throw new IllegalStateException(id + " cannot become a root before it is complete");
