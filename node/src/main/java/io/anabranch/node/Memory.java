@@ -39,6 +39,14 @@ public final class Memory {
           "-XX:InlineSmallCode=1200");
 
   /**
+   * Has the compiler keep the steps and types that it has not seen yet. A new leader, a swap and a
+   * backlog each bring hundreds, and would throw away the code of every write just when it is most
+   * needed (journal/compiling-without-guesses.md).
+   */
+  private static final List<String> NO_GUESSES =
+      List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-XX:-UseTypeSpeculation");
+
+  /**
    * What a shard node or a gateway takes whatever its size: the JVM's classes, compiled code,
    * stacks and libraries. It was measured at 145 MB (journal/memory-of-a-node.md).
    */
@@ -131,6 +139,9 @@ public final class Memory {
     }
     if (node.role() == NodeRole.SHARD) {
       options.addAll(QUIET_COMPILER);
+      if (node.cluster() == Cluster.PRODUCTION) {
+        options.addAll(NO_GUESSES);
+      }
     }
     return options;
   }
