@@ -170,6 +170,7 @@ final class Handover {
             replica.commitIndex(),
             replica.log.last().index(),
             replica.snapshots.lending(),
+            replica.health.onlyBuilds(),
             replica.scheduler.budget().hasWorkToShed(),
             harm.ticks()),
         pipelines.stream().filter(Pipeline::flowing).map(Pipeline::describe).toList());

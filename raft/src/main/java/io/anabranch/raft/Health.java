@@ -71,6 +71,10 @@ final class Health {
     warmth = warm;
   }
 
+  boolean onlyBuilds() {
+    return machine.onlyBuilds();
+  }
+
   Condition condition() {
     return new Condition(
         fitness(),

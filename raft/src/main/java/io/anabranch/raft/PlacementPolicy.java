@@ -30,6 +30,8 @@ final class PlacementPolicy {
     SLOWNESS(HandoverCause.SLOWNESS, Ticks.SLOW_STEADY),
     /** Replicas that finish within a moment of each other are not worth a handover. */
     UNFINISHED_WORK(HandoverCause.UNFINISHED_WORK, Ticks.HEARTBEAT + 2),
+    /** The others have built what a step waits for, and the leader has not soon followed. */
+    LATE_BUILD(HandoverCause.UNFINISHED_WORK, Ticks.LATE_BUILD_STEADY),
     /**
      * Work that is needed to serve soon ties the lead to its replica, and a machine that does it
      * for two shards takes twice as long. So a new leader gives way before it is far ahead.
@@ -63,6 +65,7 @@ final class PlacementPolicy {
    *
    * @param applying the applied index, counting a batch that is on its way
    * @param lending a peer is copying its snapshot, which a handover would make start over
+   * @param onlyBuilds see {@link StateMachine#onlyBuilds}
    * @param canShedWork its node has background work, which rests once writes queue up
    * @param harm for how many ticks of slowness this one counts; see {@link Harm}
    */
@@ -74,6 +77,7 @@ final class PlacementPolicy {
       long commit,
       long last,
       boolean lending,
+      boolean onlyBuilds,
       boolean canShedWork,
       int harm) {}
 
@@ -141,8 +145,7 @@ final class PlacementPolicy {
     watchWarmUp(view);
     Reason due = null;
     for (Reason reason : Reason.values()) {
-      boolean holds = view.followers().stream().anyMatch(peer -> favours(reason, leader, peer));
-      int held = reason.count(heldTicks.getOrDefault(reason, 0), holds, leader);
+      int held = reason.count(heldTicks.getOrDefault(reason, 0), holds(reason, view), leader);
       heldTicks.put(reason, held);
       if (due == null && held >= steadyTicks(reason) && isDue(reason, view)) {
         due = reason;
@@ -229,6 +232,18 @@ final class PlacementPolicy {
     }
   }
 
+  private boolean holds(Reason reason, View view) {
+    return view.followers().stream().anyMatch(peer -> favours(reason, view.leader(), peer))
+        && (reason != Reason.LATE_BUILD || needsWorkToServe || onlyLeaderIsAwaited(view));
+  }
+
+  /** A majority must build. While another of it is at work, a move would end the wait no sooner. */
+  private boolean onlyLeaderIsAwaited(View view) {
+    long sound = view.followers().stream().filter(peer -> isSound(view.leader(), peer)).count();
+    long ahead = view.followers().stream().filter(peer -> isAhead(view.leader(), peer)).count();
+    return ahead == sound || 2 * ahead > sound + 1;
+  }
+
   private boolean isDue(Reason reason, View view) {
     boolean mayWait = reason.cause.canWait();
     return !(mayWait && restTicks > 0)
@@ -248,8 +263,8 @@ final class PlacementPolicy {
               && isQuicker(other, own)
               && (isSick(leader) || !leader.canShedWork())
               && Delays.clearlyWorse(own.delayMicros(), inheritedDelayMicros);
-      case UNFINISHED_WORK ->
-          isSound(leader, peer) && peer.applied() >= workKnownAt && hasLessWork(other, own);
+      case UNFINISHED_WORK -> !leader.onlyBuilds() && isAhead(leader, peer) && suits(other, own);
+      case LATE_BUILD -> leader.onlyBuilds() && isAhead(leader, peer) && suits(other, own);
       case BALANCE_OF_WORK ->
           needsWorkToServe
               && ticksLeftAsNew > 0
@@ -269,9 +284,19 @@ final class PlacementPolicy {
         && isAsQuick(peer.condition(), leader.condition());
   }
 
+  private boolean isAhead(Leader leader, Follower peer) {
+    return isSound(leader, peer)
+        && peer.applied() >= workKnownAt
+        && peer.condition().unfinishedWork() < leader.condition().unfinishedWork();
+  }
+
   private boolean hasLessWork(Condition one, Condition than) {
-    return one.unfinishedWork() < than.unfinishedWork()
-        && (needsWorkToServe || isAsQuick(one, than));
+    return one.unfinishedWork() < than.unfinishedWork() && suits(one, than);
+  }
+
+  /** Returns whether a replica is quick enough to get the lead for its work. */
+  private boolean suits(Condition one, Condition inPlaceOf) {
+    return needsWorkToServe || isAsQuick(one, inPlaceOf);
   }
 
   /** Work that is needed to serve makes its replica look slow, and a move would waste it. */

@@ -94,6 +94,14 @@ public interface StateMachine<R> {
   }
 
   /**
+   * Returns whether all {@linkplain #unfinishedWork unfinished work} is builds for a step that has
+   * yet to be logged. They only delay that step, so the lead is in no hurry to move. Any thread.
+   */
+  default boolean onlyBuilds() {
+    return false;
+  }
+
+  /**
    * Returns whether clients get no answers from a leader with {@linkplain #unfinishedWork
    * unfinished work}. The work then places the lead, however slow a replica is. Any thread.
    */

@@ -41,6 +41,7 @@ class PlacementPolicyTest {
   }
 
   private boolean serving = true;
+  private boolean onlyBuilds;
   private final State leader = new State();
   private final State preferred = new State();
   private final State other = new State();
@@ -56,6 +57,29 @@ class PlacementPolicyTest {
     leader.work = 2;
     preferred.work = 1;
     assertThat(nextMove()).hasValue(new Move(Reason.UNFINISHED_WORK, OTHER, 4));
+  }
+
+  @Test
+  void aLeaderThatBuildsStaysUntilAMajorityHasWaitedForItAlone() {
+    onlyBuilds = true;
+    leader.work = 1;
+    preferred.work = 1;
+    assertThat(nextMove()).isEmpty();
+    preferred.work = 0;
+    assertThat(nextMove())
+        .hasValue(new Move(Reason.LATE_BUILD, PREFERRED, Ticks.LATE_BUILD_STEADY));
+  }
+
+  @Test
+  void itWaitsForNoFollowerThatIsUnsoundNorForAnyWhereOneBuildIsEnough() {
+    onlyBuilds = true;
+    leader.work = 1;
+    preferred.work = 1;
+    preferred.fitness = Fitness.SHORT_OF_DISK;
+    assertThat(nextMove()).hasValue(new Move(Reason.LATE_BUILD, OTHER, Ticks.LATE_BUILD_STEADY));
+    preferred.fitness = Fitness.READY;
+    policy = new PlacementPolicy(null, true, 0);
+    assertThat(nextMove()).hasValue(new Move(Reason.LATE_BUILD, OTHER, Ticks.LATE_BUILD_STEADY));
   }
 
   @Test
@@ -325,6 +349,7 @@ class PlacementPolicyTest {
             INDEX,
             INDEX,
             false,
+            onlyBuilds,
             leader.canShedWork,
             1),
         List.of(preferred.as(PREFERRED), other.as(OTHER)));

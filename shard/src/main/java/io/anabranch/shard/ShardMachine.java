@@ -247,6 +247,11 @@ final class ShardMachine implements StateMachine<Long> {
   }
 
   @Override
+  public boolean onlyBuilds() {
+    return replica.unfinished().onlyBuilds() && replica.versions().arrival().unfinishedWork() == 0;
+  }
+
+  @Override
   public boolean needsWorkToServe() {
     return replica.role().switchQuorum() == BuildQuorum.SERVING_REPLICA;
   }

@@ -6,15 +6,8 @@ import io.anabranch.raft.RaftStatus;
 import io.anabranch.shard.role.BuildQuorum;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.SwitchRecord;
-import io.anabranch.shard.state.TreeProgress;
 import io.anabranch.shard.state.Trees;
-import io.anabranch.shard.switching.SwitchKey;
-import io.anabranch.store.TreeId;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Set;
 
 /**
  * Counts the builds and copies that clients wait for and that this replica lacks, so that the lead
@@ -24,40 +17,15 @@ final class UnfinishedWork {
   /** Counting looks at every tree of a switch, so it is not done for each change. */
   private static final Duration INTERVAL = Duration.ofMillis(100);
 
-  /** A leader judges its pace over so many counts. By then its followers have heard of the work. */
-  private static final int WINDOW_COUNTS = 20;
-
   /**
-   * A leader that will finish within so many counts, or half of those so far, says that it has no
-   * work. A new leader is slower for some seconds, which a short wait is not worth
-   * (journal/fastest-replicas.md).
+   * A leader tells of its role's work after so many counts, when its followers have heard of it.
    */
-  private static final int COUNTS_WORTH_WAITING = 100;
-
-  /** Each switch is judged alone, so that a short build beside a long one moves no lead. */
-  private final class Pace {
-    private long counts;
-    private long advancedAt;
-    private double doneBefore;
-    private boolean farFromDone;
-
-    boolean isFarFromDone(Set<TreeId> trees) {
-      if (++counts % WINDOW_COUNTS == 0) {
-        double done = TreeProgress.of(replica.store(), trees).done();
-        advancedAt = done > doneBefore ? counts : advancedAt;
-        doneBefore = done;
-        long worthWaiting = Math.max(COUNTS_WORTH_WAITING, advancedAt / 2);
-        boolean stuck = counts - advancedAt > advancedAt / 2;
-        farFromDone = stuck || counts * (1 - done) > done * worthWaiting;
-      }
-      return farFromDone;
-    }
-  }
+  private static final int WINDOW_COUNTS = 20;
 
   private final Replica replica;
   private volatile int count;
+  private volatile boolean onlyBuilds;
   private boolean due;
-  private final Map<SwitchKey, Pace> paces = new HashMap<>();
   private long countsWithWorkForRole;
 
   UnfinishedWork(Replica replica) {
@@ -67,6 +35,11 @@ final class UnfinishedWork {
   /** Any thread. */
   int count() {
     return count;
+  }
+
+  /** Any thread. */
+  boolean onlyBuilds() {
+    return onlyBuilds;
   }
 
   /** Counts again soon, and then for as long as there is any work. */
@@ -79,18 +52,13 @@ final class UnfinishedWork {
 
   private void recount() {
     due = false;
-    Map<SwitchKey, Set<TreeId>> lacking = lackingShadows();
+    int builds = switchesWithoutShadows();
     int forRole = replica.role().unfinishedWork();
-    int pieces = lacking.size() + forRole;
+    int pieces = builds + forRole;
     countsWithWorkForRole = forRole == 0 ? 0 : countsWithWorkForRole + 1;
     int lasting = countsWithWorkForRole >= WINDOW_COUNTS ? forRole : 0;
-    paces.keySet().retainAll(lacking.keySet());
-    for (var entry : lacking.entrySet()) {
-      if (paces.computeIfAbsent(entry.getKey(), _ -> new Pace()).isFarFromDone(entry.getValue())) {
-        lasting++;
-      }
-    }
-    count = replica.leader() == null ? pieces : lasting;
+    onlyBuilds = lasting == 0 && replica.leader() != null;
+    count = replica.leader() == null ? pieces : builds + lasting;
     replica.store().prioritizeBuilds(isAwaited() ? Priority.AWAITED : Priority.BEHIND);
     if (pieces > 0 || replica.catchUp().hurries()) {
       changed();
@@ -109,16 +77,15 @@ final class UnfinishedWork {
         || (replica.role().switchQuorum() == BuildQuorum.MAJORITY && !replica.stalled());
   }
 
-  private Map<SwitchKey, Set<TreeId>> lackingShadows() {
-    Map<SwitchKey, Set<TreeId>> lacking = new LinkedHashMap<>();
+  private int switchesWithoutShadows() {
+    int lacking = 0;
     for (var entry : replica.state().switches().entrySet()) {
+      Database database = replica.role().database(entry.getKey());
       for (SwitchRecord record : entry.getValue().active()) {
-        Database database = replica.role().database(entry.getKey());
-        if (database != null && record.phase() != Phase.PAUSED) {
-          Set<TreeId> trees = database.switchTrees(record.activePlan());
-          if (!Trees.ready(replica.store(), trees)) {
-            lacking.put(new SwitchKey(entry.getKey(), record.switchId()), trees);
-          }
+        if (database != null
+            && record.phase() != Phase.PAUSED
+            && !Trees.ready(replica.store(), database.switchTrees(record.activePlan()))) {
+          lacking++;
         }
       }
     }

@@ -85,6 +85,22 @@ class LateReplicaTest extends ShardsFixture {
   }
 
   @Test
+  void aSlowLeaderStaysWhileAFollowerIsAwaitedToo() {
+    long term = shards.status(leader).term();
+    hold(leader);
+    hold(followers.getFirst());
+    shards.beginBeside(WIDEN);
+    shards.until(() -> held.containsAll(List.of(leader, followers.getFirst())));
+    shards.scheduler.sleep(Duration.ofSeconds(5));
+    assertThat(shards.status(leader).term()).isEqualTo(term);
+
+    holds.get(leader).complete(null);
+    shards.awaitReady();
+    shards.swap(1);
+    assertThat(shards.table("t").scan(SHARD).rows(session)).containsExactly("1|11", "2|21");
+  }
+
+  @Test
   void aBuildThatFailsOnTheLeaderAloneFailsNoSwitch() {
     failBuilds(leader);
     followers.forEach(this::hold);
@@ -118,7 +134,8 @@ class LateReplicaTest extends ShardsFixture {
       return awaited != null && awaited.what().startsWith(followers.getFirst() + " to build");
     });
 
-    // The lead comes back to the only replica that has built, in a new term.
+    // The second handover picks the only replica that has built, which then leads a new term.
+    shards.changeLeader(SHARD);
     shards.changeLeader(SHARD);
     shards.until(() -> shards.leader(SHARD).equals(leader));
 
