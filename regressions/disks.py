@@ -80,8 +80,64 @@ int fdatasync(int fd) { return pay(fd, "", syscall(SYS_fdatasync, fd), 300000); 
 """
 
 
+# A disk that serves 16 reads at once, each in 1 ms, on a machine with no page cache for tables. Each read does go to the
+# real disk, within that time. While $BAD_DISKS/NODE.slow exists, it does 60 reads or syncs a second, one at a time.
+COLD = r"""
+#include <fcntl.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <sys/prctl.h>
+#include <time.h>
+static sem_t lanes;
+static pthread_mutex_t queue = PTHREAD_MUTEX_INITIALIZER;
+static long busy_until;
+__attribute__((constructor)) static void begin(void) { sem_init(&lanes, 0, 16); }
+static long now(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec * 1000000000 + time.tv_nsec;
+}
+static void sleep_until(long nanos) {
+  struct timespec time = {nanos / 1000000000, nanos % 1000000000};
+  while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &time, 0) == EINTR);
+}
+/* Waits for its turn if the disk is slow. Returns whether the file is on a modelled disk, and has the ending. */
+static int queued(int fd, const char *ending) {
+  char link[40], path[900] = {0}, flag[1200], *node;
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, ending) || !bad(fd)) return 0;
+  node = strstr(path, "/data/") + 6;
+  snprintf(flag, sizeof flag, "%s/%.*s.slow", getenv("BAD_DISKS"), (int) strcspn(node, "/"), node);
+  if (!access(flag, F_OK)) {
+    pthread_mutex_lock(&queue);
+    long done = busy_until = (busy_until > now() ? busy_until : now()) + 1000000000 / 60;
+    pthread_mutex_unlock(&queue);
+    sleep_until(done);
+  }
+  return 1;
+}
+ssize_t pread(int fd, void *to, size_t size, off_t at) {
+  if (!queued(fd, ".sst")) return syscall(SYS_pread64, fd, to, size, at);
+  while (sem_wait(&lanes));
+  long done = now() + 1000000 - prctl(PR_GET_TIMERSLACK);
+  ssize_t result = syscall(SYS_pread64, fd, to, size, at);
+  int error = errno;
+  posix_fadvise(fd, at & ~4095L, (size + 8191) & ~4095L, POSIX_FADV_DONTNEED);
+  sleep_until(done);
+  sem_post(&lanes);
+  errno = error;
+  return result;
+}
+ssize_t pread64(int fd, void *to, size_t size, off_t at) { return pread(fd, to, size, at); }
+int fdatasync(int fd) {
+  queued(fd, "");
+  return syscall(SYS_fdatasync, fd);
+}
+"""
+
+
 class Disks:
-    """Gives a node's disk the fault, which is HUNG_SYNCS, FAILED_READS or SLOW, from `spoil` until `mend`."""
+    """Gives a node's disk the fault, which is HUNG_SYNCS, FAILED_READS, SLOW or COLD, from `spoil` until `mend`."""
 
     def __init__(self, fault):
         self._dir = tempfile.mkdtemp(prefix="bad-disks-")

@@ -34,6 +34,11 @@ public interface Loop extends Executor, AutoCloseable {
     return Optional.empty();
   }
 
+  /** Returns whether the calling thread is running one of its tasks. */
+  default boolean isCurrent() {
+    return false;
+  }
+
   Timer schedule(Duration delay, Runnable task);
 
   @Override

@@ -14,6 +14,11 @@ public interface Scheduler {
   /** Returns a monotonic clock. */
   long nanos();
 
+  /** Returns a clock that runs only while the calling thread computes, where there is one. */
+  default long processorNanos() {
+    return nanos();
+  }
+
   /** Returns the wall clock, which is for reports and never for safety. */
   long epochMillis();
 
@@ -43,6 +48,14 @@ public interface Scheduler {
 
   /** Runs disk or processor work that waits for no other task, on a bounded pool. */
   <T> CompletableFuture<T> offload(Supplier<T> task);
+
+  /**
+   * Does as {@link #offload} for a short read that mostly waits for the disk. Many run at once, and
+   * a slow disk then holds up no other work.
+   */
+  default <T> CompletableFuture<T> offloadRead(Supplier<T> task) {
+    return offload(task);
+  }
 
   /** Waits for a future that is itself bounded in time, and rethrows its unchecked failure. */
   <T> T await(CompletableFuture<T> future);

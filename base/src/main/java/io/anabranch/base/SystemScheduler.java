@@ -3,6 +3,7 @@ package io.anabranch.base;
 import com.google.common.base.Suppliers;
 import io.anabranch.base.budget.Budget;
 import io.anabranch.base.budget.IdleProcessors;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -24,19 +25,16 @@ public final class SystemScheduler implements Scheduler {
   /** Most offloaded work waits for the disk, so the pool is not sized by the processors. */
   private static final int OFFLOAD_THREADS = 48;
 
+  /** The reads that a node has its disk serve at once. */
+  private static final int READ_THREADS = 64;
+
   /** Seeds of backfills come from here, and must not follow from other values that are shown. */
   private static final RandomGenerator RANDOM = new SecureRandom();
 
   private final BorrowedTime borrowed = new BorrowedTime(System.nanoTime());
   private final ScheduledThreadPoolExecutor timers = singleThread("timers");
-  private final ThreadPoolExecutor pool =
-      new ThreadPoolExecutor(
-          OFFLOAD_THREADS,
-          OFFLOAD_THREADS,
-          30,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          Thread.ofPlatform().daemon().name("offload-", 0).factory());
+  private final ThreadPoolExecutor pool = pool("offload-", OFFLOAD_THREADS);
+  private final ThreadPoolExecutor readers = pool("read-", READ_THREADS);
 
   private final Supplier<Budget> budget =
       Suppliers.memoize(() ->
@@ -53,18 +51,23 @@ public final class SystemScheduler implements Scheduler {
 
   SystemScheduler(BiConsumer<String, Throwable> halt) {
     this.halt = halt;
-    pool.allowCoreThreadTimeOut(true);
   }
 
   /** Lets the timers' thread and the pool's end. Loops are closed by their owners. */
   public void shutDown() {
     timers.shutdown();
     pool.shutdown();
+    readers.shutdown();
   }
 
   @Override
   public long nanos() {
     return System.nanoTime();
+  }
+
+  @Override
+  public long processorNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   @Override
@@ -105,6 +108,11 @@ public final class SystemScheduler implements Scheduler {
   @Override
   public <T> CompletableFuture<T> offload(Supplier<T> task) {
     return CompletableFuture.supplyAsync(loggingErrors(task), pool);
+  }
+
+  @Override
+  public <T> CompletableFuture<T> offloadRead(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(loggingErrors(task), readers);
   }
 
   @Override
@@ -149,6 +157,19 @@ public final class SystemScheduler implements Scheduler {
             () -> due.complete(null), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
     due.whenComplete((_, _) -> timer.cancel(false));
     return due;
+  }
+
+  private static ThreadPoolExecutor pool(String name, int threads) {
+    var pool =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            30,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name(name, 0).factory());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   private static ScheduledThreadPoolExecutor singleThread(String name) {

@@ -118,6 +118,11 @@ final class ThreadLoop implements Loop {
   }
 
   @Override
+  public boolean isCurrent() {
+    return turn.isHeldByCurrentThread();
+  }
+
+  @Override
   public boolean blocked() {
     Thread thread = runner;
     Look before = lastLook;

@@ -67,6 +67,12 @@ final class Settings {
   double hotShard = 1;
 
   @Option(
+      names = "--app-reads",
+      scope = ScopeType.INHERIT,
+      description = "Seven reads for each write: three by key, two short ranges and two joins.")
+  boolean appReads;
+
+  @Option(
       names = "--side-tables",
       paramLabel = "N",
       scope = ScopeType.INHERIT,
@@ -198,6 +204,7 @@ final class Settings {
     share.hotShard = hotShard;
     share.sideTables = sideTables;
     share.crowded = crowded;
+    share.appReads = appReads;
     share.branches = branches;
     share.warmUpSeconds = warmUpSeconds;
     share.idleSeconds = idleSeconds;
@@ -206,7 +213,8 @@ final class Settings {
   }
 
   Mix mix(int shards) {
-    return new Mix((double) rate / slices, connections, skew, crossShard, hotShard, shards);
+    return new Mix(
+        (double) rate / slices, connections, skew, crossShard, hotShard, shards, appReads);
   }
 
   Duration warmUp() {

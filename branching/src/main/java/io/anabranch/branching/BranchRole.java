@@ -45,6 +45,7 @@ import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.shard.txn.FeedDeletes;
 import io.anabranch.store.Batch;
+import io.anabranch.store.RootEditor;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
@@ -405,6 +406,16 @@ public final class BranchRole implements ShardRole {
     if (command instanceof MirrorCommand.Drop(DatabaseId id) && leadership != null) {
       leadership.quota().forget(id);
     }
+  }
+
+  @Override
+  public void rehearse(RootEditor rows, Bytes bytes) {
+    machine().rehearse(rows, decode(bytes));
+  }
+
+  @Override
+  public void rehearseCommit(RootEditor rows, DatabaseId id, List<RowChange> changes) {
+    machine().rehearseCommit(rows, id, changes);
   }
 
   /** Each command is looked at twice: for what it requires, and to apply it. */

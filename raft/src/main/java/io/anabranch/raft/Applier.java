@@ -94,6 +94,10 @@ final class Applier<R> {
     blockedTicks = loop.blocked() || workingAhead ? blockedTicks + 1 : 0;
   }
 
+  long readDelayNanos() {
+    return machine.readDelayNanos();
+  }
+
   boolean blocked() {
     return blockedTicks >= Ticks.BLOCKED;
   }
@@ -221,7 +225,7 @@ final class Applier<R> {
             && Iterables.all(own, Proposal::brief);
     Executor applying = brief ? loop::executeBrief : loop;
     applying.execute(() -> {
-      CompletableFuture<?> ahead = machine.workAhead(commands.getFirst());
+      CompletableFuture<?> ahead = machine.workAhead(commands);
       if (ahead != null) {
         strand.execute(() -> awaitWorkAhead(ahead, generation));
         return;

@@ -99,6 +99,7 @@ final class DelayProbe {
       return;
     }
     delays.wokeLate(lateNanos);
+    delays.reading(replica.applier.readDelayNanos());
     replica.log.takeSyncNanos().ifPresent(delays::synced);
     if (++samples % SAMPLES_PER_MESSAGE == 0) {
       NodeId peer = peers.get((int) (samples / SAMPLES_PER_MESSAGE % peers.size()));

@@ -11,9 +11,9 @@ import java.util.Queue;
 
 /**
  * What a replica's machine would add to the slower writes, if it led: the longest of the waits for
- * a processor, a sync of the log, and a round trip to a majority. A sum would count a pause up to
- * three times. Leaders and followers sample alike, so their measures compare. The queue of a
- * leader's own work is left out, since it follows the lead.
+ * a processor, a sync of the log, a very slow read, and a round trip to a majority. A sum would
+ * count a pause up to three times. Leaders and followers sample alike, so their measures compare.
+ * The queue of a leader's own work is left out, since it follows the lead.
  */
 final class Delays {
   private static final int FIRST_MEMORY_TICKS = 60 * Ticks.SECOND;
@@ -38,6 +38,9 @@ final class Delays {
 
   private static final int STALLS_THAT_COUNT = 4;
   private static final int STALL_MEMORY_TICKS = 20 * Ticks.SECOND;
+
+  /** Only a leader has many reads, so the wait for a sound disk would count against any. */
+  private static final long SLOW_READ_NANOS = Duration.ofMillis(50).toNanos();
 
   private record Stall(long atTick, long nanos) {}
 
@@ -75,6 +78,7 @@ final class Delays {
   private final int peersForMajority;
   private final Samples wakeUps = new Samples(64, 6);
   private final Samples syncs = new Samples(32, 3);
+  private final Samples reads = new Samples(12, 5);
   private final Map<NodeId, Samples> roundTrips = new HashMap<>();
   private final Queue<Stall> stalls = EvictingQueue.create(STALLS_THAT_COUNT);
   private long ticks;
@@ -108,6 +112,15 @@ final class Delays {
     syncs.add(nanos);
   }
 
+  /** Takes the wait so far of the oldest read that is under way. */
+  void reading(long nanos) {
+    reads.add(nanos < SLOW_READ_NANOS ? 0 : nanos);
+  }
+
+  boolean readsSlowly() {
+    return reads.high() > 0;
+  }
+
   void roundTrip(NodeId peer, long nanos) {
     // The median leaves out most pauses, which count at the replica that has them.
     Samples samples = roundTrips.computeIfAbsent(peer, _ -> new Samples(8, 4));
@@ -127,7 +140,12 @@ final class Delays {
             .max()
             .orElse(0);
     long worst =
-        Longs.max(WAKE_UPS_OF_A_WRITE * wakeUps.high(), syncs.high(), roundTrip, repeatedStall());
+        Longs.max(
+            WAKE_UPS_OF_A_WRITE * wakeUps.high(),
+            syncs.high(),
+            reads.high(),
+            roundTrip,
+            repeatedStall());
     measuredMicros = (int) Math.min(worst / 1000, MOST_MICROS);
     peakMicros = Math.max(measuredMicros, (int) (peakMicros * PEAK_DECAY));
   }
@@ -178,6 +196,7 @@ final class Delays {
     wakeUps.clear();
     stalls.clear();
     syncs.clear();
+    reads.clear();
     roundTrips.clear();
     measuredMicros = 0;
     peakMicros = 0;

@@ -65,7 +65,11 @@ final class Handover {
   }
 
   void tick() {
-    harm.tick(replica.scheduler.nanos(), replica.log.last().index(), replica.applier::reached);
+    harm.tick(
+        replica.scheduler.nanos(),
+        replica.log.last().index(),
+        replica.applier::reached,
+        replica.delays.readsSlowly());
     policy.prefer(replica.config.preferredLeader());
     View view = view();
     Reason reason = policy.tick(view).orElse(null);

@@ -5,7 +5,7 @@ import java.util.function.LongPredicate;
 
 /**
  * Says for how much each tick counts against a slow leader. One that hardly runs has few ticks, and
- * one whose writes queue up has no seconds in which to see whether that passes.
+ * one whose writes or reads queue up has no seconds in which to see whether that passes.
  */
 final class Harm {
   private static final long LONG_WAIT_NANOS = Duration.ofMillis(90).toNanos();
@@ -25,7 +25,7 @@ final class Harm {
     timedNanos = nowNanos;
   }
 
-  void tick(long nowNanos, long lastIndex, LongPredicate applied) {
+  void tick(long nowNanos, long lastIndex, LongPredicate applied, boolean readsSlowly) {
     if (applied.test(timedIndex)) {
       // A queue lasts until an entry has got through within a tick.
       queued &= timedNanos != tickNanos;
@@ -39,7 +39,10 @@ final class Harm {
     ticks =
         (int)
             Math.min(
-                MOST_TICKS, queued || gap > LONG_WAIT_NANOS ? WEIGHT_OF_A_QUEUE * passed : passed);
+                MOST_TICKS,
+                queued || readsSlowly || gap > LONG_WAIT_NANOS
+                    ? WEIGHT_OF_A_QUEUE * passed
+                    : passed);
     tickNanos = nowNanos;
   }
 

@@ -55,11 +55,16 @@ public interface StateMachine<R> {
   List<R> apply(List<Command> commands);
 
   /**
-   * May start brief work off the loop for the next command, which is committed, and return its end.
-   * The command is then offered again, first here. The replica does not count as stalled meanwhile.
+   * May start brief work off the loop for the next commands, which are committed, and return its
+   * end. They are then offered again, first here. The replica does not count as stalled meanwhile.
    */
-  default @Nullable CompletableFuture<?> workAhead(Command next) {
+  default @Nullable CompletableFuture<?> workAhead(List<Command> next) {
     return null;
+  }
+
+  /** Returns for how long its oldest read has been waiting for the disk. Any thread, and often. */
+  default long readDelayNanos() {
+    return 0;
   }
 
   /** This replica leads, and has applied every command that earlier leaders committed. */

@@ -58,6 +58,7 @@ final class ShardMachine implements StateMachine<Long> {
   private final StoreFolders folders;
   private final Deque<Proposal> proposals = new ArrayDeque<>();
   private final EarlyPieces earlyPieces;
+  private final FetchAhead fetchAhead;
   private volatile boolean stalled;
   private boolean lacksBuild;
 
@@ -65,6 +66,7 @@ final class ShardMachine implements StateMachine<Long> {
     this.replica = replica;
     this.folders = folders;
     this.earlyPieces = new EarlyPieces(replica);
+    this.fetchAhead = new FetchAhead(replica);
   }
 
   void proposing(Bytes encoded, ShardCommand command) {
@@ -93,12 +95,21 @@ final class ShardMachine implements StateMachine<Long> {
   }
 
   @Override
-  public @Nullable CompletableFuture<?> workAhead(Command next) {
-    return replica.loaded()
-            && next.data().length() <= LARGE_COMMAND_BYTES
-            && earlyPieces.mayTake(next)
-        ? earlyPieces.write(next.index(), peek(next.data()))
-        : null;
+  public @Nullable CompletableFuture<?> workAhead(List<Command> commands) {
+    Command next = commands.getFirst();
+    if (!replica.loaded() || next.data().length() > LARGE_COMMAND_BYTES) {
+      return null;
+    }
+    CompletableFuture<?> written =
+        earlyPieces.mayTake(next) ? earlyPieces.write(next.index(), peek(next.data())) : null;
+    return written == null && fetchAhead.isDue(next)
+        ? fetchAhead.start(commands, this::peek)
+        : written;
+  }
+
+  @Override
+  public long readDelayNanos() {
+    return replica.store().reads().delayNanos();
   }
 
   @Override
@@ -140,6 +151,7 @@ final class ShardMachine implements StateMachine<Long> {
       if (!results.isEmpty()
           && (bytes > BYTES_PER_TASK
               || earlyPieces.mayTake(logged)
+              || fetchAhead.isDue(logged)
               || replica.scheduler().nanos() - start > NANOS_PER_TASK)) {
         break;
       }

@@ -45,6 +45,7 @@ public final class SimulatedProcess implements Scheduler {
   private long backlogNanos;
   private long shardTaskNanos;
   private long nextOffloadNanos;
+  private Duration slowestRead = SLOW;
   private boolean alive = true;
   private int pauses;
 
@@ -226,6 +227,29 @@ public final class SimulatedProcess implements Scheduler {
     return CompletableFuture.supplyAsync(task, body -> runAt(soon() + delay, body));
   }
 
+  @Override
+  public <T> CompletableFuture<T> offloadRead(Supplier<T> task) {
+    if (slowestRead.equals(SLOW)) {
+      return offload(task);
+    }
+    // It may read at any point of its time, and so before a commit that its end follows.
+    return after(halfARead())
+        .thenCompose(_ -> offload(task))
+        .thenCompose(result -> after(halfARead()).thenApply(_ -> result));
+  }
+
+  private Duration halfARead() {
+    return world.between(slowestRead.dividedBy(100), slowestRead.dividedBy(2));
+  }
+
+  /**
+   * Lets each read off a loop take from a fiftieth of this to all of it, so that they overtake each
+   * other.
+   */
+  public void slowReads(Duration longest) {
+    slowestRead = longest;
+  }
+
   /** Makes the next task that is offloaded take this much longer. */
   public void delayNextOffload(Duration delay) {
     nextOffloadNanos = delay.toNanos();
@@ -264,6 +288,7 @@ public final class SimulatedProcess implements Scheduler {
     private final boolean runsShard;
     private long busyUntil;
     private int unfinished;
+    private boolean current;
     private boolean closed;
 
     SimulatedLoop(String name) {
@@ -312,8 +337,15 @@ public final class SimulatedProcess implements Scheduler {
       return !(runsShard && shardTaskNanos > 0) && busyUntil - world.nanos() > SLOW.toNanos();
     }
 
+    @Override
+    public boolean isCurrent() {
+      return current;
+    }
+
     private void finish(Runnable task) {
+      current = true;
       task.run();
+      current = false;
       unfinished--;
     }
 

@@ -3,16 +3,13 @@ package io.anabranch.store;
 import io.anabranch.base.Bytes;
 import io.anabranch.store.tree.Draft;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One atomic step. Readers, and a restart, see all of it or none. Its writes to trees take bounded
  * memory, however many they are, so until it commits a tree that it writes may be read only through
  * {@link #get} or a cursor that was opened before.
  */
-public interface Batch extends RootWriter {
-  /** Returns a root's row, with this batch's writes. */
-  @Nullable Bytes get(TreeId root, Bytes key);
+public interface Batch extends RootEditor {
 
   /**
    * Makes a draft's changes, which must be the only rows that this batch reads or writes. Returns

@@ -13,6 +13,8 @@ import io.anabranch.store.build.BuildRehearsal;
 import io.anabranch.store.build.Builder;
 import io.anabranch.store.log.ChangeLog;
 import io.anabranch.store.rocks.Failures;
+import io.anabranch.store.rocks.LoopReads;
+import io.anabranch.store.rocks.Miss;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.UndoLog;
@@ -28,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -76,6 +79,7 @@ final class RocksStore implements Store, Ledger.Listener {
     this.rocks = rocks;
     this.shardLoop = shardLoop;
     this.folder = folder;
+    rocks.reads().serve(shardLoop, storage.workers().scheduler(), storage.newResidence());
     donors = folder.resolve("donors");
     Folders.delete(donors);
     Path builds = Folders.create(folder.resolve("builds"));
@@ -294,6 +298,22 @@ final class RocksStore implements Store, Ledger.Listener {
   @Override
   public Batch batch() {
     return ledger.begin();
+  }
+
+  @Override
+  public LoopReads reads() {
+    return rocks.reads();
+  }
+
+  @Override
+  public boolean wantsRehearsals() {
+    return ledger.wantsRehearsals();
+  }
+
+  @Override
+  public @Nullable CompletableFuture<?> rehearse(Consumer<RootEditor> changes) {
+    List<Miss> misses = ledger.rehearse(changes);
+    return misses.isEmpty() ? null : rocks.reads().fetch(misses);
   }
 
   @Override

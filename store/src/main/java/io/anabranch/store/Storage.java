@@ -15,8 +15,11 @@ import io.anabranch.base.worker.Worker;
 import io.anabranch.base.worker.WorkerSetup;
 import io.anabranch.store.build.Workers;
 import io.anabranch.store.rocks.Checksums;
+import io.anabranch.store.rocks.DiskReads;
 import io.anabranch.store.rocks.Failures;
+import io.anabranch.store.rocks.Residence;
 import io.anabranch.store.rocks.Rocks;
+import io.anabranch.store.rocks.SimulatedResidence;
 import io.anabranch.store.rocks.Space;
 import io.anabranch.store.rocks.Tuning;
 import io.anabranch.store.tree.Header;
@@ -52,6 +55,7 @@ public final class Storage implements AutoCloseable {
   private final Workers workers;
   private final long writeBufferBytes;
   private final Runnable stopThreads;
+  private final Supplier<Residence> residences;
   private final Set<RocksStore> stores = ConcurrentHashMap.newKeySet();
 
   private Storage(
@@ -59,7 +63,9 @@ public final class Storage implements AutoCloseable {
       long writeBufferBytes,
       long batchBytes,
       Workers workers,
+      Supplier<Residence> residences,
       Runnable stopThreads) {
+    this.residences = residences;
     this.batchBytes = batchBytes;
     this.tuning = tuning;
     this.writeBufferBytes = writeBufferBytes;
@@ -104,7 +110,9 @@ public final class Storage implements AutoCloseable {
             SMALL_ROWS,
             16 * MIB,
             Folders::freeBytes);
-    var storage = new Storage(tuning, writeBufferBytes, BATCH_BYTES, workers, chores::shutdown);
+    var storage =
+        new Storage(
+            tuning, writeBufferBytes, BATCH_BYTES, workers, DiskReads::new, chores::shutdown);
     storage.followBudget();
     return storage;
   }
@@ -140,7 +148,20 @@ public final class Storage implements AutoCloseable {
     return tiny(scheduler, true, Folders::freeBytes);
   }
 
+  /** Like {@link #simulated}, with stores whose memory holds only so many reads of their trees. */
+  public static Storage simulatedCold(Scheduler scheduler, int reads) {
+    return tiny(scheduler, true, Folders::freeBytes, () -> new SimulatedResidence(reads));
+  }
+
   static Storage tiny(Scheduler scheduler, boolean repeatable, ToLongFunction<Path> freeBytes) {
+    return tiny(scheduler, repeatable, freeBytes, () -> Residence.MEMORY);
+  }
+
+  static Storage tiny(
+      Scheduler scheduler,
+      boolean repeatable,
+      ToLongFunction<Path> freeBytes,
+      Supplier<Residence> residences) {
     Workers workers =
         new Workers(
             scheduler,
@@ -151,7 +172,12 @@ public final class Storage implements AutoCloseable {
             4 * KIB,
             freeBytes);
     return new Storage(
-        new Tuning(4 * MIB, 16 * MIB, repeatable), 16 * MIB, 8 * KIB, workers, () -> {});
+        new Tuning(4 * MIB, 16 * MIB, repeatable),
+        16 * MIB,
+        8 * KIB,
+        workers,
+        residences,
+        () -> {});
   }
 
   /**
@@ -197,6 +223,10 @@ public final class Storage implements AutoCloseable {
   /** Returns how far a closed store has applied. It writes nothing, so it works on a full disk. */
   public long appliedIndexIn(Path folder) {
     return Header.decode(Rocks.peek(folder, tuning, Space.HEADER, Bytes.EMPTY)).appliedIndex();
+  }
+
+  Residence newResidence() {
+    return residences.get();
   }
 
   Tuning tuning() {

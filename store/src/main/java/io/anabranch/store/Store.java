@@ -3,11 +3,13 @@ package io.anabranch.store;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.Loop;
 import io.anabranch.base.budget.Priority;
+import io.anabranch.store.rocks.LoopReads;
 import io.anabranch.store.tree.Draft;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,18 @@ public interface Store extends StoreReader, AutoCloseable {
 
   /** Starts a batch, and drops one that was not committed. */
   Batch batch();
+
+  /** Returns what keeps the loop's reads off the disk. Any thread. */
+  LoopReads reads();
+
+  /** Returns whether the next batches are worth a {@link #rehearse rehearsal}. */
+  boolean wantsRehearsals();
+
+  /**
+   * Fetches what a later batch with these changes will read, and changes nothing. Returns the end
+   * of that, or null if memory has it all. A row that memory lacks shows as absent.
+   */
+  @Nullable CompletableFuture<?> rehearse(Consumer<RootEditor> changes);
 
   /**
    * Works out the writes of some changes for a later batch, or returns null if they depend on what

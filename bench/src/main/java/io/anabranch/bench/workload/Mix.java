@@ -6,6 +6,7 @@ package io.anabranch.bench.workload;
  * @param skew the exponent of the Zipf distribution of keys
  * @param crossShard the share of writes that are transactions on two accounts
  * @param hotShard how many times each other shard's writes shard 0 gets
+ * @param appReads whether each write comes with an application's seven reads
  */
 public record Mix(
     double writesPerSecond,
@@ -13,7 +14,12 @@ public record Mix(
     double skew,
     double crossShard,
     double hotShard,
-    int shards) {
+    int shards,
+    boolean appReads) {
   static final double INSERTS = 0.3;
   static final double SIDE_TABLES = 0.05;
+
+  double readsForAWrite() {
+    return appReads ? 7 : 0.25;
+  }
 }

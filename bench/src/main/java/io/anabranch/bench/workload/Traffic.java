@@ -16,13 +16,13 @@ import java.util.stream.LongStream;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
 import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
 
-/** The live load: skewed updates, inserts and point reads, each entered in its table's ledger. */
+/** The live load: skewed updates, inserts and reads, each entered in its table's ledger. */
 public final class Traffic implements AutoCloseable {
   /** A prime above any slice's row count, by which popular rows are scattered over the table. */
   private static final long SCATTER = 2_654_435_761L;
 
   private static final int MAX_AMOUNT_ADDED = 100;
-  private static final int WRITES_FOR_A_READ = 4;
+  private static final int ROWS_OF_A_RANGE = 20;
 
   private final Mix mix;
   private final List<Target> targets;
@@ -35,7 +35,13 @@ public final class Traffic implements AutoCloseable {
 
   /** A table, with its statements and its distribution of keys. */
   private record Target(
-      Ledger ledger, DiscreteSampler ranks, String insert, String update, String select) {
+      Ledger ledger,
+      DiscreteSampler ranks,
+      String insert,
+      String update,
+      String select,
+      String range,
+      String join) {
     static Target of(Ledger ledger, double skew) {
       String table = ledger.part().table();
       String byKey = " WHERE account_id = ? AND charge_id = ?";
@@ -47,7 +53,18 @@ public final class Traffic implements AutoCloseable {
               skew),
           Charge.insertInto(table),
           "UPDATE " + table + " SET amount_cents = amount_cents + ?, status = ?" + byKey,
-          "SELECT amount_cents, status, memo FROM " + table + byKey);
+          "SELECT amount_cents, status, memo, charge_id FROM " + table + byKey,
+          """
+          SELECT amount_cents, status, memo, charge_id FROM %s
+          WHERE account_id = ? AND charge_id >= ? ORDER BY charge_id LIMIT %d\
+          """
+              .formatted(table, ROWS_OF_A_RANGE),
+          """
+          SELECT b.amount_cents, b.status, b.memo, b.charge_id
+          FROM %1$s a JOIN %1$s b ON b.account_id = a.account_id AND b.invoice_id = a.invoice_id
+          WHERE a.account_id = ? AND a.charge_id = ?\
+          """
+              .formatted(table));
     }
   }
 
@@ -63,8 +80,8 @@ public final class Traffic implements AutoCloseable {
     reads =
         new Pacer(
             database,
-            Math.ceilDiv(mix.connections(), WRITES_FOR_A_READ),
-            mix.writesPerSecond() / WRITES_FOR_A_READ,
+            (int) Math.ceil(mix.connections() * Math.min(2, mix.readsForAWrite())),
+            mix.writesPerSecond() * mix.readsForAWrite(),
             log.series(LatencyLog.Kind.READ),
             this::read);
     writes = new Pacer(database, mix.connections(), mix.writesPerSecond(), this::nextWrite);
@@ -73,7 +90,7 @@ public final class Traffic implements AutoCloseable {
   /** Changes the rate of writes, and that of reads with it. */
   public void setRate(double writesPerSecond) {
     writes.setRate(writesPerSecond);
-    reads.setRate(writesPerSecond / WRITES_FOR_A_READ);
+    reads.setRate(writesPerSecond * mix.readsForAWrite());
   }
 
   /**
@@ -190,10 +207,17 @@ public final class Traffic implements AutoCloseable {
     long least =
         Charge.of(Charge.accountOf(key), Charge.idOf(key)).amount()
             + target.ledger().peek(key).added();
-    try (ResultSet row = withKey(session.prepare(target.select()), 1, key).executeQuery()) {
-      if (!row.next() || row.getLong(1) < least) {
-        surprise(target, key, "was read without an acknowledged write");
+    int kind = mix.appReads() ? ThreadLocalRandom.current().nextInt(7) : 0;
+    String query = kind < 3 ? target.select() : kind < 5 ? target.range() : target.join();
+    int found = 0;
+    // Each kind of read gives that row once, among any others.
+    try (ResultSet row = withKey(session.prepare(query), 1, key).executeQuery()) {
+      while (row.next()) {
+        found += row.getInt(4) == Charge.idOf(key) && row.getLong(1) >= least ? 1 : 0;
       }
+    }
+    if (found != 1) {
+      surprise(target, key, "was read without an acknowledged write");
     }
   }
 

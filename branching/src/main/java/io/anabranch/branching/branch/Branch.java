@@ -16,7 +16,7 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.BranchRequests;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.role.TableReader;
-import io.anabranch.store.Batch;
+import io.anabranch.store.RootEditor;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.util.ArrayList;
@@ -261,7 +261,7 @@ public record Branch(
   }
 
   /** Applies a commit made on the branch. */
-  public void write(Batch batch, List<RowChange> changes) {
+  public void write(RootEditor batch, List<RowChange> changes) {
     for (RowChange change : changes) {
       HiddenKeys.add(batch, overlay, change, overlay.writeRow(batch, change));
     }

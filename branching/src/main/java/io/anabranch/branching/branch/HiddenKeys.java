@@ -13,7 +13,7 @@ import io.anabranch.model.row.RowCursor;
 import io.anabranch.model.schema.Layout;
 import io.anabranch.model.schema.Table;
 import io.anabranch.shard.role.TableReader;
-import io.anabranch.store.Batch;
+import io.anabranch.store.RootEditor;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.TreeReader;
@@ -64,7 +64,8 @@ public final class HiddenKeys {
     }
   }
 
-  private static void setUnlisted(Batch batch, TreeId keys, @Nullable Bytes before, long rows) {
+  private static void setUnlisted(
+      RootEditor batch, TreeId keys, @Nullable Bytes before, long rows) {
     if (before != null || rows > 0) {
       batch.write(keys, UNLISTED, before, rows > 0 ? Bytes.wrap(Longs.toByteArray(rows)) : null);
     }
@@ -78,7 +79,7 @@ public final class HiddenKeys {
   }
 
   /** Hides a written key, under which the branch had a row of its own or none. */
-  static void add(Batch batch, Overlay overlay, RowChange change, boolean wasOwn) {
+  static void add(RootEditor batch, Overlay overlay, RowChange change, boolean wasOwn) {
     TreeId keys = overlay.hidden(change.table());
     if (batch.get(keys, change.key()) == null) {
       Table table = overlay.rows().schema().table(change.table());

@@ -13,7 +13,7 @@ import io.anabranch.model.row.RowChange;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.schema.TableId;
-import io.anabranch.store.Batch;
+import io.anabranch.store.RootEditor;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeId;
 import java.util.HashMap;
@@ -88,7 +88,7 @@ public record Overlay(
   }
 
   /** Applies a change to the own rows, and returns whether one of them had its key. */
-  public boolean writeRow(Batch batch, RowChange change) {
+  public boolean writeRow(RootEditor batch, RowChange change) {
     TreeId tree = rows.placement(change.table()).rows();
     Bytes before = batch.get(tree, change.key());
     if (before != null || change.after() != null) {

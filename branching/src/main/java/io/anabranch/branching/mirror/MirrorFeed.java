@@ -11,7 +11,9 @@ import io.anabranch.model.row.RowChange;
 import io.anabranch.shard.txn.FeedDeletes;
 import io.anabranch.store.Batch;
 import io.anabranch.store.LogExtent;
+import io.anabranch.store.RootWriter;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the commands that bring production's change log into the mirror. */
@@ -72,10 +74,20 @@ final class MirrorFeed {
   }
 
   void applyPart(Batch batch, MirrorCommand.ApplyPart part) {
-    if (isFed() && new MirrorData.Parts(part.commit(), part.from()).equals(data.parts())) {
+    if (isNext(part)) {
       write(batch, part.commit(), part.changes());
       data.put(batch, new MirrorData.Parts(part.commit(), part.from() + part.changes().size()));
     }
+  }
+
+  void rehearsePart(RootWriter rows, MirrorCommand.ApplyPart part) {
+    if (isNext(part)) {
+      writeRows(rows, part.changes());
+    }
+  }
+
+  private boolean isNext(MirrorCommand.ApplyPart part) {
+    return isFed() && new MirrorData.Parts(part.commit(), part.from()).equals(data.parts());
   }
 
   void endParts(Batch batch, MirrorCommand.EndParts end) {
@@ -89,25 +101,38 @@ final class MirrorFeed {
   }
 
   void applyCommits(Batch batch, List<LogEntry> entries) {
+    advance(batch, forEachNew(entries, (commit, changes) -> write(batch, commit, changes)));
+  }
+
+  void rehearseCommits(RootWriter rows, List<LogEntry> entries) {
+    forEachNew(entries, (_, changes) -> writeRows(rows, changes));
+  }
+
+  /** Gives the commits that come next to a writer, and returns the last of them. */
+  private LogTail forEachNew(List<LogEntry> entries, BiConsumer<LogTail, List<RowChange>> writer) {
     LogTail applied = data.feed().applied();
     for (LogEntry entry : entries) {
       if (follows(entry, applied)) {
-        write(batch, entry.tail(), ((LogEvent.Commit) entry.event()).changes());
+        writer.accept(entry.tail(), ((LogEvent.Commit) entry.event()).changes());
         applied = entry.tail();
       }
     }
-    advance(batch, applied);
+    return applied;
   }
 
-  /** A table that was lost stays empty, since a change needs the row that it replaces. */
   private void write(Batch batch, LogTail commit, List<RowChange> changes) {
     if (deletes != null) {
       deletes.add(commit.position(), changes);
     }
+    writeRows(batch, changes);
+  }
+
+  /** A table that was lost stays empty, since a change needs the row that it replaces. */
+  private void writeRows(RootWriter rows, List<RowChange> changes) {
     LostRows lost = data.lost();
     data.tables()
         .write(
-            batch,
+            rows,
             lost.mirror()
                 ? changes.stream().filter(change -> !lost.includes(change.table())).toList()
                 : changes);

@@ -22,6 +22,7 @@ import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.shard.txn.FeedDeletes;
 import io.anabranch.store.Batch;
 import io.anabranch.store.FreezeId;
+import io.anabranch.store.RootEditor;
 import io.anabranch.store.TreeId;
 import java.util.List;
 import java.util.Objects;
@@ -155,6 +156,22 @@ public final class MirrorMachine {
       case MirrorCommand.Relist relist ->
           ifStarted(relist.branch(), branch -> relist(batch, branch, relist));
       case MirrorCommand.Drop(DatabaseId id) -> reshaper.reshape(batch, _ -> data.drop(batch, id));
+    }
+  }
+
+  /** Makes the feed's changes of rows that a command would, and has no other effect. */
+  public void rehearse(RootEditor rows, MirrorCommand command) {
+    if (command instanceof MirrorCommand.ApplyCommits(LogRun run)) {
+      feed.rehearseCommits(rows, run.entries());
+    } else if (command instanceof MirrorCommand.ApplyPart part) {
+      feed.rehearsePart(rows, part);
+    }
+  }
+
+  /** Does the same for a commit made on a branch. */
+  public void rehearseCommit(RootEditor rows, DatabaseId id, List<RowChange> changes) {
+    if (data.rules() == Rules.BRANCH_KEYS) {
+      ifStarted(id, branch -> branch.write(rows, changes));
     }
   }
 

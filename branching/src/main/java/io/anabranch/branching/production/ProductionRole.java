@@ -23,6 +23,7 @@ import io.anabranch.shard.role.ReadyCommit;
 import io.anabranch.shard.role.ShardHost;
 import io.anabranch.shard.role.ShardRole;
 import io.anabranch.store.Batch;
+import io.anabranch.store.RootEditor;
 import io.anabranch.store.Store;
 import io.anabranch.store.TreeId;
 import java.util.List;
@@ -139,6 +140,11 @@ public final class ProductionRole implements ShardRole {
   @Override
   public long commit(Batch batch, DatabaseId id, List<RowChange> changes, long epochMillis) {
     return data().record(batch, new LogEvent.Commit(changes), epochMillis);
+  }
+
+  @Override
+  public void rehearseCommit(RootEditor rows, DatabaseId id, List<RowChange> changes) {
+    data().tables().write(rows, changes);
   }
 
   @Override

@@ -72,11 +72,11 @@ public final class PlacedReader implements TableReader {
   /** Scans an index for the rows whose keys pass a test. */
   public RowCursor scanIndex(IndexId id, KeyRange range, boolean reverse, Predicate<Bytes> shows) {
     Index index = table.findIndex(id).orElseThrow();
-    EntryEncoder encoder = new EntryEncoder(table.layout(), index.parts(), null);
+    KeyCodec codec = KeyCodec.forIndex(index.parts());
     return new MappedCursor(
         trees.open(placement.index(id)).scan(range, reverse),
         entry -> {
-          Bytes key = encoder.rowKey(entry.key());
+          Bytes key = EntryEncoder.rowKey(codec, entry.key());
           if (!shows.test(key)) {
             return null;
           }

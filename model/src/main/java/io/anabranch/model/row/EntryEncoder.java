@@ -204,7 +204,12 @@ public final class EntryEncoder {
   }
 
   public Bytes rowKey(Bytes entry) {
+    return rowKey(codec, entry);
+  }
+
+  /** Needs only the codec of the index's parts, which costs far less to make than an encoder. */
+  public static Bytes rowKey(KeyCodec parts, Bytes entry) {
     return Bytes.wrap(
-        Arrays.copyOfRange(entry.array(), prefixLength(entry.array(), 0), entry.length()));
+        Arrays.copyOfRange(entry.array(), parts.length(entry.array(), 0), entry.length()));
   }
 }

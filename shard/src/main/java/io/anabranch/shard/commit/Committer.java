@@ -19,6 +19,7 @@ import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.ShardTransaction.Stage;
 import io.anabranch.shard.txn.Transactions;
+import io.anabranch.store.rocks.Miss;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -218,6 +219,8 @@ public final class Committer {
       if (obstacle == null) {
         obstacle = gate.obstacle(transaction, changes);
       }
+    } catch (Miss miss) {
+      obstacle = term.fetch(List.of(miss));
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(term.shard().report(e));
     }

@@ -52,7 +52,8 @@ final class ChildSearch implements AutoCloseable {
   }
 
   /**
-   * Starts the search for a duty. One that needs a scan takes the queued duties of its kind along.
+   * Starts the search for the first duty, and takes that from the queue unless it throws. One that
+   * needs a scan takes the queued duties of its kind along.
    */
   static ChildSearch start(
       RunningStep step,
@@ -70,8 +71,10 @@ final class ChildSearch implements AutoCloseable {
             : link.pathWithoutIndexes();
     Optional<List<Bytes>> committed =
         path.exact()
-            ? link.children(children.committed(), path, duty.value(), ROWS_READ_ON_LOOP)
+            ? step.fromMemory(
+                () -> link.children(children.committed(), path, duty.value(), ROWS_READ_ON_LOOP))
             : Optional.empty();
+    transaction.duties().pop();
     Optional<List<Bytes>> staged =
         committed.flatMap(_ ->
             children.fewStaged(path.index(), link.range(path, duty.value()), ROWS_READ_ON_LOOP));

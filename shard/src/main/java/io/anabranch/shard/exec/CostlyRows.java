@@ -7,6 +7,7 @@ import io.anabranch.model.expr.SlowValues;
 import io.anabranch.model.expr.Steps;
 import io.anabranch.shard.query.MemoryAccount;
 import io.anabranch.shard.query.TableRules;
+import io.anabranch.store.rocks.Miss;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -137,9 +138,9 @@ final class CostlyRows {
   boolean onRow(Supplier<Boolean> work) {
     try {
       return MemoryAccount.LARGE_ROWS.run(work);
-    } catch (TooCostly costly) {
+    } catch (TooCostly | Miss leaving) {
       parts.forEach(Part::keepLatest);
-      throw costly;
+      throw leaving;
     } finally {
       parts.forEach(part -> part.latest = null);
     }

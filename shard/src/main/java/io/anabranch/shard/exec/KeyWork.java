@@ -16,6 +16,7 @@ import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.txn.LockTable;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.TableAccess;
+import io.anabranch.store.rocks.Miss;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -139,6 +140,8 @@ final class KeyWork implements AutoCloseable {
         if (!advance()) {
           break;
         }
+      } catch (Miss miss) {
+        pause = step.term.fetch(List.of(miss));
       } catch (CostlyRows.TooCostly row) {
         pause =
             step.term.onLoop(step.reads.compute(transaction.database(), row)).thenAccept(_ -> {});
@@ -265,8 +268,8 @@ final class KeyWork implements AutoCloseable {
   }
 
   private void findParent(Link link, Duty duty) {
-    Bytes value = link.wantedBy(tables.access(link.child()).current(duty.row()));
-    if (value == null || tables.lockParent(link, value)) {
+    Bytes value = step.fromMemory(() -> orphaned(link, duty)).orElse(null);
+    if (value == null) {
       duties.pop();
     } else if (duty.equals(secondTry)) {
       duties.pop();
@@ -280,6 +283,12 @@ final class KeyWork implements AutoCloseable {
     }
   }
 
+  /** Locks the parent of a duty's row, or returns the value that no parent has. */
+  private Optional<Bytes> orphaned(Link link, Duty duty) {
+    return Optional.ofNullable(link.wantedBy(tables.access(link.child()).current(duty.row())))
+        .filter(value -> !tables.lockParent(link, value));
+  }
+
   private void findChildren(Link link, Duty.Vacated duty) {
     if (phase == Phase.UNLISTED) {
       // The write may be from before the swap that made these columns a unique key.
@@ -290,7 +299,6 @@ final class KeyWork implements AutoCloseable {
       pauseUntil(step.term.settled());
       return;
     }
-    duties.pop();
     search =
         ChildSearch.start(
             step,
@@ -303,7 +311,7 @@ final class KeyWork implements AutoCloseable {
   private void visitNext(ChildSearch children) {
     Bytes key = children.peek();
     if (key != null) {
-      costly.onRow(() -> visit(children, key));
+      step.fromMemory(() -> costly.onRow(() -> visit(children, key)));
       children.pop();
       return;
     }

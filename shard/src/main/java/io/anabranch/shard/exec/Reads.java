@@ -29,12 +29,14 @@ import io.anabranch.shard.txn.Transactions;
 import io.anabranch.shard.txn.WriteSet;
 import io.anabranch.store.Store;
 import io.anabranch.store.StoreReader;
+import io.anabranch.store.rocks.Miss;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -170,7 +172,13 @@ public final class Reads {
       return null;
     }
     try (Scan scan = scanOf(view, store, statement, compiled, transaction)) {
-      return scan.allIfQuick(term::nanos);
+      return term.shard()
+          .store()
+          .reads()
+          .fromMemory(() -> Optional.ofNullable(scan.allIfQuick(term::nanos)))
+          .orElse(null);
+    } catch (Miss _) {
+      return null;
     }
   }
 

@@ -23,8 +23,9 @@ import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.TableAccess;
 import io.anabranch.shard.txn.Transactions;
 import io.anabranch.store.Snapshot;
-import io.anabranch.store.Store;
+import io.anabranch.store.rocks.Miss;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** A statement that writes or locks, which works on a few rows at a time. */
 final class RunningStatement extends RunningStep {
   private static final int MANY_ROWS = 32;
+  private static final int ROWS_LOOKED_AHEAD = 64;
 
   /** Foreign keys get a turn at so many duties, which then share each search for children. */
   private static final int MOST_QUEUED_DUTIES = 8192;
@@ -53,6 +55,7 @@ final class RunningStatement extends RunningStep {
   private List<Candidate> found = List.of();
   private @Nullable UnaryOperator<Bytes> toPresentSchema;
   private int next;
+  private int lookedAhead;
   private int locksBeforeItem;
   private int failingRow = -1;
   private boolean inserts;
@@ -135,11 +138,20 @@ final class RunningStatement extends RunningStep {
       case Compiler.Advisory advisory ->
           lockAdvisory(
               new AdvisoryWork(transactions.locks(), transaction, statement, advisory.operation()));
-      case Compiler.OnTable compiled -> begin(database, compiled);
+      case Compiler.OnTable compiled -> {
+        TableId table = compiled.rules().table().id();
+        try {
+          misfits = fromMemory(() -> database.hasMisfits(table, term.shard().store()));
+        } catch (Miss miss) {
+          after(term.fetch(List.of(miss)), _ -> prepare());
+          return;
+        }
+        begin(compiled);
+      }
     }
   }
 
-  private void begin(Database database, Compiler.OnTable compiled) {
+  private void begin(Compiler.OnTable compiled) {
     TableId table = compiled.rules().table().id();
     Operation operation = compiled.plan().operation();
     if (!(operation instanceof Operation.Select)) {
@@ -154,12 +166,12 @@ final class RunningStatement extends RunningStep {
     }
     transaction.use(table);
     transaction.runsOn(statement.schemaVersion());
-    Store store = term.shard().store();
+
     var access =
         new TableAccess(transactions, transaction, transaction.step(), compiled.rules(), term);
     Arguments arguments = statement.arguments();
     work = new RowWork(transaction, compiled.plan(), arguments, access, term.shard());
-    misfits = database.hasMisfits(table, store);
+
     inserts = operation instanceof Operation.Insert;
     if (operation instanceof Operation.Insert insert && insert.moved() != null) {
       access.noteNewKey();
@@ -331,14 +343,18 @@ final class RunningStatement extends RunningStep {
     }
   }
 
-  /** Returns false if the statement now waits, for a lock or a costly expression. */
+  /** Returns false if the statement now waits, for a lock, the disk or a costly expression. */
   private boolean workOnItem(RowWork rows) {
     failingRow = inserts ? next : -1;
     long counted = rows.table().rules().countedNanos();
     try {
-      if (!(inserts ? rows.insert(translated(newRows.get(next))) : takeCandidate(rows))) {
+      if (!fromMemory(
+          () -> inserts ? rows.insert(translated(newRows.get(next))) : takeCandidate(rows))) {
         transactions.locks().releaseLatest(transaction, locksBeforeItem);
       }
+    } catch (Miss miss) {
+      after(term.fetch(withNextRows(miss, rows)), _ -> workOnItems());
+      return false;
     } catch (CostlyRows.TooCostly costly) {
       after(term.onLoop(reads.compute(statement.database(), costly)), _ -> workOnItems());
       return false;
@@ -368,6 +384,16 @@ final class RunningStatement extends RunningStep {
     }
     lastKey = null;
     return true;
+  }
+
+  /** An insert has what its next rows will miss fetched too. A scan has read all other rows. */
+  private List<Miss> withNextRows(Miss miss, RowWork rows) {
+    List<Miss> misses = new ArrayList<>(List.of(miss));
+    if (inserts && toPresentSchema == null && next >= lookedAhead) {
+      lookedAhead = Math.min(items(), next + 1 + ROWS_LOOKED_AHEAD);
+      newRows.subList(next + 1, lookedAhead).forEach(row -> rows.table().missesOfNew(row, misses));
+    }
+    return misses;
   }
 
   private boolean takeCandidate(RowWork rows) {

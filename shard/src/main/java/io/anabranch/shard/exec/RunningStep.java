@@ -14,10 +14,13 @@ import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.ShardTransaction;
 import io.anabranch.shard.txn.Transactions;
+import io.anabranch.store.rocks.LoopReads;
+import io.anabranch.store.rocks.Miss;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,8 @@ abstract class RunningStep implements ShardTransaction.Running {
   final Statement statement;
   private final Deferral deferral;
   private final CompletableFuture<Reply> reply = new CompletableFuture<>();
+
+  private final LoopReads.Tries tries;
   private Loop.@Nullable Timer lockTimer;
   private @Nullable KeyWork keys;
 
@@ -52,6 +57,7 @@ abstract class RunningStep implements ShardTransaction.Running {
     this.transaction = transaction;
     this.statement = statement;
     this.deferral = deferral;
+    this.tries = term.tries();
   }
 
   /** Does its first work. */
@@ -145,6 +151,11 @@ abstract class RunningStep implements ShardTransaction.Running {
   /** Returns whether the loop's other work should have a turn, after so many items. */
   boolean isTurnOver(int items, long startNanos) {
     return items == ITEMS_PER_TURN || (items > 0 && term.nanos() - startNanos > TURN_NANOS);
+  }
+
+  /** Does a piece of work that can start afresh, or throws {@link Miss} if it needs the disk. */
+  <T> T fromMemory(Supplier<T> work) {
+    return tries.run(work);
   }
 
   void awaitLock(LockKey key, Runnable then) {

@@ -2,6 +2,7 @@ package io.anabranch.shard.exec;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.anabranch.base.Scheduler;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.protocol.DatabaseId;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -26,12 +28,20 @@ import java.util.function.Supplier;
  * so one branch's runaway queries cannot take the threads that the feed and other branches need.
  *
  * <p>Each {@link Kind} has a line of its own, which can always run one slice. So a write never
- * waits for a query, nor a short scan for a long one.
+ * waits for a query, nor a short scan for a long one. Glances are so short that many run at once.
  */
 public final class ScanQueue {
   private static final int MAX_OPEN_PER_DATABASE = 2048;
   private static final int RUNNING_PER_DATABASE =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+
+  private static final int GLANCES = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
+
+  /** On a cold store a glance mostly waits, and the disk serves many at once. */
+  private static final int COLD_GLANCES = 48;
+
+  /** There its waits count as one part in so many of its time. */
+  private static final int PARTS_OF_A_WAIT = 10;
 
   /** What a slice is for. Earlier kinds get a free turn first. */
   enum Kind {
@@ -39,8 +49,14 @@ public final class ScanQueue {
     READERS_GLANCE,
     WRITERS_SLICE,
     READERS_SLICE,
-    COSTLY_ROW
+    COSTLY_ROW;
+
+    boolean isGlance() {
+      return this == WRITERS_GLANCE || this == READERS_GLANCE;
+    }
   }
+
+  private static final List<Kind> KINDS = List.of(Kind.values());
 
   private static final class Line {
     final Deque<Runnable> waiting = new ArrayDeque<>();
@@ -90,10 +106,7 @@ public final class ScanQueue {
     Line line = all.computeIfAbsent(kind, _ -> new Line());
     var result = new CompletableFuture<T>();
     line.waiting.add(() ->
-        shard
-            .scheduler()
-            .offload(
-                () -> MemoryAccount.LARGE_SCANS.run(() -> slice.apply(shard.scheduler()::nanos)))
+        start(kind, slice)
             .whenCompleteAsync(
                 (value, failure) -> {
                   line.running--;
@@ -109,20 +122,47 @@ public final class ScanQueue {
     return result;
   }
 
+  private <T> CompletableFuture<T> start(Kind kind, Function<LongSupplier, T> slice) {
+    Scheduler scheduler = shard.scheduler();
+    boolean waits = kind.isGlance() && shard.isCold();
+    Supplier<T> task =
+        () ->
+            MemoryAccount.LARGE_SCANS.run(
+                () -> slice.apply(waits ? workClock() : scheduler::nanos));
+    return kind.isGlance() ? scheduler.offloadRead(task) : scheduler.offload(task);
+  }
+
+  /** Returns a clock for this thread that a few reads from the disk hardly move. */
+  private LongSupplier workClock() {
+    Scheduler scheduler = shard.scheduler();
+    return () -> scheduler.processorNanos() + scheduler.nanos() / PARTS_OF_A_WAIT;
+  }
+
+  private boolean hasRoom(Kind kind, Map<Kind, Line> all) {
+    int running = running(all, other -> other.isGlance() == kind.isGlance());
+    return running
+        < (!kind.isGlance() ? RUNNING_PER_DATABASE : shard.isCold() ? COLD_GLANCES : GLANCES);
+  }
+
   private void advance(DatabaseId database, Map<Kind, Line> all) {
-    for (Line line : List.copyOf(all.values())) {
-      while (!line.waiting.isEmpty()
-          && (line.running == 0 || running(all) < RUNNING_PER_DATABASE)) {
+    for (Kind kind : KINDS) {
+      Line line = all.get(kind);
+      while (line != null && !line.waiting.isEmpty() && (line.running == 0 || hasRoom(kind, all))) {
         line.running++;
         line.waiting.remove().run();
       }
     }
-    if (running(all) == 0) {
+    if (running(all, _ -> true) == 0) {
       lines.remove(database);
     }
   }
 
-  private static int running(Map<Kind, Line> all) {
-    return all.values().stream().mapToInt(line -> line.running).sum();
+  private static int running(Map<Kind, Line> all, Predicate<Kind> counted) {
+    int running = 0;
+    for (Kind kind : KINDS) {
+      Line line = all.get(kind);
+      running += line != null && counted.test(kind) ? line.running : 0;
+    }
+    return running;
   }
 }

@@ -115,7 +115,10 @@ public final class LinkedScan implements Pass {
     try (var scan =
         new Scan(plan.links().get(place).read().plan(), run, source.table(), source.own())) {
       running = scan;
-      Scan.Slice slice = scan.next(nanos, (int) left, MOST_NANOS);
+      Scan.Slice slice = scan.allIfQuick(nanos, (int) left, MOST_NANOS);
+      if (slice == null) {
+        throw new TooLarge();
+      }
       spend(scan.scannedBytes());
       Tuple result =
           Tuple.of(
@@ -125,7 +128,7 @@ public final class LinkedScan implements Pass {
                   run.parameters().row(),
                   ArrayValue.of(Lists.transform(slice.results(), Tuple::row))));
       pageLeft -= result.weight();
-      if (slice.more() || pageLeft < 0) {
+      if (pageLeft < 0) {
         decline();
       }
       results.add(result);

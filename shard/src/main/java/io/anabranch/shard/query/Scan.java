@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,8 @@ public final class Scan implements Pass {
     }
   }
 
+  private static final Slice NOTHING_YET = new Slice(List.of(), true);
+
   private static final class CostlyRow extends RuntimeException {
     CostlyRow() {
       super(null, null, false, false);
@@ -53,10 +56,13 @@ public final class Scan implements Pass {
   }
 
   private final CompiledPlan plan;
-  private final Frame frame;
-  private final VisibleRows rows;
+  private final Arguments arguments;
+  private final TableReader table;
+  private final OwnRows own;
+  private Frame frame;
+  private VisibleRows rows;
   private final MemoryAccount memory = new MemoryAccount();
-  private final Sink sink;
+  private Sink sink;
   private final boolean filters;
   private Predicate<RowView> wanted = _ -> true;
   private boolean mustBeQuick;
@@ -73,10 +79,17 @@ public final class Scan implements Pass {
    */
   public Scan(CompiledPlan plan, Arguments arguments, TableReader table, OwnRows own) {
     this.plan = plan;
+    this.arguments = arguments;
+    this.table = table;
+    this.own = own;
+    this.filters = !(arguments.begun() instanceof Begun.ByQuery);
+    begin();
+  }
+
+  private void begin() {
     this.frame = plan.frame(arguments, Steps.boundedForEachRow(this::onCostlyRow, memory::add));
     this.rows = new VisibleRows(table, plan, arguments, own);
     this.sink = sink(plan, arguments, memory);
-    this.filters = !(arguments.begun() instanceof Begun.ByQuery);
     this.ended = arguments.satisfiedBy(0) && plan.operation() instanceof Operation.Select;
   }
 
@@ -92,16 +105,27 @@ public final class Scan implements Pass {
 
   /** Returns all its results, or null if they are many or a row is costly. It is then of no use. */
   public @Nullable Slice allIfQuick(LongSupplier nanos) {
+    return allIfQuick(nanos, SLICE_BYTES, SLICE_NANOS);
+  }
+
+  @Nullable Slice allIfQuick(LongSupplier nanos, int mostBytes, long mostNanos) {
+    Slice slice = ifQuick(() -> next(nanos, mostBytes, mostNanos));
+    return slice == null || slice.more() ? null : slice;
+  }
+
+  /** Gives up, in the middle of a row, at one that is costly or very large. */
+  private @Nullable Slice ifQuick(Supplier<Slice> work) {
     mustBeQuick = true;
     try {
-      Slice slice = MemoryAccount.LARGE_ROWS.runIfSmall(() -> next(nanos));
-      return slice == null || slice.more() ? null : slice;
+      return MemoryAccount.LARGE_ROWS.runIfSmall(work);
     } catch (CostlyRow _) {
       return null;
+    } finally {
+      mustBeQuick = false;
     }
   }
 
-  Slice next(LongSupplier nanos, int mostBytes, long mostNanos) {
+  private Slice next(LongSupplier nanos, int mostBytes, long mostNanos) {
     return MemoryAccount.LARGE_ROWS.run(() -> {
       read(nanos, mostBytes, mostNanos);
       return take();
@@ -110,10 +134,18 @@ public final class Scan implements Pass {
 
   @Override
   public Slice glance(LongSupplier nanos) {
-    return MemoryAccount.LARGE_ROWS.run(() -> {
-      read(nanos, GLANCE_BYTES, GLANCE_NANOS);
-      return ended || sink.full() ? take() : new Slice(List.of(), true);
-    });
+    Slice seen =
+        ifQuick(() -> {
+          read(nanos, GLANCE_BYTES, GLANCE_NANOS);
+          return ended || sink.full() ? take() : NOTHING_YET;
+        });
+    if (seen != null) {
+      return seen;
+    }
+    // It has given nothing yet, so the next slice can start again.
+    close();
+    begin();
+    return NOTHING_YET;
   }
 
   /** Returns what the last slice read, with a fixed cost added for each row. */
@@ -205,6 +237,7 @@ public final class Scan implements Pass {
     rows.close();
     memory.close();
     releaseParameters.run();
+    releaseParameters = Runnables.doNothing();
     if (planCounted) {
       planCounted = false;
       plan.scanClosed();

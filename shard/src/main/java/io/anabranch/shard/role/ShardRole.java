@@ -7,6 +7,7 @@ import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.SwitchPlan;
 import io.anabranch.store.Batch;
+import io.anabranch.store.RootEditor;
 import io.anabranch.store.Snapshot;
 import io.anabranch.store.TreeId;
 import java.util.List;
@@ -181,6 +182,12 @@ public interface ShardRole extends AutoCloseable {
 
   /** Applies one of the role's own commands. */
   void apply(Batch batch, Bytes command);
+
+  /** Makes the changes of rows that {@link #apply} would, and has no other effect. */
+  default void rehearse(RootEditor rows, Bytes command) {}
+
+  /** Does the same for {@link #commit}. */
+  default void rehearseCommit(RootEditor rows, DatabaseId id, List<RowChange> changes) {}
 
   /** Runs after batches were committed, on every replica. */
   void applied();

@@ -222,7 +222,7 @@ final class Attempt {
         && (rows == 0
             || (rows <= MAX_CHECKED_ROWS
                 && shadowsComplete()
-                && check.fits(transaction, changes)))) {
+                && check.fitsFromMemory(transaction, changes)))) {
       return null;
     }
     if (stage == Stage.CHECKING) {

@@ -18,6 +18,8 @@ import io.anabranch.shard.state.Translation;
 import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.txn.LockTable;
 import io.anabranch.shard.txn.ShardTransaction;
+import io.anabranch.store.rocks.LoopReads;
+import io.anabranch.store.rocks.Miss;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -40,6 +42,7 @@ final class FitCheck {
   private final SwitchPlan plan;
   private final Translation translation;
   private final KeyFit foreignKeys;
+  private final Map<ShardTransaction, LoopReads.Tries> missing = new HashMap<>();
   private final Map<TableId, TableRules> newRules = new HashMap<>();
 
   /** A new primary key or unique value, and the table that it is in now. */
@@ -65,6 +68,19 @@ final class FitCheck {
                 || plan.requiresEmpty(change.table())
                 || foreignKeys.concerns(change.table()))
         .count();
+  }
+
+  /** Does as {@link #fits}, or throws {@link Miss} if it must be asked again after a fetch. */
+  boolean fitsFromMemory(ShardTransaction transaction, List<RowChange> changes) {
+    LoopReads.Tries tries = Objects.requireNonNullElseGet(missing.remove(transaction), term::tries);
+    int kept = transaction.locks().size();
+    try {
+      return tries.run(() -> fits(transaction, changes));
+    } catch (Miss miss) {
+      locks.releaseLatest(transaction, kept);
+      missing.put(transaction, tries);
+      throw miss;
+    }
   }
 
   /**

@@ -30,6 +30,11 @@ public interface LocalShard {
 
   Store store();
 
+  /** Returns whether the store's reads go to the disk just now. */
+  default boolean isCold() {
+    return store().reads().isCold();
+  }
+
   ShardRole role();
 
   ShardState state();

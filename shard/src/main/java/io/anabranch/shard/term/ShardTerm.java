@@ -15,7 +15,10 @@ import io.anabranch.raft.RaftStatus;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.state.ShardCommand;
 import io.anabranch.shard.state.ShardState;
+import io.anabranch.store.rocks.LoopReads;
+import io.anabranch.store.rocks.Miss;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -228,6 +231,16 @@ public final class ShardTerm {
           }
         }));
     return here;
+  }
+
+  /** Returns what has work on the loop read only from memory, for one caller. */
+  public LoopReads.Tries tries() {
+    return shard.store().reads().tries();
+  }
+
+  /** Completes on the loop when the work that has missed should start afresh. */
+  public CompletableFuture<Void> fetch(List<Miss> misses) {
+    return onLoop(shard.store().reads().fetch(misses));
   }
 
   /** Sends a request to the leader of a shard of this cluster. */

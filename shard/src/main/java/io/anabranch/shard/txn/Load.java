@@ -11,6 +11,8 @@ import io.anabranch.shard.staging.RowVersion;
 import io.anabranch.shard.staging.Section;
 import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.term.StagingLimits;
+import io.anabranch.store.rocks.LoopReads;
+import io.anabranch.store.rocks.Miss;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +47,7 @@ public final class Load implements AutoCloseable {
   private final TableAccess table;
   private final BooleanSupplier stopped;
   private final int step;
+  private final LoopReads.Tries tries;
 
   private final MemoryAccount spare = new MemoryAccount();
 
@@ -66,6 +69,7 @@ public final class Load implements AutoCloseable {
     this.table = table;
     this.stopped = stopped;
     this.step = transaction.step();
+    this.tries = term.tries();
   }
 
   /** Returns whether a transaction is unsettled only by the pieces of a load, which may go on. */
@@ -161,22 +165,30 @@ public final class Load implements AutoCloseable {
       List<Bytes> keys = piece.locks().get(at).keys();
       for (int next = at == firstSection ? firstKey : 0; next < keys.size(); next++) {
         if (++claimed % KEYS_BETWEEN_LOOKS_AT_THE_CLOCK == 0 && term.nanos() - start > TURN_NANOS) {
-          return claimLater(piece, at, next);
+          return claimAfter(term.onLoop(DECLINED), piece, at, next);
         }
-        if (!isUnused(section, keys.get(next))) {
+        Bytes key = keys.get(next);
+        boolean unused;
+        try {
+          unused = tries.run(() -> isUnused(section, key));
+        } catch (Miss miss) {
+          return claimAfter(term.fetch(List.of(miss)), piece, at, next);
+        }
+        if (!unused) {
           transaction.staging().dropClaims();
           transactions.locks().releaseUnstaged(transaction);
           return DECLINED;
         }
-        transaction.staging().claimNext(section, keys.get(next));
+        transaction.staging().claimNext(section, key);
       }
     }
     return transactions.stager().propose(transaction, piece, stopped).thenApply(_ -> piece.count());
   }
 
-  private CompletableFuture<Integer> claimLater(NewRows piece, int section, int key) {
-    return term.onLoop(DECLINED)
-        .thenCompose(_ -> stopped.getAsBoolean() ? DECLINED : claimFrom(piece, section, key));
+  private CompletableFuture<Integer> claimAfter(
+      CompletableFuture<?> wait, NewRows piece, int section, int key) {
+    return wait.thenCompose(
+        _ -> stopped.getAsBoolean() ? DECLINED : claimFrom(piece, section, key));
   }
 
   private boolean isUnused(Section section, Bytes key) {

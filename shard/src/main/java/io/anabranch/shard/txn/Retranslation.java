@@ -1,5 +1,6 @@
 package io.anabranch.shard.txn;
 
+import com.google.common.collect.Iterables;
 import io.anabranch.base.Bytes;
 import io.anabranch.base.SqlException;
 import io.anabranch.model.row.RowChange;
@@ -12,6 +13,7 @@ import io.anabranch.shard.staging.StagedRows;
 import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.Translation;
 import io.anabranch.shard.term.ShardTerm;
+import io.anabranch.store.rocks.Miss;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -55,6 +57,7 @@ final class Retranslation {
   private final IdentityHashMap<WriteSet.Write, Integer> passedInMemory = new IdentityHashMap<>();
 
   private Phase phase = Phase.IN_MEMORY;
+  private boolean fetched;
 
   /** Where the phase goes on among the staged rows, or null if it has had the last. */
   private @Nullable Bytes nextStaged;
@@ -103,6 +106,12 @@ final class Retranslation {
       if (!transaction.missedSwaps().isEmpty()) {
         setWritesAside();
       }
+      List<Miss> misses = fetched ? List.of() : missesOfNextWrites();
+      fetched = !misses.isEmpty();
+      if (fetched) {
+        term.fetch(misses).thenRun(this::turn);
+        return;
+      }
       CompletableFuture<Void> move;
       if (doSome()) {
         move = transactions.stager().moveIfDue(transaction);
@@ -132,6 +141,18 @@ final class Retranslation {
     } catch (RuntimeException e) {
       fail(CrossedSwaps.doesNotFit(term.shard().report(e).getMessage()));
     }
+  }
+
+  /** The rows of a table that has just been built are on the disk alone. */
+  private List<Miss> missesOfNextWrites() {
+    List<Miss> misses = new ArrayList<>();
+    if (phase == Phase.IN_MEMORY && term.shard().isCold()) {
+      for (WriteSet.Write write :
+          Iterables.limit(transaction.writes().untranslated(), WRITES_PER_TURN)) {
+        access(write.change().table(), write.step()).missOf(write.change().key(), misses);
+      }
+    }
+    return misses;
   }
 
   /** Returns false once the phase has nothing left to do. */

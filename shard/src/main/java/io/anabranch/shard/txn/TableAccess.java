@@ -1,6 +1,7 @@
 package io.anabranch.shard.txn;
 
 import io.anabranch.base.Bytes;
+import io.anabranch.base.SqlException;
 import io.anabranch.model.row.KeyRange;
 import io.anabranch.model.row.LockMode;
 import io.anabranch.model.row.RowChange;
@@ -19,15 +20,18 @@ import io.anabranch.shard.staging.StagedWrites;
 import io.anabranch.shard.state.LockKey;
 import io.anabranch.shard.term.ShardTerm;
 import io.anabranch.shard.term.StagingLimits;
+import io.anabranch.store.rocks.Miss;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One step's reads and writes of one table, under locks. A method that meets another transaction's
- * lock throws {@link LockTable.Busy} before it has written anything.
+ * lock throws {@link LockTable.Busy} before it has written anything. So does one that throws {@link
+ * Miss}.
  */
 public final class TableAccess {
 
@@ -110,6 +114,32 @@ public final class TableAccess {
   /** Returns the same of a unique value, which any uncommitted row that took it has locked. */
   boolean isUnused(UniqueValue value) {
     return transactions.locks().holder(lockOf(value)) == null && !committed.has(value);
+  }
+
+  /** Lists what the insert of a row would have to read from the disk, as far as that is cheap. */
+  public void missesOfNew(Bytes row, List<Miss> misses) {
+    TableReader rows = committed.table();
+    try {
+      missOf(rules.key(row), misses);
+      if (!rules.hasSlowIndex()) {
+        rules.uniqueValues(row).forEach(value -> listMiss(() -> keysIn(rows, value), misses));
+      }
+    } catch (SqlException _) {
+      // The row is not complete yet, or will fail in its turn.
+    }
+  }
+
+  /** Lists the read of a committed row, if memory lacks it. */
+  void missOf(Bytes key, List<Miss> misses) {
+    listMiss(() -> committed.table().get(key) != null, misses);
+  }
+
+  private void listMiss(Supplier<?> read, List<Miss> misses) {
+    try {
+      term.shard().store().reads().fromMemory(read);
+    } catch (Miss miss) {
+      misses.add(miss);
+    }
   }
 
   /** Returns the row that a write to the key would replace. */
@@ -290,6 +320,10 @@ public final class TableAccess {
     rules.uniqueValues(before).forEach(this::lockValue);
     rules.uniqueValues(after).forEach(this::lockValue);
     lockRow(key, LockMode.UPDATE);
+    if (term.shard().store().reads().isCold()) {
+      // The second write reads these, when it is too late to start afresh.
+      rules.uniqueValues(after).forEach(this::holderOf);
+    }
     write(key, before, null);
     write(newKey, null, after);
     transaction.moves().add(step, new Moves.Rekeyed(table, key, newKey));
@@ -371,9 +405,11 @@ public final class TableAccess {
             ? 0
             : rules.nanosOfEntries(key, before) + rules.nanosOfEntries(key, after);
     int computing = (int) Math.min(nanos / StagingLimits.NANOS_PER_UNIT, Short.MAX_VALUE);
-    transaction.staging().computing().add(computing);
     var change = new RowChange(table, key, before, after, known);
-    transaction.writes().put(step, known == null ? change : sinceStaged(change), trees + computing);
+    RowChange written = known == null ? change : sinceStaged(change);
+    term.shard().store().reads().noWayBack();
+    transaction.staging().computing().add(computing);
+    transaction.writes().put(step, written, trees + computing);
   }
 
   /** Only a row's first write tells whether a delete on a branch hides anything. */

@@ -1,6 +1,7 @@
 package io.anabranch.shard.txn;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import io.anabranch.base.Bytes;
@@ -203,6 +204,10 @@ public final class WriteSet {
   void startTranslating() {
     journal.reversed().forEach(untranslated::addFirst);
     clearTranslated();
+  }
+
+  Iterable<Write> untranslated() {
+    return Iterables.unmodifiableIterable(untranslated);
   }
 
   @Nullable Write nextUntranslated() {

@@ -45,13 +45,23 @@ class CursorsTest implements Loop {
               () -> 0,
               "loop",
               () -> this,
+              "isCold",
+              () -> false,
               "role",
               CountingRole::new,
               "transport",
               () -> fake(Transport.class, Map.of("self", () -> new NodeId("here"))),
               "scheduler",
               () ->
-                  fake(Scheduler.class, Map.of("offload", this::newSlice, "nanos", () -> nanos))));
+                  fake(
+                      Scheduler.class,
+                      Map.of(
+                          "offload",
+                          this::newSlice,
+                          "offloadRead",
+                          this::newSlice,
+                          "nanos",
+                          () -> nanos))));
   private Cursors cursors = new Cursors(shard);
 
   @Test

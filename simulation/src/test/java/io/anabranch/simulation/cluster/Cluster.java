@@ -74,28 +74,48 @@ public final class Cluster implements AutoCloseable {
   private final FeedBudget budget;
   private final boolean moves;
   private final Duration rebuildAfter;
+
+  /** How many reads a store's memory holds, or 0 for all. */
+  private final int heldReads;
+
   private final List<Machine> machines = new ArrayList<>();
   private final Map<NodeId, Api> apis = new LinkedHashMap<>();
   private final Map<NodeId, Gateway> gateways = new LinkedHashMap<>();
 
   /** In one seed of eight, every merge is built during its review, as a large one is. */
   public static Cluster sometimesBuildingAhead(World world, LogRetention retention) {
-    return new Cluster(world, retention, world.seed() % 8 == 7, FeedBudget.DEFAULT);
+    return new Cluster(
+        world, retention, world.seed() % 8 == 7, FeedBudget.DEFAULT, heldReads(world));
   }
 
   /** Likewise, and in one seed of three any change that reaches a branch's own trees sheds it. */
   public static Cluster sometimesShedding(World world, LogRetention retention) {
     var none = new FeedBudget(0, 0, 0, Duration.ofSeconds(1));
     return new Cluster(
-        world, retention, world.seed() % 8 == 7, world.seed() % 3 == 2 ? none : FeedBudget.DEFAULT);
+        world,
+        retention,
+        world.seed() % 8 == 7,
+        world.seed() % 3 == 2 ? none : FeedBudget.DEFAULT,
+        heldReads(world));
+  }
+
+  /** In two seeds of five most reads miss, and in one of those many a fetch is lost again. */
+  private static int heldReads(World world) {
+    return List.of(0, 64, 0, 3, 0).get(Math.floorMod(world.seed(), 5));
+  }
+
+  /** Returns one whose stores have so many reads in memory. */
+  static Cluster cold(World world, LogRetention retention, int heldReads) {
+    return new Cluster(world, retention, false, FeedBudget.DEFAULT, heldReads);
   }
 
   public Cluster(World world, LogRetention retention) {
-    this(world, retention, false, FeedBudget.DEFAULT);
+    this(world, retention, false, FeedBudget.DEFAULT, 0);
   }
 
-  private Cluster(World world, LogRetention retention, boolean buildsAhead, FeedBudget budget) {
-    this(world, retention, buildsAhead, budget, 3, false, Duration.ofMinutes(10));
+  private Cluster(
+      World world, LogRetention retention, boolean buildsAhead, FeedBudget budget, int heldReads) {
+    this(world, retention, buildsAhead, budget, 3, false, Duration.ofMinutes(10), heldReads);
   }
 
   /** Returns one whose nodes follow the layout. Each side has one node more than it needs. */
@@ -104,7 +124,8 @@ public final class Cluster implements AutoCloseable {
   }
 
   static Cluster moving(World world, LogRetention retention, int replicas, Duration rebuildAfter) {
-    return new Cluster(world, retention, false, FeedBudget.DEFAULT, replicas, true, rebuildAfter);
+    return new Cluster(
+        world, retention, false, FeedBudget.DEFAULT, replicas, true, rebuildAfter, 0);
   }
 
   private Cluster(
@@ -114,8 +135,10 @@ public final class Cluster implements AutoCloseable {
       FeedBudget budget,
       int replicas,
       boolean moves,
-      Duration rebuildAfter) {
+      Duration rebuildAfter,
+      int heldReads) {
     this.rebuildAfter = rebuildAfter;
+    this.heldReads = heldReads;
     this.moves = moves;
     this.budget = budget;
     this.buildsAhead = buildsAhead;
@@ -186,7 +209,8 @@ public final class Cluster implements AutoCloseable {
     boolean production = machine.kind == NodeKind.PRODUCTION_SHARD;
     KnownLayout layout = layoutOf(machine, transport);
     var replicas = production ? layout.topology().production() : layout.topology().branch();
-    Storage storage = Storage.simulated(process);
+    Storage storage =
+        heldReads > 0 ? Storage.simulatedCold(process, heldReads) : Storage.simulated(process);
     machine.onRelease(storage::close);
     IntFunction<ShardServer> opener =
         shard -> {

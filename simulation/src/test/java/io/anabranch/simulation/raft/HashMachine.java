@@ -265,6 +265,11 @@ final class HashMachine implements StateMachine<Long> {
   }
 
   @Override
+  public long readDelayNanos() {
+    return member.readDelay.toNanos();
+  }
+
+  @Override
   public boolean shortOfDisk() {
     return member.shortOfDisk;
   }

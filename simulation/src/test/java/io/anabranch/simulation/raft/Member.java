@@ -57,6 +57,7 @@ final class Member {
   int checkpoints;
   long logBytesForAbsentPeer;
   boolean shortOfDisk;
+  Duration readDelay = Duration.ZERO;
   StateMachine.Room room = StateMachine.Room.BESIDE_THE_STATE;
   int unfinishedWork;
   boolean awaitsFirstCopy;

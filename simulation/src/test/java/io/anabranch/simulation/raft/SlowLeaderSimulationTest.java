@@ -53,6 +53,20 @@ class SlowLeaderSimulationTest {
   }
 
   @Test
+  void aLeaderIsReplacedForVerySlowReadsButNotForThoseOfASoundDisk() {
+    Group.run(
+        3,
+        group -> {
+          Member slow = group.calmLeader();
+          slow.readDelay = DELAY;
+          changesAtMost(group, 0, PROMISE);
+          slow.readDelay = Duration.ofMillis(200);
+          group.director.sleep(Duration.ofMillis(1500));
+          group.world.check(group.others(slow).stream().anyMatch(Member::leads), "it is replaced");
+        });
+  }
+
+  @Test
   void aLeaderThatStallsEverySecondIsReplaced() {
     Group.run(
         3,

@@ -11,6 +11,7 @@ import io.anabranch.store.BuildProgress;
 import io.anabranch.store.TreeCost;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
+import io.anabranch.store.rocks.RecentKeys;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
@@ -23,6 +24,7 @@ import io.anabranch.store.tree.Tally;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -116,16 +118,25 @@ final class Job {
    * Returns the build once it is verified. The listener runs on the loop when verification starts.
    */
   Build run(Runnable verifying) {
+    try (RecentKeys read = rocks.reads().noteKeys(start.input().live())) {
+      return run(read, verifying);
+    }
+  }
+
+  private Build run(RecentKeys read, Runnable verifying) {
     long began = scheduler.nanos();
     Failpoints.reach("build.started");
     boolean small = isSmall(start, runner.workers()) && (start.loaded() || isCheap());
     BuildFolder folder = small ? buildFolder : buildFolder.with(runner.chore(this::caching));
     Build build = start.loaded() ? start : small ? copy() : bulkLoad(folder);
+    List<Bytes> hotKeys = small ? List.of() : read.latestFirst();
     Failpoints.reach("build.loaded");
     long loaded = scheduler.nanos();
     if (build.live()) {
       // Catching up never rests, since writes add to its work.
-      inSlices((from, goOn) -> ledger.catchUp(build, from, goOn), SHORTEST_SLICE_NANOS, _ -> {});
+      var slices = new CatchingUp(ledger, rocks.reads(), build, scheduler::nanos);
+      inSlices(slices::runFrom, SHORTEST_SLICE_NANOS, _ -> await(slices.fetched()));
+      new HotRows(rocks, runner, build).fetch(hotKeys, this::await);
     }
     Failpoints.reach("build.caught-up");
     long caughtUp = scheduler.nanos();
@@ -257,13 +268,16 @@ final class Job {
   }
 
   private <T> T onLoop(Supplier<T> task) {
-    CompletableFuture<T> result =
+    return await(
         CompletableFuture.supplyAsync(
             () -> {
               runner.requireWanted();
               return task.get();
             },
-            loop);
+            loop));
+  }
+
+  private <T> T await(CompletableFuture<T> result) {
     // A loop that has closed drops its tasks, so cancelling must end this wait too.
     awaited = result;
     runner.requireWanted();

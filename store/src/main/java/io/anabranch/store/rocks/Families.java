@@ -15,6 +15,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.rocksdb.*;
 import org.rocksdb.LiveFileMetaData;
@@ -35,6 +38,9 @@ public final class Families {
   private final LiveCompactions compactions = new LiveCompactions();
   private final LongKeys longKeys = new LongKeys();
   private final AtomicLong next;
+
+  /** Keeps a family's handle open for readers that have no view. */
+  private final ReadWriteLock dropping = new ReentrantReadWriteLock();
 
   /** Keeps a family from being dropped while its files are joined. */
   private final Object joining = new Object();
@@ -90,6 +96,19 @@ public final class Families {
       throw Failures.damaged("column family " + family + " is missing");
     }
     return handle;
+  }
+
+  /** Reads a family, unless it has been dropped. */
+  void ifPresent(long family, Consumer<ColumnFamilyHandle> read) {
+    dropping.readLock().lock();
+    try {
+      ColumnFamilyHandle handle = handles.get(family);
+      if (handle != null) {
+        read.accept(handle);
+      }
+    } finally {
+      dropping.readLock().unlock();
+    }
   }
 
   public boolean isEmpty(long family) {
@@ -249,7 +268,12 @@ public final class Families {
         throw e;
       }
     }
-    handles.remove(family);
+    dropping.writeLock().lock();
+    try {
+      handles.remove(family);
+    } finally {
+      dropping.writeLock().unlock();
+    }
     handle.close();
     return true;
   }

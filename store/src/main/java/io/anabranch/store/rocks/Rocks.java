@@ -56,6 +56,8 @@ public final class Rocks implements AutoCloseable {
   private final List<AbstractNativeReference> owned = new ArrayList<>();
   private final ReadOptions latest = own(new ReadOptions());
   private final ReadOptions durable = own(new ReadOptions()).setReadTier(ReadTier.PERSISTED_TIER);
+  private final ReadOptions cached = own(new ReadOptions()).setReadTier(ReadTier.BLOCK_CACHE_TIER);
+  private final LoopReads reads = new LoopReads(this);
   private final WriteOptions unlogged = own(new WriteOptions()).setDisableWAL(true);
   private final Throttle throttle;
   private final ViewGate viewGate = new ViewGate();
@@ -140,6 +142,10 @@ public final class Rocks implements AutoCloseable {
     return resource;
   }
 
+  public LoopReads reads() {
+    return reads;
+  }
+
   public Families families() {
     return families;
   }
@@ -186,7 +192,7 @@ public final class Rocks implements AutoCloseable {
   }
 
   public @Nullable Bytes get(Space space, Bytes key) {
-    return get(latest, space, key);
+    return call(db -> reads.get(db, space, key, latest, () -> cached)).orElse(null);
   }
 
   /** Returns no more than the first bytes of a value, and keeps the rest off the heap. */
@@ -201,11 +207,8 @@ public final class Rocks implements AutoCloseable {
 
   /** Returns the value that a crash would leave. */
   public @Nullable Bytes getDurable(Space space, Bytes key) {
-    return get(durable, space, key);
-  }
 
-  private @Nullable Bytes get(ReadOptions options, Space space, Bytes key) {
-    return call(db -> found(db.get(families.handle(space.family()), options, space.stored(key))))
+    return call(db -> found(db.get(families.handle(space.family()), durable, space.stored(key))))
         .orElse(null);
   }
 
@@ -332,7 +335,7 @@ public final class Rocks implements AutoCloseable {
   /** Returns a view that may hold part of a batch. */
   View rawView() {
     return call(db -> {
-      View view = new View(db, families, views::remove);
+      View view = new View(db, families, reads, views::remove);
       views.add(view);
       return view;
     });
@@ -357,12 +360,16 @@ public final class Rocks implements AutoCloseable {
   }
 
   long size(long family, byte[] from, byte[] to) {
-    return call(db -> repeatable ? measure(db, family, from, to) : estimate(db, family, from, to));
+    return call(db ->
+        repeatable
+            ? measure(db, family, from, to)
+            : reads.watch(seek(family, from, to), () -> estimate(db, family, from, to)));
   }
 
   private long measure(RocksDB db, long family, byte[] from, byte[] to) {
     long bytes = 0;
-    try (Scan scan = scan(db, family, from, to)) {
+    // It stands in for an estimate, so it neither misses nor counts as a wait.
+    try (Scan scan = scan(db, seek(family, from, to), new LoopReads(this))) {
       while (scan.next()) {
         bytes += scan.key().length() + scan.value().length();
       }
@@ -370,10 +377,17 @@ public final class Rocks implements AutoCloseable {
     return bytes;
   }
 
+  private static Miss.Seek seek(long family, byte[] from, byte[] to) {
+    return new Miss.Seek(family, Bytes.wrap(from), Bytes.wrap(to), SpaceScan.Order.FORWARD);
+  }
+
   Scan scan(RocksDB db, long family, byte[] from, byte[] to) {
-    ColumnFamilyHandle handle = families.handle(family);
-    return new SpaceScan(
-        from, to, SpaceScan.Order.FORWARD, options -> db.newIterator(handle, options), _ -> {});
+    return scan(db, seek(family, from, to), reads);
+  }
+
+  private Scan scan(RocksDB db, Miss.Seek seek, LoopReads through) {
+    ColumnFamilyHandle handle = families.handle(seek.family());
+    return new SpaceScan(seek, through, options -> db.newIterator(handle, options), _ -> {});
   }
 
   private long estimate(RocksDB db, long family, byte[] from, byte[] to) {

@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.*;
+import org.rocksdb.ReadTier;
+import org.rocksdb.RocksDBException;
 
 /**
  * A scan of part of one space. It is synchronized because closing the store closes it from another
@@ -28,6 +30,9 @@ public final class SpaceScan implements Scan {
   /** A scan that rests between two slices has no turn, so it keeps no longer value on the heap. */
   private static final int MOST_KEPT_BYTES = 1 << 20;
 
+  private final Miss.Seek seek;
+  private final LoopReads reads;
+  private final boolean fromMemory;
   private final Slice lower;
   private final Slice upper;
   private final ReadOptions options;
@@ -46,12 +51,17 @@ public final class SpaceScan implements Scan {
   private boolean closed;
 
   SpaceScan(
-      byte[] from,
-      byte[] to,
-      Order order,
+      Miss.Seek seek,
+      LoopReads reads,
       Function<ReadOptions, RocksIterator> open,
       Consumer<SpaceScan> onClose) {
     this.onClose = onClose;
+    this.seek = seek;
+    this.reads = reads;
+    byte[] from = seek.from().array();
+    byte[] to = seek.to().array();
+    Order order = seek.order();
+    fromMemory = reads.refuses() && reads.requireMemory(seek);
     reverse = order == Order.REVERSE;
     ended = Arrays.compareUnsigned(from, to) >= 0;
     lower = new Slice(from);
@@ -59,6 +69,9 @@ public final class SpaceScan implements Scan {
     options = new ReadOptions().setIterateLowerBound(lower).setIterateUpperBound(upper);
     if (order == Order.BULK) {
       options.setFillCache(false).setReadaheadSize(READ_AHEAD_BYTES);
+    }
+    if (fromMemory) {
+      options.setReadTier(ReadTier.BLOCK_CACHE_TIER);
     }
     iterator = open.apply(options);
   }
@@ -96,10 +109,22 @@ public final class SpaceScan implements Scan {
     if (ended) {
       return -1;
     }
-    stepping.accept(this::step);
+    boolean first = !started;
+    if (first && !fromMemory) {
+      // Timing each step would slow a long scan.
+      reads.watch(seek, this::stepped);
+    } else {
+      stepped();
+    }
     if (!iterator.isValid()) {
       ended = true;
-      Failures.run(iterator::status);
+      try {
+        iterator.status();
+      } catch (RocksDBException e) {
+        throw fromMemory
+            ? LoopReads.failure(e, first ? seek : seek.restFrom(storedKey()))
+            : Failures.of(e);
+      }
       return -1;
     }
     int keyLength = iterator.key(keyArray);
@@ -108,6 +133,22 @@ public final class SpaceScan implements Scan {
     }
     key.set(keyArray, Space.PREFIX_BYTES, keyLength - Space.PREFIX_BYTES);
     return iterator.value(valueArray);
+  }
+
+  private boolean stepped() {
+    stepping.accept(this::step);
+    return true;
+  }
+
+  private Bytes storedKey() {
+    return Bytes.wrap(Arrays.copyOf(keyArray, Space.PREFIX_BYTES + key.length()));
+  }
+
+  /** Brings the blocks of its first two entries into the cache. */
+  void touch() {
+    if (advance() >= 0) {
+      reads.watch(seek, this::advance);
+    }
   }
 
   /** Makes the next entry the first from this stored key on, which may lie behind. */

@@ -22,13 +22,16 @@ public final class View implements AutoCloseable {
 
   private final RocksDB db;
   private final Families families;
+  private final LoopReads reads;
   private final Consumer<View> onClose;
   private final Snapshot snapshot;
   private final ReadOptions options;
   private final Set<SpaceScan> scans = ConcurrentHashMap.newKeySet();
+  private @Nullable ReadOptions cached;
   private boolean closed;
 
-  View(RocksDB db, Families families, Consumer<View> onClose) {
+  View(RocksDB db, Families families, LoopReads reads, Consumer<View> onClose) {
+    this.reads = reads;
     this.db = db;
     this.families = families;
     this.onClose = onClose;
@@ -38,9 +41,14 @@ public final class View implements AutoCloseable {
 
   public synchronized @Nullable Bytes get(Space space, Bytes key) {
     requireOpen();
-    return Failures.call(
-            () -> Rocks.found(db.get(families.handle(space.family()), options, space.stored(key))))
-        .orElse(null);
+    return reads.get(db, space, key, options, this::cached).orElse(null);
+  }
+
+  private ReadOptions cached() {
+    if (cached == null) {
+      cached = new ReadOptions(options).setReadTier(ReadTier.BLOCK_CACHE_TIER);
+    }
+    return cached;
   }
 
   public synchronized Scan scan(Space space, KeyRange range, SpaceScan.Order order) {
@@ -48,9 +56,8 @@ public final class View implements AutoCloseable {
     ColumnFamilyHandle handle = families.handle(space.family());
     SpaceScan scan =
         new SpaceScan(
-            space.lowerBound(range),
-            space.upperBound(range),
-            order,
+            Miss.Seek.of(space, range, order),
+            reads,
             bounded -> db.newIterator(handle, bounded.setSnapshot(snapshot)),
             scans::remove);
     scans.add(scan);
@@ -64,9 +71,8 @@ public final class View implements AutoCloseable {
     // The scan keeps its memtables, so whatever is flushed before the listing is in both parts.
     SpaceScan scan =
         new SpaceScan(
-            space.lowerBound(range),
-            space.upperBound(range),
-            SpaceScan.Order.FORWARD,
+            Miss.Seek.of(space, range, SpaceScan.Order.FORWARD),
+            reads,
             bounded ->
                 db.newIterator(
                     handle, bounded.setSnapshot(snapshot).setReadTier(ReadTier.MEMTABLE_TIER)),
@@ -110,6 +116,9 @@ public final class View implements AutoCloseable {
     closed = true;
     scans.forEach(SpaceScan::close);
     options.close();
+    if (cached != null) {
+      cached.close();
+    }
     db.releaseSnapshot(snapshot);
     onClose.accept(this);
   }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -77,22 +78,48 @@ public final class Writes {
   private final List<Packed> packedOffHeap = new ArrayList<>();
 
   private final boolean ahead;
+  private final @Nullable List<Miss> misses;
+  private long storedReads;
   private @Nullable Encoded first;
   private long treeBytes;
   private long expectedBytes;
 
   public Writes(Rocks rocks) {
-    this(rocks, false);
+    this(rocks, false, null);
   }
 
-  private Writes(Rocks rocks, boolean ahead) {
+  private Writes(Rocks rocks, boolean ahead, @Nullable List<Miss> misses) {
+    this.misses = misses;
     this.rocks = rocks;
     this.ahead = ahead;
   }
 
   /** Returns writes that are only to be {@linkplain #encode encoded}, and refuse every read. */
   public static Writes ahead(Rocks rocks) {
-    return new Writes(rocks, true);
+    return new Writes(rocks, true, null);
+  }
+
+  /** Returns writes that are never committed. A read that misses is listed, and finds nothing. */
+  public static Writes rehearsed(Rocks rocks, List<Miss> misses) {
+    return new Writes(rocks, false, misses);
+  }
+
+  /** Returns how often it has ever read what is stored of a tree or its before-images. */
+  public long storedReads() {
+    return storedReads;
+  }
+
+  private <T> @Nullable T stored(Space space, Supplier<@Nullable T> read) {
+    storedReads += space.isFixed() ? 0 : 1;
+    if (misses == null) {
+      return read.get();
+    }
+    try {
+      return rocks.reads().fromMemory(() -> Optional.ofNullable(read.get())).orElse(null);
+    } catch (Miss miss) {
+      misses.add(miss);
+      return null;
+    }
   }
 
   /** Returns the writes so far for {@link #addFirst}, unless any value is very large. */
@@ -179,7 +206,7 @@ public final class Writes {
       }
     }
     Optional<Bytes> written = pendingIn(space).get(key);
-    return written == null ? rocks.get(space, key) : written.orElse(null);
+    return written == null ? stored(space, () -> rocks.get(space, key)) : written.orElse(null);
   }
 
   /** A key and its value. */
@@ -223,6 +250,10 @@ public final class Writes {
   }
 
   private @Nullable Entry firstStored(Space space, KeyRange range) {
+    return stored(space, () -> seek(space, range));
+  }
+
+  private @Nullable Entry seek(Space space, KeyRange range) {
     return rocks
         .call(db -> {
           try (Scan scan =

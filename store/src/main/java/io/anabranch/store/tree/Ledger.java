@@ -8,11 +8,13 @@ import io.anabranch.store.Batch;
 import io.anabranch.store.Forest;
 import io.anabranch.store.FreezeId;
 import io.anabranch.store.PackedEntries;
+import io.anabranch.store.RootEditor;
 import io.anabranch.store.RootWriter;
 import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeDef;
 import io.anabranch.store.TreeId;
 import io.anabranch.store.log.ChangeLog;
+import io.anabranch.store.rocks.Miss;
 import io.anabranch.store.rocks.Rocks;
 import io.anabranch.store.rocks.Scan;
 import io.anabranch.store.rocks.Space;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -54,6 +57,9 @@ public final class Ledger {
     void reshaped(boolean leftGarbage);
   }
 
+  /** Most tables are written without a read, and then a rehearsal would find nothing. */
+  private static final int BLIND_STEPS_REHEARSED = 256;
+
   private final Rocks rocks;
   private final StepWriter writer;
   private final long stepBytes;
@@ -69,6 +75,8 @@ public final class Ledger {
   private volatile Shape shape;
   private Followers followers;
   private @Nullable Step open;
+  private long storedReads;
+  private int blindSteps;
   private ToDoubleFunction<Build> shareDone = _ -> 1;
 
   /** Opens a ledger whose steps keep at most about so many bytes of writes on the heap. Blocks. */
@@ -135,6 +143,22 @@ public final class Ledger {
     try (View _ = rocks.view()) {
       return Draft.of(rocks, shape, stepBytes, changes);
     }
+  }
+
+  /** Returns whether the next steps are likely to read from the disk. */
+  public boolean wantsRehearsals() {
+    return blindSteps < BLIND_STEPS_REHEARSED && rocks.reads().isCold();
+  }
+
+  /** Returns what some changes would read from the disk. */
+  public List<Miss> rehearse(Consumer<RootEditor> changes) {
+    List<Miss> misses = new ArrayList<>();
+    changes.accept(rehearsal(misses));
+    return misses;
+  }
+
+  private Rehearsal rehearsal(List<Miss> misses) {
+    return new Rehearsal(rocks, stepBytes, shape, followers, writer, misses);
   }
 
   /** Works out a reshape for the next step that edits the shape. Any thread. */
@@ -219,15 +243,39 @@ public final class Ledger {
     Frozen input = build.input();
     try (View view = rocks.view();
         Scan scan = view.scan(input.images(), new KeyRange(from, null), SpaceScan.Order.FORWARD)) {
-      return slice(
-          scan,
-          goOn,
-          (key, image) -> {
-            followers
-                .of(build)
-                .follow(writer, key, Frozen.valueOf(image), writer.get(input.live(), key));
-            writer.writes().set(input.images(), key, null);
+      return slice(scan, goOn, (key, image) -> bringUpToDate(writer, build, key, image));
+    }
+  }
+
+  private void bringUpToDate(Writer into, Build build, Bytes key, Bytes image) {
+    Frozen input = build.input();
+    followers.of(build).follow(into, key, Frozen.valueOf(image), into.get(input.live(), key));
+    into.writes().set(input.images(), key, null);
+  }
+
+  /** Lists what catching up would read from the disk, and returns for how many keys. */
+  public int rehearseCatchUp(
+      Build build, Bytes from, int mostKeys, BooleanSupplier goOn, List<Miss> misses) {
+    Rehearsal rehearsal = rehearsal(misses);
+    var keys = new AtomicInteger();
+    var rest = new KeyRange(from, null);
+    try (View view = rocks.view()) {
+      return rocks
+          .reads()
+          .fromMemory(() -> {
+            try (Scan scan = view.scan(build.input().images(), rest, SpaceScan.Order.FORWARD)) {
+              while (scan.next()) {
+                bringUpToDate(rehearsal, build, scan.key().copy(), scan.value().copy());
+                if (keys.incrementAndGet() == mostKeys || !goOn.getAsBoolean()) {
+                  break;
+                }
+              }
+              return keys.get();
+            }
           });
+    } catch (Miss miss) {
+      misses.add(miss);
+      return keys.get();
     }
   }
 
@@ -551,6 +599,7 @@ public final class Ledger {
       writer.forget(released);
       staging.forget(editor.adopted());
       shape = next;
+      blindSteps = 0;
       followers.release();
       followers = new Followers(next);
       deferred.addAll(editor.deferred());
@@ -566,6 +615,12 @@ public final class Ledger {
       long bytes = writer.commit();
       written.addAll(writer.changedTallies().keySet());
       header = next;
+      if (writer.writes().storedReads() != storedReads) {
+        storedReads = writer.writes().storedReads();
+        blindSteps = 0;
+      } else if (touchedRows && blindSteps < BLIND_STEPS_REHEARSED) {
+        blindSteps++;
+      }
       listener.written(bytes);
       if (spilled || droppedScratch) {
         listener.leftGarbage();

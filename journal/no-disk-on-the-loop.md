@@ -1,0 +1,1 @@
+# The shard's loop does not wait for the disk

@@ -1,0 +1,126 @@
+package io.anabranch.store.rocks;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells from a store's reads whether they go to the disk. RocksDB cannot say if a block is in the
+ * page cache, and reading one that is costs less than a trip to another thread. So a store is cold
+ * only while its reads wait for the disk for more than a small part of the time. Any thread.
+ */
+public final class DiskReads implements Residence {
+  /** A read from the page cache takes a fifth of this. */
+  private static final long SLOW_NANOS = 100_000;
+
+  /** No wait for a processor is so long, and some file systems do not count their reads. */
+  private static final long SURELY_DISK_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** Waits are paid off at one part in so many of the time that passes. */
+  private static final int PARTS = 500;
+
+  private static final long COLD_DEBT_NANOS = PARTS * Duration.ofMillis(2).toNanos();
+  private static final long MOST_DEBT_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final Path THREAD_IO = Path.of("/proc/thread-self/io");
+  private static final ThreadLocal<String> LAST_COUNT =
+      ThreadLocal.withInitial(() -> "read_bytes: 0");
+
+  private static final class Start {
+    final long nanos;
+
+    Start(long nanos) {
+      this.nanos = nanos;
+    }
+  }
+
+  private final LongSupplier nanos;
+  private final BooleanSupplier usedDisk;
+  private final AtomicLong paidOffAt;
+  private final Set<Start> underWay = ConcurrentHashMap.newKeySet();
+  private volatile boolean cold;
+
+  public DiskReads() {
+    this(System::nanoTime, DiskReads::threadUsedDisk);
+  }
+
+  DiskReads(LongSupplier nanos, BooleanSupplier usedDisk) {
+    this.nanos = nanos;
+    this.usedDisk = usedDisk;
+    paidOffAt = new AtomicLong(nanos.getAsLong());
+  }
+
+  @Override
+  public boolean isCold() {
+    if (cold && paidOffAt.get() - nanos.getAsLong() <= 0) {
+      cold = false;
+    }
+    return cold;
+  }
+
+  @Override
+  public <T> T watch(Miss.Read what, Supplier<T> read, @Nullable Runnable waited) {
+    var start = new Start(nanos.getAsLong());
+    boolean listed = cold && underWay.add(start);
+    try {
+      return read.get();
+    } finally {
+      if (listed) {
+        underWay.remove(start);
+      }
+      long now = nanos.getAsLong();
+      long took = now - start.nanos;
+      // Asking the kernel costs a tenth of such a read.
+      if (took > SLOW_NANOS
+          && (waited != null || paidOffAt.get() - now < MOST_DEBT_NANOS * 9 / 10)
+          && (usedDisk.getAsBoolean() || took > SURELY_DISK_NANOS)) {
+        owe(now, took);
+        if (waited != null) {
+          waited.run();
+        }
+      }
+    }
+  }
+
+  private void owe(long now, long waitedNanos) {
+    long until =
+        paidOffAt.updateAndGet(
+            at -> now + Math.min(MOST_DEBT_NANOS, Math.max(0, at - now) + PARTS * waitedNanos));
+    if (until - now > COLD_DEBT_NANOS) {
+      cold = true;
+    }
+  }
+
+  @Override
+  public long delayNanos() {
+    long now = nanos.getAsLong();
+    return underWay.stream().mapToLong(start -> now - start.nanos).max().orElse(0);
+  }
+
+  /**
+   * Returns whether this thread has read from a disk since its last call. On a busy machine most
+   * slow reads have only waited for a processor.
+   */
+  private static boolean threadUsedDisk() {
+    try {
+      String count =
+          Files.readAllLines(THREAD_IO).stream()
+              .filter(line -> line.startsWith("read_bytes"))
+              .findAny()
+              .orElseThrow();
+      boolean changed = !count.equals(LAST_COUNT.get());
+      LAST_COUNT.set(count);
+      return changed;
+    } catch (IOException _) {
+      // Only Linux counts them.
+      return true;
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.anabranch.store.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.anabranch.base.Bytes;
+import org.junit.jupiter.api.Test;
+
+/** The test plays the clock, and the kernel's count of a thread's reads from the disk. */
+class DiskReadsTest {
+  private static final long MILLI = 1_000_000;
+  private static final Miss.Read READ = new Miss.Lookup(Space.SHARED_FAMILY, Bytes.EMPTY);
+
+  private long nanos;
+  private boolean usedDisk = true;
+  private int waits;
+  private final DiskReads reads = new DiskReads(() -> nanos, () -> usedDisk);
+
+  @Test
+  void aFewReadsFromTheDiskMakeAStoreColdUntilTheyHaveLongStopped() {
+    read(3, MILLI, 10 * MILLI);
+    assertThat(reads.isCold()).isTrue();
+    read(1_000, MILLI, 0);
+    nanos += 9_000 * MILLI;
+    assertThat(reads.isCold()).isTrue();
+    nanos += 1_000 * MILLI;
+    assertThat(reads.isCold()).isFalse();
+  }
+
+  @Test
+  void aRareOneIsOnlyCounted() {
+    read(100, MILLI, 1_000 * MILLI);
+    assertThat(reads.isCold()).isFalse();
+    assertThat(waits).isEqualTo(100);
+  }
+
+  @Test
+  void waitsForAProcessorDoNotCount() {
+    usedDisk = false;
+    read(1_000, 10 * MILLI, 0);
+    assertThat(reads.isCold()).isFalse();
+    assertThat(waits).isZero();
+  }
+
+  @Test
+  void aReadDelaysOnlyWhileItIsUnderWay() {
+    read(3, MILLI, 0);
+    long delay =
+        reads.watch(
+            READ,
+            () -> {
+              nanos += 200 * MILLI;
+              return reads.delayNanos();
+            },
+            () -> {});
+    assertThat(delay).isEqualTo(200 * MILLI);
+    assertThat(reads.delayNanos()).isZero();
+  }
+
+  private void read(int count, long each, long between) {
+    for (int i = 0; i < count; i++) {
+      nanos += between;
+      reads.watch(READ, () -> nanos += each, () -> waits++);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.anabranch.store.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.anabranch.base.Bytes;
+import io.anabranch.base.Loop;
+import io.anabranch.base.SystemScheduler;
+import io.anabranch.model.row.KeyRange;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Reads that keep to RocksDB's real block cache, of a table that is only in files. */
+class LoopReadsTest {
+  private static final int ROWS = 2_000;
+
+  @TempDir Path folder;
+  private final SystemScheduler scheduler = new SystemScheduler();
+  private final Loop loop = scheduler.loop("shard");
+  private final Tuning tuning = new Tuning(64 << 20, 16 << 20, true);
+  private Rocks rocks;
+  private LoopReads reads;
+  private Space space;
+  private int misses;
+
+  @BeforeEach
+  void writeEveryOtherKey() {
+    rocks = new Rocks(folder, tuning, Rocks.Use.SERVE);
+    reads = rocks.reads();
+    reads.serve(loop, scheduler, () -> true);
+    space = new Space(rocks.families().create(), Space.FIRST_FREE_SLOT);
+    var writes = new Writes(rocks);
+    keys().forEach(key -> writes.set(space, Keys.of(key), valueOf(key)));
+    writes.commit();
+    rocks.families().flush();
+  }
+
+  @AfterEach
+  void close() {
+    rocks.close();
+    tuning.close();
+    loop.close();
+    scheduler.shutDown();
+  }
+
+  @Test
+  void eachKeyIsFoundOrAbsentAfterOneFetchAtMost() {
+    for (long key = 0; key < 2 * ROWS; key++) {
+      int before = misses;
+      assertThat(fetching(lookup(key)).orElse(null)).isEqualTo(key % 2 == 0 ? valueOf(key) : null);
+      assertThat(misses - before).isLessThanOrEqualTo(1);
+    }
+    assertThat(misses).isGreaterThan(20);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FORWARD", "REVERSE"})
+  void aScanNeverEndsEarlyAtABlockThatTheCacheLacks(SpaceScan.Order order) {
+    List<Long> found =
+        fetching(() -> {
+          List<Long> keys = new ArrayList<>();
+          try (View view = rocks.view();
+              Scan scan = view.scan(space, KeyRange.ALL, order)) {
+            while (scan.next()) {
+              keys.add(Keys.number(scan.key()));
+            }
+          }
+          return keys;
+        });
+    assertThat(order == SpaceScan.Order.FORWARD ? found : found.reversed()).isEqualTo(keys());
+    assertThat(misses).isGreaterThan(20);
+  }
+
+  @Test
+  void aWriteDuringAFetchIsWhatTheNextTryReads() {
+    reads.fetch(missOf(() -> reads.fromMemory(lookup(1000)))).join();
+    var writes = new Writes(rocks);
+    writes.set(space, Keys.of(1000), null);
+    writes.commit();
+    assertThat(reads.fromMemory(lookup(1000))).isEmpty();
+  }
+
+  @Test
+  void workEndsThoughNoFetchHelpsIt() {
+    LoopReads.Tries tries = reads.tries();
+    missOf(() -> tries.run(lookup(1000)));
+    missOf(() -> tries.run(lookup(1000)));
+    assertThat(tries.run(lookup(1000))).contains(valueOf(1000));
+    missOf(() -> tries.run(lookup(3000)));
+  }
+
+  @Test
+  void aFetchOutlivesItsFamilyAndItsStore() {
+    Miss miss = missOf(() -> reads.fromMemory(lookup(1000)));
+    rocks.families().drop(space.family());
+    assertThat(reads.fetch(miss)).succeedsWithin(Duration.ofMinutes(1));
+    rocks.close();
+    assertThat(reads.fetch(miss)).succeedsWithin(Duration.ofMinutes(1));
+  }
+
+  private <T> T fetching(Supplier<T> work) {
+    for (; misses < ROWS; misses++) {
+      try {
+        return reads.fromMemory(work);
+      } catch (Miss miss) {
+        reads.fetch(miss).join();
+      }
+    }
+    throw new AssertionError("fetches do not help");
+  }
+
+  private static Miss missOf(Runnable work) {
+    Miss miss = catchThrowableOfType(Miss.class, work::run);
+    assertThat(miss).isNotNull();
+    return miss;
+  }
+
+  private Supplier<Optional<Bytes>> lookup(long key) {
+    return () -> Optional.ofNullable(rocks.get(space, Keys.of(key)));
+  }
+
+  private static List<Long> keys() {
+    return LongStream.range(0, ROWS).map(row -> 2 * row).boxed().toList();
+  }
+
+  private static Bytes valueOf(long key) {
+    byte[] value = new byte[key % 100 == 50 ? 0 : 500];
+    new Random(key).nextBytes(value);
+    return Bytes.wrap(value);
+  }
+}
