@@ -17,6 +17,7 @@ import io.anabranch.protocol.DatabaseId;
 import io.anabranch.protocol.ShardRequests;
 import io.anabranch.protocol.control.ScramVerifier;
 import io.anabranch.protocol.control.SqlUsers;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -204,13 +205,39 @@ class LoginTest {
       String startup = "\0\3\0\0user\0ada\0\0";
       output.writeInt(startup.length() + 4);
       output.writeBytes(startup);
-      String first = "SCRAM-SHA-256\0\0\0\0\ty,,n=,r=x";
-      output.write('p');
-      output.writeInt(first.length() + 4);
-      output.writeBytes(first);
+      respond(output, "SCRAM-SHA-256\0\0\0\0\ty,,n=,r=x");
       assertThat(new String(encrypted.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1))
           .contains("SCRAM-SHA-256-PLUS", "channel binding negotiation error");
     }
+  }
+
+  @Test
+  void aClientThatSendsNoFirstResponseGetsAnEmptyChallenge() throws Exception {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), gateway.port())) {
+      Socket encrypted = encrypt(socket);
+      var output = new DataOutputStream(encrypted.getOutputStream());
+      var input = new DataInputStream(encrypted.getInputStream());
+      String startup = "\0\3\0\0user\0ada\0\0";
+      output.writeInt(startup.length() + 4);
+      output.writeBytes(startup);
+      assertThat(nextMessage(input)).contains("SCRAM-SHA-256");
+
+      respond(output, "SCRAM-SHA-256\0\377\377\377\377");
+      assertThat(nextMessage(input)).isEqualTo("R\0\0\0\13");
+      respond(output, "n,,n=,r=x");
+      assertThat(nextMessage(input)).startsWith("R\0\0\0\13r=x");
+    }
+  }
+
+  private static void respond(DataOutputStream output, String response) throws IOException {
+    output.write('p');
+    output.writeInt(response.length() + 4);
+    output.writeBytes(response);
+  }
+
+  private static String nextMessage(DataInputStream input) throws IOException {
+    return (char) input.read()
+        + new String(input.readNBytes(input.readInt() - 4), StandardCharsets.ISO_8859_1);
   }
 
   /** Java takes a bare end of the stream for a clean one, so this looks at the raw bytes. */

@@ -25,6 +25,10 @@ final class Scram {
   private static final int SASL_REQUEST = 10;
   private static final int SASL_CONTINUE = 11;
   private static final int SASL_FINAL = 12;
+
+  /** The length by which a client leaves its first message until it has had an empty challenge. */
+  private static final int NO_RESPONSE = -1;
+
   private static final int NONCE_BYTES = 18;
   private static final Pattern CLIENT_FIRST =
       Pattern.compile(
@@ -53,7 +57,11 @@ final class Scram {
     if (!offered.contains(mechanism)) {
       throw Message.violation("client selected an invalid SASL authentication mechanism");
     }
-    initial.int32();
+    if (initial.int32() == NO_RESPONSE) {
+      initial.expectEnd();
+      output.begin('R').int32(SASL_CONTINUE).end();
+      initial = response(input, output);
+    }
     Matcher first = match(CLIENT_FIRST, initial);
     Bytes binding = binding(first, mechanism.equals(BOUND_MECHANISM), channel);
     byte[] random = new byte[NONCE_BYTES];
