@@ -6,6 +6,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.gateway.copy.CopyOut;
 import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.exec.Outcome;
+import io.anabranch.gateway.introspect.SystemTables;
 import io.anabranch.gateway.plan.Planned;
 import io.anabranch.gateway.session.IndexWait;
 import io.anabranch.gateway.session.Session;
@@ -180,6 +181,9 @@ final class PlanRunner {
       Exchange.of(execution).noteStartAtFetch();
     }
     try {
+      if (cursor && plan.readsCatalogs()) {
+        SystemTables.fixSchema(execution);
+      }
       Outcome outcome = plan.command().run(execution);
       RowSource rows = reshaping.apply(outcome.rows(), execution);
       if (!plan.writes()) {

@@ -33,13 +33,15 @@ final class PortalBinder {
   }
 
   /**
-   * Starts a query of tables, so that it gives the rows of this moment, whatever the client writes
+   * Starts a query of tables or catalogs, so that it gives the rows of this moment, whatever the client writes
    * before it asks for them.
    */
   void fixRows(Portal portal, SharedStatement statement) {
-    if (!(statement.statement() instanceof Query)
-        || statement.statement().writes()
-        || !portal.plan(session).usesTables()) {
+    if (!(statement.statement() instanceof Query) || statement.statement().writes()) {
+      return;
+    }
+    Planned plan = portal.plan(session);
+    if (!plan.usesTables() && !plan.readsCatalogs()) {
       return;
     }
     session.cancellation().start(session.settings().statementTimeout());

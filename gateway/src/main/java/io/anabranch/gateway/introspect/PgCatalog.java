@@ -1,6 +1,7 @@
 package io.anabranch.gateway.introspect;
 
 import com.google.common.collect.ImmutableMap;
+import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.session.Setting;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.ArrayValue;
@@ -80,10 +81,10 @@ final class PgCatalog {
               .putAll(SessionViews.VIEWS)
               .put(
                   "pg_settings",
-                  new SystemTable<>(catalog ->
+                  SystemTable.live(execution ->
                       Stream.of(Setting.values())
                           .map(setting ->
-                              Map.entry(setting.label(), catalog.session.settings().get(setting)))
+                              Map.entry(setting.label(), Exchange.of(execution).session().settings().get(setting)))
                           .toList())
                       .text("name", Map.Entry::getKey)
                       .text("setting", Map.Entry::getValue))

@@ -25,10 +25,10 @@ public final class SystemTable<T> implements SearchableRelation {
   private final List<ResultColumn> columns = new ArrayList<>();
   private final List<Function<T, @Nullable Object>> values = new ArrayList<>();
 
-  private record Source<T>(Function<Execution, List<T>> read) {}
+  private record Source<T>(Function<Execution, List<T>> read, boolean readsSchema) {}
 
   SystemTable(Function<Catalog, List<T>> objects) {
-    this(new Source<>(objects.compose(Catalog::of)));
+    this(new Source<>(objects.compose(Catalog::of), true));
   }
 
   private SystemTable(Source<T> objects) {
@@ -37,12 +37,16 @@ public final class SystemTable<T> implements SearchableRelation {
 
   /** Returns a view of what goes on now. It reads no schema, so it answers while shards do not. */
   static <T> SystemTable<T> live(Function<Execution, List<T>> objects) {
-    return new SystemTable<>(new Source<>(objects));
+    return new SystemTable<>(new Source<>(objects, false));
   }
 
   /** Returns a catalog of things that Anabranch does not have. */
   static SystemTable<Void> empty() {
-    return new SystemTable<>(_ -> List.of());
+    return live(_ -> List.of());
+  }
+
+  public boolean readsSchema() {
+    return objects.readsSchema();
   }
 
   public List<ResultColumn> columns() {

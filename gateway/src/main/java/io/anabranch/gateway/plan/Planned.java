@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param arrayParameters the parameters that are arrays of their type
  * @param columns the result's columns, or null if the statement gives no rows
  * @param verb what to call it when a read-only transaction refuses it
+ * @param readsCatalogs whether it names a system catalog that shows the schema
  * @param needsNewestSchema whether it is only explained, or uses a type or a sequence or acts on a
  *     view's rows before any shard sees it
  * @param returnsDeleted whether its rows may be all that is left of rows that it deletes
@@ -34,6 +35,7 @@ public record Planned(
     Effect effect,
     String verb,
     boolean usesTables,
+    boolean readsCatalogs,
     Tables tables,
     boolean needsNewestSchema,
     boolean returnsDeleted,

@@ -8,6 +8,7 @@ import io.anabranch.gateway.exec.LinkedReads;
 import io.anabranch.gateway.introspect.PositionFunctions;
 import io.anabranch.gateway.introspect.SequenceRows;
 import io.anabranch.gateway.introspect.SystemFunctions;
+import io.anabranch.gateway.introspect.SystemTable;
 import io.anabranch.gateway.introspect.SystemTables;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -73,6 +74,7 @@ final class Planning implements Database {
   private final Set<TableId> cascadedInWith = new HashSet<>();
 
   private boolean usesTables;
+  private boolean readsCatalogs;
   private boolean readsSequences;
   private boolean usesViews;
   private boolean callsWithEffect;
@@ -161,7 +163,9 @@ final class Planning implements Database {
 
   @Override
   public Optional<Listing> catalog(RelationName name) {
-    return SystemTables.find(name)
+    Optional<SystemTable<?>> found = SystemTables.find(name);
+    readsCatalogs |= found.filter(SystemTable::readsSchema).isPresent();
+    return found
         .map(table -> new Listing(table.columns(), table))
         .or(() -> SequenceRows.find(schema, name).map(this::sequence));
   }
@@ -267,6 +271,7 @@ final class Planning implements Database {
         effect,
         verb,
         usesTables,
+        readsCatalogs,
         shards.tables(),
         readsSequences
             || statement instanceof SessionStatement.Explain
