@@ -1,8 +1,8 @@
-"""A subquery locks though no row reaches its condition, and RETURNING draws for a write that fails.
+"""A subquery locked though no row reached its condition, and RETURNING drew for a write that failed.
 
 PostgreSQL does neither. In the control a row reaches the condition, and the write passes.
 
-Status: open, unchecked
+Status: fixed
 """
 import contextlib
 

@@ -182,3 +182,18 @@ DROP SEQUENCE "User_other_seq";
 
 SELECT coalesce(pg_table_size('planted'), pg_table_size('planted'::regclass), 0) >= 0;
 SELECT pg_table_size('passing');
+-- RETURNING draws nothing for a row whose write fails, and no later row draws.
+CREATE SEQUENCE turns;
+CREATE TABLE queued (k int, id int, n bigint CHECK (n < 100), m bigint, PRIMARY KEY (k, id), UNIQUE (k, m));
+INSERT INTO queued VALUES (1, 1, 0, 1), (1, 2, 0, 2), (1, 3, 0, 3);
+UPDATE queued SET n = nextval('turns') + 100 RETURNING nextval('turns'), currval('turns');
+SELECT currval('turns'), nextval('turns');
+UPDATE queued SET n = nextval('turns'), m = 0 RETURNING nextval('turns') - n;
+SELECT currval('turns'), nextval('turns');
+UPDATE queued SET n = nextval('turns') + 100 * (SELECT count(*) FROM queued q WHERE q.id < queued.id) RETURNING nextval('turns');
+SELECT currval('turns'), nextval('turns');
+UPDATE queued SET n = n + nextval('turns') + (SELECT sum(n) FROM queued q WHERE q.id <> queued.id), m = -id RETURNING *, nextval('turns');
+UPDATE queued SET id = id + 10, n = nextval('turns') + s.g FROM generate_series(1, 3) s (g) WHERE g = id RETURNING id, g, n - g - currval('turns'), nextval('turns') + g - n;
+TRUNCATE queued;
+DROP TABLE queued;
+DROP SEQUENCE turns;

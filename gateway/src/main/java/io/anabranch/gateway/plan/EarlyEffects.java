@@ -20,7 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * An update computes the new values of all its rows before it returns one. So the calls on
+ * Unless it makes {@link DrawsInTurn}, an update computes the new values of all its rows before it returns one. So the calls on
  * sequences in RETURNING, which may show an effect of SET, are made right after their row's values,
  * if all that move one can be. Other effects, such as locks, wait for the write. A currval that
  * stays there gives what it would have given early.
@@ -35,7 +35,7 @@ record EarlyEffects(List<Definition> early, List<Expr> returned) {
       StoredRow row,
       ParameterSlots slots) {
     if (written.stream().anyMatch(value -> slots.has(value, Trait.READS_SEQUENCE))
-        && assignments.stream().map(Operation.Assignment::value).anyMatch(slots::hasEffect)) {
+        && assignments.stream().map(Operation.Assignment::value).anyMatch(slots::usesSequence)) {
       var calls = new Calls(new ArrayList<>(), row, slots);
       List<Expr> returned = written.stream().map(calls::take).toList();
       if (returned.stream().noneMatch(value -> slots.has(value, Trait.MOVES_SEQUENCE))) {
@@ -46,7 +46,11 @@ record EarlyEffects(List<Definition> early, List<Expr> returned) {
       return new EarlyEffects(
           none.early(), Node.concat(List.of(first), written.subList(1, written.size())));
     }
-    return new EarlyEffects(List.of(), written);
+    return none(written);
+  }
+
+  static EarlyEffects none(List<Expr> returned) {
+    return new EarlyEffects(List.of(), returned);
   }
 
   /** Ends the RETURNING of a run, after which currval gives the latest values again. */

@@ -63,6 +63,7 @@ final class JoinedWrite implements Planned.Command {
   /** Gives a row's key, its new values, and the columns of other tables that RETURNING reads. */
   private final Input changes;
 
+  private final @Nullable DrawsInTurn inTurn;
   private final Step query;
   private final List<List<Expr.Parameter>> batchSlots;
   private final ShardStep step;
@@ -75,17 +76,23 @@ final class JoinedWrite implements Planned.Command {
   /** Plans an update, or with no assignments, a delete. */
   JoinedWrite(
       Planning planning,
-      FromClause from,
-      StoredRow row,
+      WriteTarget target,
       List<Operation.Assignment> written,
       List<Expr> wanted) {
+    FromClause from = target.from();
+    StoredRow row = target.row();
     ParameterSlots slots = planning.slots();
     // As in PostgreSQL, the effects of SET come in the order of the columns.
     List<Operation.Assignment> assignments =
         written.stream()
             .sorted(Comparator.comparingInt(set -> row.table().position(set.column())))
             .toList();
-    var effects = EarlyEffects.of(wanted, assignments, row, slots);
+    var locks = new EarlyLocks(row, planning.binding().variables());
+    List<Expr> values = assignments.stream().map(set -> locks.afterLock(set.value())).toList();
+    this.inTurn =
+        DrawsInTurn.of(values, wanted, target.changed(), planning.binding().variables()).orElse(null);
+    var effects =
+        inTurn == null ? EarlyEffects.of(wanted, assignments, row, slots) : EarlyEffects.none(wanted);
     List<Expr> returned = effects.returned();
     Set<Expr.Parameter> read = slots.reads(returned);
     this.verb = assignments.isEmpty() ? "DELETE" : "UPDATE";
@@ -104,16 +111,13 @@ final class JoinedWrite implements Planned.Command {
             .filter(variable -> !row.variables().contains(variable))
             .distinct()
             .toList();
-    var locks = new EarlyLocks(row, planning.binding().variables());
-    List<Expr> sent =
-        Node.concat(
-            row.key(), assignments.stream().map(set -> locks.afterLock(set.value())).toList());
+    List<Expr> sent = Node.concat(row.key(), values);
     LockMode mode = assignments.isEmpty() ? LockMode.UPDATE : LockMode.NO_KEY_UPDATE;
     Node rows =
         lockedOnce(from, row, mode, locks)
             .projected(
                 Node.concat(
-                    sent, carried.stream().map(Definition.inlining(effects.early())).toList()),
+                    inTurn == null ? sent : Node.concat(row.key(), inTurn.found()), carried.stream().map(Definition.inlining(effects.early())).toList()),
                 slots);
     this.query = planning.placer().plan(rows);
     this.changes = new Input(query, rows.columns());
@@ -126,7 +130,7 @@ final class JoinedWrite implements Planned.Command {
                         || assignments.stream().anyMatch(set -> set.column().equals(column.id())));
     this.batchSlots =
         Stream.generate(() -> slots.registers(RowLists.types(sent)))
-            .limit(mayChangeKey ? 1 : Math.max(1, BATCH_VALUES / sent.size()))
+            .limit(mayChangeKey || inTurn != null ? 1 : Math.max(1, BATCH_VALUES / sent.size()))
             .toList();
     var byKey = new Operation.Source(table.id(), null, false, null);
     List<Expr> answer = fromShard.stream().map(row::stored).toList();
@@ -173,7 +177,7 @@ final class JoinedWrite implements Planned.Command {
                         row, List.of((long) ShardStep.shardOfKey(execution, table, row)))),
             types,
             // A row may need the key that an earlier one gives up, on any shard.
-            mayChangeKey ? keyOrder : byShard,
+            mayChangeKey || inTurn != null ? keyOrder : byShard,
             Paging.ALL);
     var returned =
         new Sorter(
@@ -182,7 +186,7 @@ final class JoinedWrite implements Planned.Command {
     try {
       Batches.flatMap(
               execution,
-              all,
+              inTurn == null ? all : all.map(row -> withValues(row, inTurn, execution)),
               batchSlots.size(),
               batchSlots.size(),
               batch -> writeByShard(execution, batch, count))
@@ -192,6 +196,15 @@ final class JoinedWrite implements Planned.Command {
     }
     KeylessUpdates.note(step, execution, updates);
     return new Outcome(verb, count.get(), returned.finish());
+  }
+
+  /** Puts a row's new values in the place of their inputs. */
+  private List<Object> withValues(List<Object> row, DrawsInTurn draws, Execution execution) {
+    int end = keyCount + draws.inputs().size();
+    execution.load(draws.inputs(), row.subList(keyCount, end));
+    return RowLists.concat(
+        RowLists.concat(row.subList(0, keyCount), Formula.evaluate(draws.values(), execution)),
+        row.subList(end, row.size()));
   }
 
   /**

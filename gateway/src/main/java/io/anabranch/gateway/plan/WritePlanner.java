@@ -67,7 +67,7 @@ final class WritePlanner {
     if (!target.isForShards(
         Node.concat(
             returning.values(), bound.stream().map(Operation.Assignment::value).toList()))) {
-      return new JoinedWrite(planning, target.from(), target.row(), bound, returning.values())
+      return new JoinedWrite(planning, target, bound, returning.values())
           .plan(returning.columns());
     }
     Access access = target.access();
@@ -105,7 +105,7 @@ final class WritePlanner {
     target.from().where(delete.where());
     Outputs returning = target.returning(delete.returning(), () -> {});
     if (!target.isForShards(returning.values())) {
-      return new JoinedWrite(planning, target.from(), target.row(), List.of(), returning.values())
+      return new JoinedWrite(planning, target, List.of(), returning.values())
           .plan(returning.columns());
     }
     Access access = target.access();

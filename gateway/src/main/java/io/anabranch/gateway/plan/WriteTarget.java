@@ -73,8 +73,13 @@ final class WriteTarget {
 
   /** Returns whether each shard can find its rows, and compute these values for them, by itself. */
   boolean isForShards(List<Expr> values) {
-    // As in PostgreSQL, a subquery takes its locks before the write takes its own.
-    return from.isForShards(values) && planning.binding().variables().atMostLockOnce(values);
+    // What a shard is sent is computed beforehand, even if it then finds no row.
+    return from.isForShards(values) && values.stream().noneMatch(planning.slots()::hasEffect);
+  }
+
+  /** Returns the tables that the statement may write. */
+  Set<TableId> changed() {
+    return planning.changedBy(write);
   }
 
   Access access() {

@@ -1,6 +1,7 @@
 package io.anabranch.query.algebra;
 
 import io.anabranch.model.expr.Expr;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.model.type.Type;
 import io.anabranch.query.run.ParameterSlots;
 import io.anabranch.query.run.ParameterSlots.Trait;
@@ -173,6 +174,20 @@ public final class Variables {
             && !(node instanceof Node.Mention mention
                 && !onlyWaitsForRows(mention.common().query()))
             && node.inputs().stream().allMatch(this::onlyWaitsForRows));
+  }
+
+  /** Returns whether the subqueries of these expressions read any of these tables. */
+  public boolean scanAny(List<? extends Expr> exprs, Set<TableId> tables) {
+    return slots.slotsIn(exprs).stream()
+        .map(subqueries::get)
+        .anyMatch(found -> found != null && scansAny(found.query(), tables));
+  }
+
+  private boolean scansAny(Node node, Set<TableId> tables) {
+    return (node instanceof Node.Scan scan && tables.contains(scan.row().table().id()))
+        || (node instanceof Node.Mention mention && scansAny(mention.common().query(), tables))
+        || scanAny(node.expressions(), tables)
+        || node.inputs().stream().anyMatch(input -> scansAny(input, tables));
   }
 
   private static boolean locks(Node node) {

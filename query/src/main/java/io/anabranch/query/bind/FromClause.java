@@ -11,6 +11,7 @@ import io.anabranch.model.schema.Column;
 import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.Table;
 import io.anabranch.model.type.Type;
+import io.anabranch.query.access.ShardConditions;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.algebra.StoredRow;
 import io.anabranch.query.algebra.Variables;
@@ -140,8 +141,8 @@ public final class FromClause {
    */
   public boolean isForShards(List<Expr> values) {
     return joined instanceof Node.Scan scan
-        && Node.concat(conditions, values).stream()
-            .allMatch(value -> slots.isPortable(value, scan.columns()));
+        && ShardConditions.among(conditions, scan, slots).size() == conditions.size()
+        && values.stream().allMatch(value -> slots.isPortable(value, scan.columns()));
   }
 
   /** Returns the rows of one table, which its shards lock as they find them. */

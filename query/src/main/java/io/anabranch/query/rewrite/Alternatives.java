@@ -3,7 +3,7 @@ package io.anabranch.query.rewrite;
 import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
-import io.anabranch.query.access.AccessChooser;
+import io.anabranch.query.access.ShardConditions;
 import io.anabranch.query.algebra.Node;
 import io.anabranch.query.run.ParameterSlots;
 import java.util.ArrayList;
@@ -38,7 +38,7 @@ record Alternatives(ParameterSlots slots) {
             scan.columns(),
             Node.concat(scan.conditions(), List.of(new Expr.Or(alternatives))),
             scan.reading());
-    return share(narrowed) < share(scan) ? narrowed : scan;
+    return ShardConditions.share(narrowed, List.of()) < ShardConditions.share(scan, List.of()) ? narrowed : scan;
   }
 
   private Expr implied(Expr alternative, Node.Scan scan, Predicate<Expr> wanted) {
@@ -60,10 +60,5 @@ record Alternatives(ParameterSlots slots) {
   private static boolean cannotFail(Expr part) {
     return Exprs.walk(part)
         .allMatch(node -> node instanceof Expr.Parameter || Fallibility.isTotal(node));
-  }
-
-  private static double share(Node.Scan scan) {
-    return AccessChooser.selectivity(
-        scan.row().table(), scan.conditions().stream().map(scan.row()::stored).toList());
   }
 }

@@ -2,9 +2,11 @@ package io.anabranch.query.rewrite;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import io.anabranch.model.change.Fallibility;
 import io.anabranch.model.expr.Expr;
 import io.anabranch.model.expr.Exprs;
+import io.anabranch.query.access.ShardConditions;
 import io.anabranch.query.algebra.CommonQuery;
 import io.anabranch.query.algebra.Definition;
 import io.anabranch.query.algebra.Node;
@@ -86,13 +88,15 @@ public final class Rewriter {
   }
 
   private Node scan(Node.Scan scan, List<Expr> conditions) {
+    Set<Expr> forShards = Sets.newIdentityHashSet();
+    forShards.addAll(ShardConditions.among(conditions, scan, slots));
     var split =
         Split.of(
             conditions,
             condition ->
                 scan.reading() == Node.Plain.AHEAD
                     ? slots.readsOnlyParameters(scan.row().stored(condition))
-                    : slots.isPortable(condition, scan.columns()));
+                    : forShards.contains(condition));
     var read =
         new Node.Scan(
             scan.row(),

@@ -198,6 +198,37 @@ class RowLocksTest {
     assertThat(Sql.query(first, "SELECT v FROM " + table + " WHERE id = 2")).containsExactly("1");
   }
 
+  /** The table has no row 99. Only a subquery that gives a key must run before any row is found. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE @ SET v = 1 WHERE id = 99 AND v = %s            | 12
+          UPDATE @ SET v = 1 WHERE u = 99 AND v < %s             | 12
+          UPDATE @ SET v = %s WHERE id = 99                      | 12
+          UPDATE @ SET v = 1 WHERE id = 99 RETURNING %s          | 12
+          DELETE FROM @ WHERE id > 99 AND v = %s                 | 12
+          SELECT count(*) FROM @ WHERE id > 99 AND v = %s        | 12
+          SELECT 1 FROM @ WHERE id > 99 AND v = %s FOR UPDATE    | 12
+          SELECT 1 FROM @ a, @ b WHERE a.id > 99 AND a.v = %s    | 12
+          UPDATE @ SET v = 1 WHERE id = 1 AND v = %s             | 11
+          UPDATE @ SET v = 1 WHERE id = 1 AND v < %s             | 10
+          UPDATE @ SET v = 1 WHERE u = 99 AND id = %s            | 11
+          UPDATE @ SET v = 1 WHERE id = 99 AND %s > 0            | 11
+          """)
+  void aSubqueryLocksOnlyIfARowNeedsItsValue(String statement, int free) throws SQLException {
+    String sql = statement.formatted("(SELECT u FROM @ WHERE id = 5 FOR UPDATE)");
+    run(first, "BEGIN", sql);
+
+    assertThat(Sql.query(prober, "SELECT id FROM " + table + " FOR UPDATE SKIP LOCKED"))
+        .hasSize(free);
+    if (statement.contains("id = %s")) {
+      assertThat(Sql.query(prober, "EXPLAIN " + sql.replace("@", table)))
+          .noneMatch(line -> line.contains("Full Scan"));
+    }
+  }
+
   @Test
   void anArrayLocksAllItsRows() throws SQLException {
     run(
