@@ -1,11 +1,14 @@
-# RESTRICT passes a child that a later part of its statement inserts
+# RESTRICT passed a child that a later part of its statement inserted
 
-**Found by:** The project's own records. It is open.
+**Found by:** The project's own records.
 
-**How it shows.** A `WITH` deletes a parent, inserts it again and gives it a child. PostgreSQL gives `23503`. Here it passes, and leaves no orphan.
+**How it showed.** A `WITH` deleted a parent, inserted it again and gave it a child. PostgreSQL gives `23503`, and it passed here. It left no orphan.
 
-**Cause.** `RESTRICT` looks for children when the delete ends, and not when the statement does.
+**Cause.** A shard looked for children at the end of each step, and put off only the checks that failed. PostgreSQL looks when the whole statement ends.
 
-**Tried.** Looking again at the statement's end gave `23503` for one parent. With 6,000 it passed again, since past 4,096 a key's waiting checks become a search for orphans. It also makes every delete of several steps look twice, so it was left out.
+**Tried first.** Looking again at the statement's end gave `23503` for one parent. With 6,000 it passed again, since past 4,096 a key's waiting checks become a search for orphans. It also made every delete of several steps look twice.
 
-**Test.** The script shows it.
+**Fix.** The gateway knows whether a later part writes the child table of such a key. It then tells the shards, from version 7, to hold `RESTRICT` for the statement's end, as they hold a table's actions on itself.
+Holding it in every statement of several steps would have needed no new field. But held duties take memory for each parent and do not outlive a leader, so every large joined delete would have paid.
+
+**Test.** The end of `foreign-keys.sql` in `StatementsMatchPostgresTest`, and the script.

@@ -1,8 +1,8 @@
-"""A WITH that deletes a parent, inserts it again and gives it a child passes ON DELETE RESTRICT.
+"""A WITH that deletes a parent, inserts it again and gives it a child passed ON DELETE RESTRICT.
 
 PostgreSQL looks for children when the whole statement ends, and gives 23503. The control's key is NO ACTION.
 
-Status: open, unchecked
+Status: fixed
 """
 import psycopg2
 from lib import CONTROL, Cluster, Postgres, expect, rows, run

@@ -7,6 +7,7 @@ import io.anabranch.base.SqlState;
 import io.anabranch.gateway.exec.Exchange;
 import io.anabranch.gateway.session.Work;
 import io.anabranch.model.schema.Cascades;
+import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.Table;
@@ -16,6 +17,7 @@ import io.anabranch.sql.syntax.RelationName;
 import io.anabranch.sql.syntax.Write;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** What a plan must know of foreign keys. The shards enforce them. */
 final class KeyActions {
@@ -24,6 +26,15 @@ final class KeyActions {
   /** Returns the tables that actions may write because of a statement. */
   static Set<TableId> writtenAfter(Write.OfTable write, Table table, Schema schema) {
     return WriteCascades.of(write, table, schema).written();
+  }
+
+  /** Returns whether a key with RESTRICT leads to one of these parents from one of these children. */
+  static boolean restrict(Set<TableId> parents, Set<TableId> children, Schema schema) {
+    return children.stream()
+        .flatMap(child -> schema.table(child).foreignKeys().stream())
+        .filter(key -> parents.contains(key.parent()))
+        .flatMap(key -> Stream.of(key.options().onDelete(), key.options().onUpdate()))
+        .anyMatch(ForeignKey.Action.RESTRICT::equals);
   }
 
   /** Has a write refused if it meets a key that its transaction's DDL is yet to change. */

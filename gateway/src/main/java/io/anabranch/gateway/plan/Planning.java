@@ -80,6 +80,7 @@ final class Planning implements Database {
   private boolean callsWithEffect;
   private boolean returnsDeleted;
   private boolean isQuery;
+  private boolean restrictsAtEnd;
 
   Planning(
       Schema schema,
@@ -298,6 +299,14 @@ final class Planning implements Database {
     returnsDeleted |= write instanceof Write.Delete delete && !delete.returning().isEmpty();
   }
 
+  /** Notes a write of a stored table, which may add children to a parent that WITH has removed. */
+  void noteChildren(Write.OfTable write) {
+    restrictsAtEnd |=
+        writesInWith()
+            && !(write instanceof Write.Delete)
+            && KeyActions.restrict(writtenInWith, changedBy(write), schema);
+  }
+
   /** Notes that the statement is a query, and not a write that has one. */
   void noteQuery() {
     isQuery = true;
@@ -318,6 +327,9 @@ final class Planning implements Database {
         first.isEmpty()
             ? command
             : execution -> {
+              if (restrictsAtEnd) {
+                Exchange.of(execution).session().work().transaction().restrictAtEnd();
+              }
               first.forEach(step -> step.open(execution).drain(_ -> {}));
               return command.run(execution);
             });

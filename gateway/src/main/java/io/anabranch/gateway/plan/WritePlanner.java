@@ -49,6 +49,7 @@ final class WritePlanner {
               update(planning, update, new WriteTarget(planning, update, update.from(), names));
           case Write.Delete delete -> delete(planning, delete, names, null);
         };
+    planning.noteChildren(write);
     return KeyActions.besideDdl(plan, write, planning.schema());
   }
 

@@ -15,6 +15,7 @@ final class PendingKeys {
   private final Set<Integer> everPending = new TreeSet<>();
   private Deferral deferral = Deferral.AS_DECLARED;
   private boolean severalSteps;
+  private boolean restrictsAtEnd;
   private Environment environment = Environment.DEFAULT;
 
   void defer(Deferral chosen) {
@@ -22,11 +23,16 @@ final class PendingKeys {
   }
 
   Deferral deferral() {
-    return deferral;
+    return restrictsAtEnd ? deferral.restrictingAtEnd() : deferral;
   }
 
   void startWrite(boolean severalSteps) {
     this.severalSteps = severalSteps;
+    restrictsAtEnd = false;
+  }
+
+  void restrictAtEnd() {
+    restrictsAtEnd = true;
   }
 
   boolean writeHasSeveralSteps() {

@@ -2,6 +2,7 @@ package io.anabranch.protocol.client;
 
 import com.google.common.collect.Range;
 import io.anabranch.base.Bytes;
+import io.anabranch.base.version.VersionGate;
 import io.anabranch.model.schema.Schema;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.KeylessUpdate;
@@ -88,6 +89,13 @@ public final class Transaction {
    */
   public void startWrite(boolean severalSteps) {
     keys.startWrite(severalSteps);
+  }
+
+  /** Has RESTRICT look for children only when the statement that has started ends. */
+  public void restrictAtEnd() {
+    if (VersionGate.allows(7)) {
+      keys.restrictAtEnd();
+    }
   }
 
   /** Does what foreign keys have left for the end of a statement of several steps, or of a load. */

@@ -5,7 +5,6 @@ import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.row.LockMode;
 import io.anabranch.model.schema.Cascades;
-import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.TableId;
 import io.anabranch.protocol.sql.Deferral;
@@ -253,6 +252,9 @@ final class KeyWork implements AutoCloseable {
           other -> other.isCarriedOver() && link.reference().joins(other.tables()::contains));
     } else if (link == null) {
       duties.pop();
+    } else if (phase == Phase.EARLY && duty.restricts() && deferral.restrictsAtEnd() != null) {
+      duties.pop();
+      duties.hold(duty);
     } else if (duty.acts()
         ? phase == Phase.EARLY && tables.access(link.parent()).rules().links().actsOnItself()
         : duty.isCheck() && deferral.defers(link.key())) {
@@ -341,7 +343,7 @@ final class KeyWork implements AutoCloseable {
       }
       // The statement may yet insert the parent again. PostgreSQL does not defer this any further.
       fail(duty, phase == Phase.EARLY, () -> link.stillReferenced(duty.value()));
-    } else if (duty.action() == ForeignKey.Action.RESTRICT
+    } else if (duty.restricts()
         || !tables.lockParent(link, duty.value())) {
       // This waits for a transaction that is deleting the child.
       table.lockRow(key, LockMode.KEY_SHARE);

@@ -176,8 +176,7 @@ public final class Duties {
   /** Keeps an action for the end of its statement, or a check for that or for the commit. */
   public void putOff(Duty duty) {
     if (duty.acts() || (!duty.isCheck() && duty.key().isDeferrable())) {
-      firstHeldStep = Math.min(firstHeldStep, duty.step());
-      held.add(counted(duty));
+      hold(duty);
       return;
     }
     Waiting others = waitingOf(duty.reference());
@@ -186,6 +185,12 @@ public final class Duties {
     } else {
       others.unlisted = true;
     }
+  }
+
+  /** Keeps a duty, just as it is, for the end of its statement. */
+  public void hold(Duty duty) {
+    firstHeldStep = Math.min(firstHeldStep, duty.step());
+    held.add(counted(duty));
   }
 
   /** Returns whether actions of earlier steps are unfinished. Nothing could work them out again. */

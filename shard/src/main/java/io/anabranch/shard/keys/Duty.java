@@ -26,6 +26,10 @@ public sealed interface Duty {
     return !(this instanceof Vacated vacated) || vacated.action() == ForeignKey.Action.NO_ACTION;
   }
 
+  default boolean restricts() {
+    return this instanceof Vacated vacated && vacated.action() == ForeignKey.Action.RESTRICT;
+  }
+
   /** Returns whether it writes rows. */
   default boolean acts() {
     return this instanceof Vacated vacated && vacated.action().writes();
