@@ -1,8 +1,8 @@
-"""A foreign key keeps its place in the order of actions when its column gets a new type.
+"""A foreign key kept its place in the order of actions when its column got a new type.
 
 PostgreSQL makes the key anew, so that it acts last, and a delete that passed then fails. The control retypes the later key.
 
-Status: open, unchecked
+Status: fixed
 """
 import psycopg2
 from lib import CONTROL, Cluster, Postgres, expect, rows, run

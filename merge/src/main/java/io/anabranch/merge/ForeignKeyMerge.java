@@ -120,17 +120,14 @@ final class ForeignKeyMerge {
                     : addedByBoth(present.key(), theirs.get().key()));
           } else if (before.isEmpty()) {
             keep(present.child(), present.key());
-          } else if (!present
-              .key()
-              .withValidity(true)
-              .equals(before.get().key().withValidity(true))) {
+          } else if (!isAlike(present.key(), before.get().key())) {
             throw Clash.droppedAndChanged(ours.isEmpty());
           }
         });
   }
 
   private static ForeignKey keptByBoth(ForeignKey before, ForeignKey ours, ForeignKey theirs) {
-    return ours.withName(Clash.pick("name", before.name(), ours.name(), theirs.name()))
+    return ours.remadeAs((ours.turn() == before.turn() ? theirs : ours).remade()).withName(Clash.pick("name", before.name(), ours.name(), theirs.name()))
         .withValidity(Clash.pick("validity", before.valid(), ours.valid(), theirs.valid()))
         .withTiming(
             Clash.pick(
@@ -141,10 +138,15 @@ final class ForeignKeyMerge {
   }
 
   private static ForeignKey addedByBoth(ForeignKey ours, ForeignKey theirs) {
-    if (!theirs.withId(ours.id()).withValidity(ours.valid()).equals(ours)) {
+    if (!isAlike(theirs, ours)) {
       throw Clash.addedTwice();
     }
     return ours.withValidity(ours.valid() || theirs.valid());
+  }
+
+  /** Neither validating a key nor giving its column a new type changes what it stands for. */
+  private static boolean isAlike(ForeignKey one, ForeignKey other) {
+    return one.withId(other.id()).withValidity(other.valid()).remadeAs(other.remade()).equals(other);
   }
 
   private void keep(Table child, ForeignKey key) {
@@ -178,7 +180,7 @@ final class ForeignKeyMerge {
                           mergedIds(written.parent(), key.referenced()),
                           mergedIds(written.child(), key.setOnDelete()),
                           key.options(),
-                          key.valid()))));
+                          key.valid(), key.remade()))));
     }
     return versions;
   }

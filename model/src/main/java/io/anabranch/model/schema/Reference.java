@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /** A foreign key with its two tables, as one schema has them. They may be the same table. */
 public record Reference(Table child, ForeignKey key, Table parent) {
 
-  /** Returns those of a schema, oldest first, which is the order in which they act. */
+  /** Returns those of a schema, in the order in which they act. */
   public static List<Reference> allOf(Schema schema) {
     if (schema.tables().stream().allMatch(table -> table.foreignKeys().isEmpty())) {
       return List.of();
@@ -25,7 +25,7 @@ public record Reference(Table child, ForeignKey key, Table parent) {
             child.foreignKeys().stream()
                 .map(key ->
                     new Reference(child, key, Objects.requireNonNull(tables.get(key.parent())))))
-        .sorted(Comparator.comparingLong(reference -> reference.key().id()))
+        .sorted(Comparator.comparingLong(reference -> reference.key().turn()))
         .toList();
   }
 

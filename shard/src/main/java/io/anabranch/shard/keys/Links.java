@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The foreign keys that lead to or from one table, oldest first.
+ * The foreign keys that lead to or from one table, in the order in which they act.
  *
  * @param actsOnItself whether the actions that a write of the table sets off may write it again
  */

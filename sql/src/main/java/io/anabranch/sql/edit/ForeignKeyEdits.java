@@ -1,5 +1,6 @@
 package io.anabranch.sql.edit;
 
+import com.google.common.collect.Lists;
 import io.anabranch.base.SqlException;
 import io.anabranch.base.SqlState;
 import io.anabranch.model.schema.Column;
@@ -7,9 +8,14 @@ import io.anabranch.model.schema.ColumnId;
 import io.anabranch.model.schema.ForeignKey;
 import io.anabranch.model.schema.Reference;
 import io.anabranch.model.schema.Table;
+import io.anabranch.model.schema.TableId;
 import io.anabranch.sql.syntax.Ddl;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -43,7 +49,8 @@ final class ForeignKeyEdits {
             referenced(parent, written.referenced()),
             setOnDelete.stream().distinct().toList(),
             written.options(),
-            written.valid());
+            written.valid(),
+ null);
     var reference = new Reference(table.soFar(), key, parent.soFar());
     if (reference.parent().uniqueKeyOn(key.referenced()).isEmpty()) {
       throw invalid(
@@ -118,6 +125,37 @@ final class ForeignKeyEdits {
           requireMatchingTypes(
               new Reference(child.soFar(), key, schema.table(key.parent()).soFar()));
         }
+      }
+    }
+  }
+
+  /**
+   * Has the keys on columns that got a new type act after their parent's other keys, as PostgreSQL
+   * does by making them anew. They keep their ids, by which merges know them.
+   */
+  void actLast(Set<ColumnId> retyped) {
+    Predicate<ForeignKey> isRemade =
+        key ->
+            !Collections.disjoint(key.columns(), retyped)
+                || !Collections.disjoint(key.referenced(), retyped);
+    List<Map.Entry<ForeignKey, TableDraft>> inTurn =
+        schema.tables().stream()
+            .flatMap(child -> child.foreignKeys.stream().map(key -> Map.entry(key, child)))
+            .sorted(Comparator.comparingLong(each -> each.getKey().turn()))
+            .toList();
+    Set<TableId> withRemadeKey = new HashSet<>();
+    Set<TableId> reordered = new HashSet<>();
+    for (ForeignKey key : Lists.transform(inTurn, Map.Entry::getKey)) {
+      if (isRemade.test(key)) {
+        withRemadeKey.add(key.parent());
+      } else if (withRemadeKey.contains(key.parent())) {
+        reordered.add(key.parent());
+      }
+    }
+    for (Map.Entry<ForeignKey, TableDraft> each : inTurn) {
+      ForeignKey key = each.getKey();
+      if (isRemade.test(key) && reordered.contains(key.parent())) {
+        schema.replaceForeignKey(each.getValue(), key, key.remadeAs(schema.newId()));
       }
     }
   }

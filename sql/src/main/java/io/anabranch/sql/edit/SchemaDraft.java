@@ -18,6 +18,7 @@ import io.anabranch.model.schema.TablePlacement;
 import io.anabranch.model.schema.View;
 import io.anabranch.sql.syntax.RelationName;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -192,6 +193,10 @@ final class SchemaDraft {
   /** Drops a key of any table, be it the one that is being edited or not. */
   void dropForeignKey(TableDraft child, ForeignKey key) {
     names.aside(child, () -> child.foreignKeys.remove(key));
+  }
+
+  void replaceForeignKey(TableDraft child, ForeignKey key, ForeignKey successor) {
+    names.aside(child, () -> Collections.replaceAll(child.foreignKeys, key, successor));
   }
 
   private Optional<TableDraft> find(RelationName name, boolean ifExists) {

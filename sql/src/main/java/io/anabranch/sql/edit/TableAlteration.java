@@ -1,10 +1,15 @@
 package io.anabranch.sql.edit;
 
+import io.anabranch.base.version.VersionGate;
+import io.anabranch.model.schema.Column;
+import io.anabranch.model.schema.ColumnId;
 import io.anabranch.sql.syntax.Ddl;
 import io.anabranch.sql.syntax.TableAction;
 import io.anabranch.sql.syntax.TableAction.AddColumn;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** One ALTER TABLE. As in PostgreSQL, its actions run by kind and not in the order written. */
 final class TableAlteration {
@@ -36,11 +41,25 @@ final class TableAlteration {
           .forEach(action -> new ViewEdits(schema).around(table, action, () -> apply(action)));
       if (pass == Pass.TYPE) {
         columns.followNewTypes();
-        if (actions.stream().anyMatch(TableAction.SetType.class::isInstance)) {
-          new ForeignKeyEdits(schema, table).requireMatchingTypes();
-        }
+        followInForeignKeys(actions);
       } else if (pass == Pass.OTHER) {
         constraints.addAll(newConstraints);
+      }
+    }
+  }
+
+  private void followInForeignKeys(List<TableAction> actions) {
+    Set<ColumnId> retyped = new HashSet<>();
+    for (TableAction action : actions) {
+      if (action instanceof TableAction.SetType set) {
+        table.findColumn(set.column()).map(Column::id).ifPresent(retyped::add);
+      }
+    }
+    if (!retyped.isEmpty()) {
+      var keys = new ForeignKeyEdits(schema, table);
+      keys.requireMatchingTypes();
+      if (VersionGate.allows(7)) {
+        keys.actLast(retyped);
       }
     }
   }

@@ -198,6 +198,43 @@ class ForeignKeysTest {
   }
 
   @Test
+  void anOrphanCountsOnceHoweverManyRulesItBreaks() throws SQLException {
+    String add =
+        t.branch("add", ADD, ADD.replace("link", "second"), "ALTER TABLE @_c ADD CHECK (id < 5)");
+    t.run(PRODUCTION, "INSERT INTO @_c VALUES (1, 1, 9), (1, 5, 9)");
+    assertThat(control.catchUp(add)).isTrue();
+    assertThat(cluster.ok("branch", "misfits", add).get("count").asInt()).isEqualTo(2);
+    assertThat(control.misfits(add)).hasSize(2);
+
+    t.run(PRODUCTION, "DELETE FROM @_c WHERE id = 5");
+    assertThat(control.merge(add)).isFalse();
+    assertThat(control.story()).contains("blocked by 1 row ").containsOnlyOnce("{k=1, id=1}");
+  }
+
+  @Test
+  void aKeyActsLastOnceItsColumnHasANewType() throws SQLException {
+    t.run(
+        PRODUCTION,
+        "ALTER TABLE @_c ADD q int",
+        ADD + " ON DELETE CASCADE",
+        "ALTER TABLE @_c ADD CONSTRAINT second FOREIGN KEY (k, q) REFERENCES @_p",
+        "INSERT INTO @_c SELECT k, id, id, id FROM @_p");
+    String retype = "ALTER TABLE @_c ALTER p TYPE bigint";
+    String wide = t.branch("wide", retype);
+    String twin = t.branch("twin", retype);
+    String drop = t.branch("drop", DROP);
+    t.fails(wide, "DELETE FROM @_p WHERE id = 1", "23503", "second");
+    t.run(PRODUCTION, "DELETE FROM @_p WHERE id = 1");
+
+    t.merge(wide);
+    t.fails(PRODUCTION, "DELETE FROM @_p WHERE id = 2", "23503", "second");
+    assertThat(t.diff(twin)).isEmpty();
+    assertThat(t.diff(drop)).containsExactly(DROP);
+    assertThat(control.revert(wide, List.of(), false)).isEmpty();
+    t.run(PRODUCTION, "DELETE FROM @_p WHERE id = 2");
+  }
+
+  @Test
   void aKeyThatIsNotValidSparesOldRowsUntilItIsValidated() throws SQLException {
     t.run(PRODUCTION, "INSERT INTO @_c VALUES (1, 1, 9)");
     String branch = t.branch("add");
