@@ -127,7 +127,8 @@ final class ForeignKeyMerge {
   }
 
   private static ForeignKey keptByBoth(ForeignKey before, ForeignKey ours, ForeignKey theirs) {
-    return ours.remadeAs((ours.turn() == before.turn() ? theirs : ours).remade()).withName(Clash.pick("name", before.name(), ours.name(), theirs.name()))
+    return ours.remadeAs((ours.turn() == before.turn() ? theirs : ours).remade())
+        .withName(Clash.pick("name", before.name(), ours.name(), theirs.name()))
         .withValidity(Clash.pick("validity", before.valid(), ours.valid(), theirs.valid()))
         .withTiming(
             Clash.pick(
@@ -146,7 +147,10 @@ final class ForeignKeyMerge {
 
   /** Neither validating a key nor giving its column a new type changes what it stands for. */
   private static boolean isAlike(ForeignKey one, ForeignKey other) {
-    return one.withId(other.id()).withValidity(other.valid()).remadeAs(other.remade()).equals(other);
+    return one.withId(other.id())
+        .withValidity(other.valid())
+        .remadeAs(other.remade())
+        .equals(other);
   }
 
   private void keep(Table child, ForeignKey key) {
@@ -180,7 +184,8 @@ final class ForeignKeyMerge {
                           mergedIds(written.parent(), key.referenced()),
                           mergedIds(written.child(), key.setOnDelete()),
                           key.options(),
-                          key.valid(), key.remade()))));
+                          key.valid(),
+                          key.remade()))));
     }
     return versions;
   }

@@ -60,6 +60,9 @@ public record Misfit(String table, List<KeyPart> key, SqlState state, String rea
 
   /** How many misfits there are, and the first of them. */
   public record Listing(long count, List<Misfit> first) {
+    /** How many a shard names of those that stop a switch. On a branch it counts no further. */
+    public static final int OF_A_SWITCH = 100;
+
     public static final Listing NONE = new Listing(0, List.of());
   }
 }

@@ -22,11 +22,13 @@ import io.anabranch.store.StoreReader;
 import io.anabranch.store.TreeReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -73,7 +75,7 @@ final class PendingView {
     return new OverlaidReader(table, pending.overlay(), after, trees, store);
   }
 
-  /** Lists the first misfits. The count stops at the limit too. */
+  /** Lists the first misfits, each once. The count stops at the limit too. */
   Misfit.Listing misfits(int limit) {
     if (pending.isRefused()) {
       return new Misfit.Listing(1, List.of(UNPLANNED));
@@ -84,15 +86,23 @@ final class PendingView {
       }
     }
     List<Misfit> found = new ArrayList<>();
-    Predicate<Misfit> report = misfit -> found.add(misfit) && found.size() < limit;
     for (TableChange change : pending.change().tables()) {
-      if (found.isEmpty() && change instanceof TableChange.Altered altered) {
-        search(altered, report);
+      if (found.size() < limit && change instanceof TableChange.Altered altered) {
+        Set<List<Misfit.KeyPart>> rows = new HashSet<>();
+        search(
+            altered,
+            misfit -> {
+              if (found.size() < limit && rows.add(misfit.key())) {
+                found.add(misfit);
+              }
+              return found.size() < limit;
+            });
       }
     }
     return new Misfit.Listing(found.size(), found);
   }
 
+  /** Reports a row for each rule that it breaks, for as long as more are wanted. */
   private void search(TableChange.Altered change, Predicate<Misfit> report) {
     Table table = change.after();
     TableMisfits own =
@@ -104,15 +114,16 @@ final class PendingView {
             Trees.live(store));
     BaseTable after = base.tables().get(table.id());
     var stopped = new AtomicBoolean();
+    Set<Bytes> ownMisfits = new HashSet<>();
     if (own.any()) {
       // Updates make own rows of production's rows that share a unique value.
       BiPredicate<Index, Bytes> known = knownDuplicates(change.before());
       own.visit(misfit -> {
-        if (misfit.index() != null && known.test(misfit.index(), misfit.sourceKey())) {
-          return true;
+        if (misfit.index() == null || !known.test(misfit.index(), misfit.sourceKey())) {
+          Optional.ofNullable(misfit.key()).ifPresent(ownMisfits::add);
+          stopped.set(!report.test(own.describe(misfit)));
         }
-        stopped.set(true);
-        return report.test(own.describe(misfit));
+        return !stopped.get();
       });
     }
     if (stopped.get() || after == null) {
@@ -128,7 +139,7 @@ final class PendingView {
               || !shows(misfit, table, reader, keys)
               || report.test(production.describe(misfit)));
     }
-    searchCollisions(change, reader, report);
+    searchCollisions(change, reader, ownMisfits, report);
   }
 
   /** A misfit that shows must fit what the switch adds, like any other row that shows. */
@@ -209,9 +220,16 @@ final class PendingView {
                 reader, index, encoder(table, index), Objects.requireNonNull(misfit.key()), row));
   }
 
-  /** Finds own rows that share a new key, or a new unique value, with a production row. */
+  /**
+   * Finds own rows that share a new key, or a new unique value, with a production row.
+   *
+   * @param reported the keys of own rows that are misfits already, and may have no such value
+   */
   private void searchCollisions(
-      TableChange.Altered change, OverlaidReader reader, Predicate<Misfit> report) {
+      TableChange.Altered change,
+      OverlaidReader reader,
+      Set<Bytes> reported,
+      Predicate<Misfit> report) {
     Table table = change.after();
     boolean newKey = !Translator.keepsKey(change.rows());
     boolean sameRows = change.rows().isIdentity();
@@ -226,6 +244,9 @@ final class PendingView {
     try (RowCursor rows =
         PlacedReader.of(pending.overlay().rows(), table.id(), store).scan(KeyRange.ALL, false)) {
       while (rows.next()) {
+        if (reported.contains(rows.key())) {
+          continue;
+        }
         Optional<String> broken =
             newKey && reader.productionRow(rows.key()) != null
                 ? Optional.of(table.primaryKey().name())

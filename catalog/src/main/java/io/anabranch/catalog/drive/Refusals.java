@@ -59,9 +59,15 @@ public final class Refusals {
     if (first.key().isEmpty()) {
       return Failure.of(new SqlException(first.state(), first.reason()));
     }
+    boolean mayBeMore =
+        built.misfits().stream().anyMatch(shard -> shard.count() == Misfit.Listing.OF_A_SWITCH);
     String detail =
-        "Row %s of table \"%s\" does not fit; %s in all."
-            .formatted(MisfitViews.text(first.key()), first.table(), rows(built.misfitCount()));
+        "Row %s of table \"%s\" does not fit; %s%s in all."
+            .formatted(
+                MisfitViews.text(first.key()),
+                first.table(),
+                mayBeMore ? "at least " : "",
+                rows(built.misfitCount()));
     return new Failure(
             Problem.Kind.REFUSED, first.state(), first.reason(), detail, null, List.of(), named)
         .about(

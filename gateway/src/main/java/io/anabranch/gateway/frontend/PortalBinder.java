@@ -33,8 +33,8 @@ final class PortalBinder {
   }
 
   /**
-   * Starts a query of tables or catalogs, so that it gives the rows of this moment, whatever the client writes
-   * before it asks for them.
+   * Starts a query of tables or catalogs, so that it gives the rows of this moment, whatever the
+   * client writes before it asks for them.
    */
   void fixRows(Portal portal, SharedStatement statement) {
     if (!(statement.statement() instanceof Query) || statement.statement().writes()) {

@@ -82,10 +82,12 @@ final class PgCatalog {
               .put(
                   "pg_settings",
                   SystemTable.live(execution ->
-                      Stream.of(Setting.values())
-                          .map(setting ->
-                              Map.entry(setting.label(), Exchange.of(execution).session().settings().get(setting)))
-                          .toList())
+                          Stream.of(Setting.values())
+                              .map(setting ->
+                                  Map.entry(
+                                      setting.label(),
+                                      Exchange.of(execution).session().settings().get(setting)))
+                              .toList())
                       .text("name", Map.Entry::getKey)
                       .text("setting", Map.Entry::getValue))
               .put(

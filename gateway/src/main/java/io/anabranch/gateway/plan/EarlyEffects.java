@@ -20,10 +20,10 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * Unless it makes {@link DrawsInTurn}, an update computes the new values of all its rows before it returns one. So the calls on
- * sequences in RETURNING, which may show an effect of SET, are made right after their row's values,
- * if all that move one can be. Other effects, such as locks, wait for the write. A currval that
- * stays there gives what it would have given early.
+ * Unless it makes {@link DrawsInTurn}, an update computes the new values of all its rows before it
+ * returns one. So the calls on sequences in RETURNING, which may show an effect of SET, are made
+ * right after their row's values, if all that move one can be. Other effects, such as locks, wait
+ * for the write. A currval that stays there gives what it would have given early.
  *
  * @param early those calls, in order
  * @param returned RETURNING, which reads their variables

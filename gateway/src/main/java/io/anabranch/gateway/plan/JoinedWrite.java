@@ -90,9 +90,12 @@ final class JoinedWrite implements Planned.Command {
     var locks = new EarlyLocks(row, planning.binding().variables());
     List<Expr> values = assignments.stream().map(set -> locks.afterLock(set.value())).toList();
     this.inTurn =
-        DrawsInTurn.of(values, wanted, target.changed(), planning.binding().variables()).orElse(null);
+        DrawsInTurn.of(values, wanted, target.changed(), planning.binding().variables())
+            .orElse(null);
     var effects =
-        inTurn == null ? EarlyEffects.of(wanted, assignments, row, slots) : EarlyEffects.none(wanted);
+        inTurn == null
+            ? EarlyEffects.of(wanted, assignments, row, slots)
+            : EarlyEffects.none(wanted);
     List<Expr> returned = effects.returned();
     Set<Expr.Parameter> read = slots.reads(returned);
     this.verb = assignments.isEmpty() ? "DELETE" : "UPDATE";
@@ -117,7 +120,8 @@ final class JoinedWrite implements Planned.Command {
         lockedOnce(from, row, mode, locks)
             .projected(
                 Node.concat(
-                    inTurn == null ? sent : Node.concat(row.key(), inTurn.found()), carried.stream().map(Definition.inlining(effects.early())).toList()),
+                    inTurn == null ? sent : Node.concat(row.key(), inTurn.found()),
+                    carried.stream().map(Definition.inlining(effects.early())).toList()),
                 slots);
     this.query = planning.placer().plan(rows);
     this.changes = new Input(query, rows.columns());

@@ -28,7 +28,9 @@ final class KeyActions {
     return WriteCascades.of(write, table, schema).written();
   }
 
-  /** Returns whether a key with RESTRICT leads to one of these parents from one of these children. */
+  /**
+   * Returns whether a key with RESTRICT leads to one of these parents from one of these children.
+   */
   static boolean restrict(Set<TableId> parents, Set<TableId> children, Schema schema) {
     return children.stream()
         .flatMap(child -> schema.table(child).foreignKeys().stream())

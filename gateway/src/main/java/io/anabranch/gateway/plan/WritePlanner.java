@@ -68,8 +68,7 @@ final class WritePlanner {
     if (!target.isForShards(
         Node.concat(
             returning.values(), bound.stream().map(Operation.Assignment::value).toList()))) {
-      return new JoinedWrite(planning, target, bound, returning.values())
-          .plan(returning.columns());
+      return new JoinedWrite(planning, target, bound, returning.values()).plan(returning.columns());
     }
     Access access = target.access();
     List<Operation.Assignment> assignments = mapped(bound, target::onShard);

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param referenced for each of the columns, the parent's column that it must match
  * @param setOnDelete the only columns that a delete's SET NULL or SET DEFAULT sets, if it names any
  * @param valid false if only the rows written since it was added must have a parent
- * @param remade the id that it would have had, had a new type of its column made it anew as in PostgreSQL; null if that has not changed its turn
+ * @param remade the id that it would have had, had a new type of its column made it anew as in
+ *     PostgreSQL; null if that has not changed its turn
  */
 public record ForeignKey(
     long id,
@@ -90,15 +91,18 @@ public record ForeignKey(
   }
 
   public ForeignKey withId(long newId) {
-    return new ForeignKey(newId, name, columns, parent, referenced, setOnDelete, options, valid, remade);
+    return new ForeignKey(
+        newId, name, columns, parent, referenced, setOnDelete, options, valid, remade);
   }
 
   public ForeignKey withName(String newName) {
-    return new ForeignKey(id, newName, columns, parent, referenced, setOnDelete, options, valid, remade);
+    return new ForeignKey(
+        id, newName, columns, parent, referenced, setOnDelete, options, valid, remade);
   }
 
   public ForeignKey withValidity(boolean isValid) {
-    return new ForeignKey(id, name, columns, parent, referenced, setOnDelete, options, isValid, remade);
+    return new ForeignKey(
+        id, name, columns, parent, referenced, setOnDelete, options, isValid, remade);
   }
 
   public ForeignKey withTiming(Timing timing) {

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * Which foreign keys wait for the commit, as SET CONSTRAINTS has left them.
  *
  * @param named by a key's id, whether it is deferred
- * @param restrictsAtEnd true if RESTRICT must wait for the end of the present statement, a later part of which may add children; otherwise null
+ * @param restrictsAtEnd true if RESTRICT must wait for the end of the present statement, a later
+ *     part of which may add children; otherwise null
  */
 public record Deferral(Others others, Map<Long, Boolean> named, @Nullable Boolean restrictsAtEnd) {
   public static final Deferral AS_DECLARED = new Deferral(Others.AS_DECLARED, Map.of());

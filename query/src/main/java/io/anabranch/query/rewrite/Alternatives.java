@@ -38,7 +38,9 @@ record Alternatives(ParameterSlots slots) {
             scan.columns(),
             Node.concat(scan.conditions(), List.of(new Expr.Or(alternatives))),
             scan.reading());
-    return ShardConditions.share(narrowed, List.of()) < ShardConditions.share(scan, List.of()) ? narrowed : scan;
+    return ShardConditions.share(narrowed, List.of()) < ShardConditions.share(scan, List.of())
+        ? narrowed
+        : scan;
   }
 
   private Expr implied(Expr alternative, Node.Scan scan, Predicate<Expr> wanted) {

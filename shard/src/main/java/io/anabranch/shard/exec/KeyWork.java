@@ -343,8 +343,7 @@ final class KeyWork implements AutoCloseable {
       }
       // The statement may yet insert the parent again. PostgreSQL does not defer this any further.
       fail(duty, phase == Phase.EARLY, () -> link.stillReferenced(duty.value()));
-    } else if (duty.restricts()
-        || !tables.lockParent(link, duty.value())) {
+    } else if (duty.restricts() || !tables.lockParent(link, duty.value())) {
       // This waits for a transaction that is deleting the child.
       table.lockRow(key, LockMode.KEY_SHARE);
       fail(

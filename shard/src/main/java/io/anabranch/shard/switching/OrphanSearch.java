@@ -136,8 +136,16 @@ final class OrphanSearch {
           spoiled |= orphans.isEmpty() && unlisted > 0;
           return named
               .filter(_ -> holds())
-              .map(first -> new Misfit.Listing(orphans.size() + unlisted, first));
+              .map(first -> new Misfit.Listing(orphanedRows() + unlisted, first));
         });
+  }
+
+  /** A row may be an orphan under several keys. */
+  private long orphanedRows() {
+    return orphans.stream()
+        .map(orphan -> Map.entry(keys.links().get(orphan.link()).child(), orphan.bytes()))
+        .distinct()
+        .count();
   }
 
   private CompletableFuture<Optional<List<Misfit>>> round(boolean withOrphans) {

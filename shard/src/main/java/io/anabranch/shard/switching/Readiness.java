@@ -42,7 +42,6 @@ import org.jspecify.annotations.Nullable;
  * could leave the leader as the only replica that can serve.
  */
 final class Readiness {
-  private static final int MISFITS_LISTED = 100;
 
   private static final Duration BEFORE_GIVING_WAY = Duration.ofSeconds(10);
   private static final int MOST_HANDOVERS = 4;
@@ -190,7 +189,8 @@ final class Readiness {
             .offload(() -> {
               try (snapshot) {
                 return unwantedRow(plan, database, snapshot)
-                    .orElseGet(() -> database.switchMisfits(plan, snapshot, MISFITS_LISTED));
+                    .orElseGet(
+                        () -> database.switchMisfits(plan, snapshot, Misfit.Listing.OF_A_SWITCH));
               }
             }));
   }

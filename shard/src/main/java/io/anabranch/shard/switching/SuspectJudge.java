@@ -7,9 +7,9 @@ import io.anabranch.shard.keys.Link;
 import io.anabranch.shard.role.Database;
 import io.anabranch.shard.role.TableReader;
 import io.anabranch.store.StoreReader;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +46,7 @@ final class SuspectJudge {
         table -> open.computeIfAbsent(table, _ -> keys.read(database, table, store));
     int values = (int) suspects.stream().filter(Suspect::isValue).count();
     Set<Suspect> orphans = new LinkedHashSet<>();
-    List<Misfit> named = new ArrayList<>();
+    Map<Map.Entry<TableId, Bytes>, Misfit> named = new LinkedHashMap<>();
     for (Suspect suspect : suspects) {
       Link link = keys.links().get(suspect.link());
       TableReader children = read.apply(link.child());
@@ -60,14 +60,14 @@ final class SuspectJudge {
               ? link.children(children, keys.path(link), value, MOST_ROWS_FOR_CHILDREN / values)
               : Optional.of(List.of(suspect.bytes()));
       if (rows.isEmpty()) {
-        return new Verdict(orphans, named, false);
+        return new Verdict(orphans, List.copyOf(named.values()), false);
       }
       for (Bytes row : rows.get()) {
         if (orphans.add(new Suspect(suspect.link(), row, false)) && named.size() < MOST_NAMED) {
-          named.add(link.misfit(row));
+          named.putIfAbsent(Map.entry(link.child(), row), link.misfit(row));
         }
       }
     }
-    return new Verdict(orphans, named, true);
+    return new Verdict(orphans, List.copyOf(named.values()), true);
   }
 }

@@ -50,7 +50,7 @@ final class ForeignKeyEdits {
             setOnDelete.stream().distinct().toList(),
             written.options(),
             written.valid(),
- null);
+            null);
     var reference = new Reference(table.soFar(), key, parent.soFar());
     if (reference.parent().uniqueKeyOn(key.referenced()).isEmpty()) {
       throw invalid(

@@ -207,7 +207,7 @@ class RowLocksTest {
           UPDATE @ SET v = 1 WHERE id = 99 AND v = %s            | 12
           UPDATE @ SET v = 1 WHERE u = 99 AND v < %s             | 12
           UPDATE @ SET v = %s WHERE id = 99                      | 12
-          UPDATE @ SET v = 1 WHERE id = 99 RETURNING %s          | 12
+          DELETE FROM ballast WHERE id = 999 RETURNING %s        | 12
           DELETE FROM @ WHERE id > 99 AND v = %s                 | 12
           SELECT count(*) FROM @ WHERE id > 99 AND v = %s        | 12
           SELECT 1 FROM @ WHERE id > 99 AND v = %s FOR UPDATE    | 12

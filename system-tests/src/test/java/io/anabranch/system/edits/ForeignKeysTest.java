@@ -203,7 +203,7 @@ class ForeignKeysTest {
         t.branch("add", ADD, ADD.replace("link", "second"), "ALTER TABLE @_c ADD CHECK (id < 5)");
     t.run(PRODUCTION, "INSERT INTO @_c VALUES (1, 1, 9), (1, 5, 9)");
     assertThat(control.catchUp(add)).isTrue();
-    assertThat(cluster.ok("branch", "misfits", add).get("count").asInt()).isEqualTo(2);
+    assertThat(cluster.ok("branch", "misfits", add).get("total").asInt()).isEqualTo(2);
     assertThat(control.misfits(add)).hasSize(2);
 
     t.run(PRODUCTION, "DELETE FROM @_c WHERE id = 5");

@@ -1,6 +1,7 @@
 package io.anabranch.system.edits;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.anabranch.testkit.cluster.TestCluster;
 import java.sql.SQLException;
@@ -93,6 +94,24 @@ class MisfitsTest {
     assertThat(production.rows(name)).hasSize(4).isEqualTo(expected);
     assertThat(production.attempt(sql(insert.replace("(1, 3,", "(1, 5,"))))
         .isIn(state, edit.contains("USING 56") ? Session.SUCCESS : state);
+  }
+
+  @Test
+  void aRefusedEditCountsEachRowOnce() throws SQLException {
+    branch.execute(
+        sql("CREATE INDEX ON @ (v)"), sql("ALTER TABLE @ ALTER v TYPE text USING md5(v)"));
+    assertRefused("ALTER TABLE @ ALTER v TYPE int USING v::int", "; 2 rows in all");
+    String checks = "ALTER TABLE @ ADD CHECK (v IS NULL), ADD CHECK (id < 0)";
+    assertRefused(checks, "; 2 rows in all");
+    branch.execute(sql("INSERT INTO @ VALUES (1, 3, 'own'), (2, 3, 'own')"));
+    assertRefused(checks, "; 4 rows in all");
+    assertRefused("ALTER TABLE @ ALTER v TYPE int USING v::int", "; 4 rows in all");
+    feed("INSERT INTO @ SELECT 1, generate_series(10, 500), '1'");
+    assertRefused(checks, "; at least 1");
+  }
+
+  private void assertRefused(String edit, String words) {
+    assertThatThrownBy(() -> cluster.execute(name, sql(edit))).hasMessageContaining(words);
   }
 
   @Test
